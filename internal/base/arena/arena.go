@@ -30,6 +30,7 @@ type Arena struct {
 	Files    Slab[pb.File]
 	Versions Lists[pb.Version]
 	Changed  Lists[pb.Changed]
+	Strings  Slab[string]
 	Places   Lists[blockpb.Place]
 
 	commands Lists[pb.Command]
@@ -52,6 +53,7 @@ type Arena struct {
 	loads      Lists[upkeeppb.Move_Load]
 	movedLoads Lists[upkeeppb.Moved_Load]
 
+	maps  smallMaps
 	chunk []byte
 	into  into
 }
@@ -61,6 +63,8 @@ func (a *Arena) Reset() {
 	a.Files.Reset()
 	a.Versions.Reset()
 	a.Changed.Reset()
+	a.Strings.Reset()
+	a.maps.reset()
 	a.commands.Reset()
 	a.requests.Reset()
 	a.batches.Reset()
@@ -105,6 +109,8 @@ func (a *Arena) Unmarshal(m Message, data []byte) error {
 		return a.file(m, a.keep(data))
 	case *pb.History:
 		return a.history(m, a.keep(data))
+	case *pb.Changed:
+		return changed(m, a.keep(data))
 	case *pb.HistoryTime:
 		return historyTime(m, data)
 	}
@@ -129,6 +135,9 @@ type into struct {
 }
 
 func (i *into) UnmarshalVT(data []byte) error { return i.arena.Unmarshal(i.Message, data) }
+
+// Text is string(data).
+func (a *Arena) Text(data []byte) string { return (&fields{bytes: a.keep(data)}).text() }
 
 // keep returns a copy that is never written again.
 func (a *Arena) keep(data []byte) []byte {

@@ -25,7 +25,7 @@ func samplePack() *blockpb.Pack {
 
 // sampleBatch has four commits of two files.
 func sampleBatch() *pb.Command {
-	put := &varvepb.Change_Put{Put: &varvepb.Put{ContentType: "image/tiff", Size: new(uint64(2048))}}
+	put := &varvepb.Change_Put{Put: &varvepb.Put{ContentType: "image/tiff", Size: new(uint64(2048)), Metadata: map[string]string{"a": "b"}}}
 	change := &pb.Change{Change: &varvepb.Change{Path: "scenes/2027/a.tif", Op: put, IfVersion: new(uint64(0))}, Blocks: sampleBlocks()}
 	options := &varvepb.CommitOptions{Message: "m", IdempotencyKey: "k", Author: "a", Committer: "c"}
 	commit := &pb.Command{
@@ -58,6 +58,7 @@ func FuzzAnArenaDecodesAsTheGeneratedCodeDoes(f *testing.F) {
 		&upkeeppb.Moved{Format: 2, Loads: []*upkeeppb.Moved_Load{{Unread: []uint32{1}, Shards: samplePack().Shards}}},
 		&pb.Entry{Format: 1, Command: []byte("c"), Clock: 1 << 63, Halvings: 1},
 		&pb.File{Birth: 1, Size: 2, Blocks: sampleBlocks(), ContentType: "t", Metadata: []string{"a", "b"}, UnixMs: -3, Created: 4},
+		version.Listed[0],
 		&pb.History{LoggedMs: 1, Versions: []*pb.Version{version, version}},
 	}
 	for _, sample := range samples {

@@ -181,6 +181,16 @@ func (a *Arena) put(m *varvepb.Put, data []byte) error {
 		switch f.tag {
 		case 1<<3 | counted:
 			m.ContentType = f.text()
+		case 2<<3 | counted:
+			name, value, plain := pairIn(f.bytes)
+			if !plain {
+				f.err = m.UnmarshalVT(f.whole)
+				break
+			}
+			if m.Metadata == nil {
+				m.Metadata = a.maps.take()
+			}
+			m.Metadata[name] = value
 		case 4<<3 | number:
 			*ensure(&a.numbers, &m.Size) = f.number
 		default:

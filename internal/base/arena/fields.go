@@ -60,4 +60,16 @@ func (f *fields) longStart(data []byte) int {
 	return first + second
 }
 
+// pairIn reads an entry of a map, if that is a name, a value and nothing else.
+func pairIn(data []byte) (name, value string, plain bool) {
+	f := fields{rest: data}
+	if !f.next() || f.tag != 1<<3|counted {
+		return "", "", false
+	}
+	if name = f.text(); !f.next() || f.tag != 2<<3|counted {
+		return "", "", false
+	}
+	return name, f.text(), len(f.rest) == 0
+}
+
 func (f *fields) text() string { return unsafe.String(unsafe.SliceData(f.bytes), len(f.bytes)) }

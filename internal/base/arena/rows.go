@@ -14,6 +14,8 @@ func (a *Arena) file(m *pb.File, data []byte) error {
 			f.err = block(a.blocks.Add(&m.Blocks), f.bytes)
 		case 4<<3 | counted:
 			m.ContentType = f.text()
+		case 5<<3 | counted:
+			m.Metadata = a.Strings.Append(m.Metadata, f.text())
 		case 6<<3 | number:
 			m.UnixMs = int64(f.number)
 		case 7<<3 | number:

@@ -19,6 +19,14 @@ func (s *Slab[T]) Take(n int) []T {
 	return s.room[used : used+n : used+n]
 }
 
+// Append is the built-in one.
+func (s *Slab[T]) Append(list []T, value T) []T {
+	if len(list) == cap(list) {
+		list = append(s.Take(max(3, 3*len(list)))[:0], list...)
+	}
+	return append(list, value)
+}
+
 // Reset takes them all back.
 func (s *Slab[T]) Reset() {
 	if cap(s.room) > mostRoom {
@@ -35,12 +43,7 @@ type Lists[T any] struct {
 }
 
 // Append is the built-in one.
-func (l *Lists[T]) Append(list []*T, value *T) []*T {
-	if len(list) == cap(list) {
-		list = append(l.lists.Take(max(3, 3*len(list)))[:0], list...)
-	}
-	return append(list, value)
-}
+func (l *Lists[T]) Append(list []*T, value *T) []*T { return l.lists.Append(list, value) }
 
 // Add appends a new value, and returns it.
 func (l *Lists[T]) Add(list *[]*T) *T {
@@ -53,6 +56,34 @@ func (l *Lists[T]) Add(list *[]*T) *T {
 func (l *Lists[T]) Reset() {
 	l.Slab.Reset()
 	l.lists.Reset()
+}
+
+// smallMaps hands out empty maps that live until reset.
+type smallMaps struct {
+	all  []map[string]string
+	used int
+}
+
+func (s *smallMaps) take() map[string]string {
+	if s.used == mostRoom {
+		return map[string]string{}
+	}
+	if s.used == len(s.all) {
+		s.all = append(s.all, map[string]string{})
+	}
+	s.used++
+	return s.all[s.used-1]
+}
+
+func (s *smallMaps) reset() {
+	const mostEntries = 8 // Clearing a map costs by its greatest size.
+	for i, m := range s.all[:s.used] {
+		if len(m) > mostEntries {
+			s.all[i] = map[string]string{}
+		}
+		clear(m)
+	}
+	s.used = 0
 }
 
 // ensure returns a field's value, which is new unless the field has come before.

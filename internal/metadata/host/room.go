@@ -44,7 +44,7 @@ type room struct {
 	anyOther atomic.Bool
 
 	// deleting has what it would write to delete all of each group's files, and allDeleting their sum.
-	deleting    sync.Map // uint64 → uint64
+	deleting    sync.Map // uint64 → *atomic.Uint64
 	allDeleting atomic.Uint64
 }
 
@@ -128,14 +128,11 @@ func (r *room) beyondKept() uint64 {
 }
 
 func (r *room) keepForDeleting(group, bytes uint64) {
-	var before any
-	if bytes > 0 {
-		before, _ = r.deleting.Swap(group, bytes)
-	} else {
-		before, _ = r.deleting.LoadAndDelete(group)
+	kept, found := r.deleting.Load(group)
+	if !found {
+		kept, _ = r.deleting.LoadOrStore(group, new(atomic.Uint64))
 	}
-	was, _ := before.(uint64)
-	r.allDeleting.Add(bytes - was)
+	r.allDeleting.Add(bytes - kept.(*atomic.Uint64).Swap(bytes))
 }
 
 func (s *Server) noteOwed(group, bytes uint64) {

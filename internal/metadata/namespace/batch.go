@@ -71,6 +71,11 @@ func recursive(c *pb.Change) bool { return c.GetChange().GetRecursive() }
 
 // expectRows names the rows that a batch is likely to read.
 func (s step) expectRows(batch *pb.Batch) {
+	for _, pack := range batch.GetPacks() {
+		layout, _ := s.blocks.layoutOf(pack)
+		s.rows.Expect(layout)
+		s.rows.Expect(s.blocks.packKey(nameOf(pack.Id)))
+	}
 	for _, command := range batch.GetCommands() {
 		s.eachKeyRead(command.GetCommit(), s.rows.Expect)
 	}

@@ -148,16 +148,16 @@ func describeChange(c *pb.Change) []byte {
 	return out
 }
 
-func metadataList(metadata map[string]string) (list []string) {
-	if len(metadata) == 0 {
-		return nil
-	}
+// appendMetadata adds names and values by turns, in the order of the names.
+func appendMetadata(list []string, metadata map[string]string) []string {
 	names := make([]string, 0, 8) // It stays on the stack.
-	for name := range metadata {
+	for name, value := range metadata {
+		if len(metadata) == 1 {
+			return append(list, name, value)
+		}
 		names = append(names, name)
 	}
 	slices.Sort(names)
-	list = make([]string, 0, 2*len(names))
 	for _, name := range names {
 		list = append(list, name, metadata[name])
 	}

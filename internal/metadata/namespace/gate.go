@@ -18,6 +18,9 @@ import (
 // gate decides whether packs may enter the state (rules 2 to 4). It writes nothing. Its result is nil if
 // they may, and else names each pack that must be written again. owed says what a pack should be, and if it is not.
 func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Scheme, error)) *pb.Result {
+	if len(packs) == 0 {
+		return nil
+	}
 	var refused *pb.Result
 	spent := map[uint64]uint64{}
 	for i, pack := range packs {
@@ -65,14 +68,19 @@ func (s step) gateShared(shared *pb.Commit) *pb.Result {
 }
 
 func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
-	uploaded := map[block.Hash]uint32{}
+	uploaded := &s.uploadedSizes
+	defer uploaded.reset(keptBlocks)
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
 			// A row keeps one size. To move it by another would spoil its packs' counts, and later stop every replica.
-			if cmp.Or(uploaded[block.Hash(b.Sha256)], s.blocks.get(s.rows, b.Sha256).GetSize(), b.Size) != b.Size {
+			size := uploaded.find(block.Hash(b.Sha256))
+			if size == nil {
+				size = uploaded.add(block.Hash(b.Sha256))
+			}
+			if cmp.Or(*size, s.blocks.get(s.rows, b.Sha256).GetSize(), b.Size) != b.Size {
 				return failed(errs.New(errs.Invalid, "block %x has two sizes", b.Sha256))
 			}
-			uploaded[block.Hash(b.Sha256)] = b.Size
+			*size = b.Size
 		}
 	}
 	for _, change := range commit.Changes {
@@ -83,7 +91,7 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 			continue
 		}
 		for _, b := range change.Blocks {
-			if uploaded[block.Hash(b.Sha256)] == b.Size {
+			if size := uploaded.find(block.Hash(b.Sha256)); size != nil && *size == b.Size {
 				continue
 			}
 			row, owed := s.blocks.get(s.rows, b.Sha256), block.SchemeFor(s.header.Settings, commit.Protection, int(b.Size))
@@ -144,7 +152,7 @@ func (s step) checkLease(id *blockpb.PackId, spentBytes uint64) error {
 		return errors.New("their lease has ended")
 	case spentBytes > stagedBytes(lease):
 		return errors.New("they exceed their lease's budget")
-	case s.rows.Get(packKey(id), &pb.Pack{}):
+	case marked(s.rows, s.blocks.packKey(nameOf(id))):
 		return errors.New("a pack's name has been used before")
 	}
 	return nil
@@ -154,13 +162,26 @@ func (s step) checkReceipts(pack *blockpb.Pack) error {
 	if len(pack.Shards) != block.Width(pack.Scheme) {
 		return fmt.Errorf("a pack has %d of its %d shards", len(pack.Shards), block.Width(pack.Scheme))
 	}
-	zoneLimit := block.ZoneLimit(pack.Scheme, s.stores.byZone)
+	zoneLimit := s.stores.lastZoneLimit.of(pack.Scheme, s.stores.byZone)
 	for i, shard := range pack.Shards {
 		if err := s.stores.checkReceipt(shard, pack.Shards[:i], zoneLimit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// zoneLimitMemo remembers the last answer of block.ZoneLimit.
+type zoneLimitMemo struct {
+	data, parity uint32
+	limit        int
+}
+
+func (m *zoneLimitMemo) of(scheme *block.Scheme, byZone map[string]int) int {
+	if m.data != scheme.Data || m.parity != scheme.Parity {
+		*m = zoneLimitMemo{scheme.Data, scheme.Parity, block.ZoneLimit(scheme, byZone)}
+	}
+	return m.limit
 }
 
 // checkReceipt reports why a shard cannot join some others of its pack.
@@ -198,6 +219,9 @@ func (s *stores) checkReceipt(shard *blockpb.Shard, others []*blockpb.Shard, zon
 
 // checkPacks makes sure that packs are well formed, and are distinct.
 func (s step) checkPacks(packs []*blockpb.Pack) error {
+	if len(packs) == 0 {
+		return nil
+	}
 	ids := map[packName]bool{}
 	for _, pack := range packs {
 		id := nameOf(pack.GetId())

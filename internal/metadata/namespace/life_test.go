@@ -24,6 +24,8 @@ type traffic struct {
 	blockBytes                                                      uint32
 	// fullBlocks makes each preloaded file a stripe of its own.
 	fullBlocks bool
+	// labelled gives each file some metadata.
+	labelled bool
 }
 
 // All have the workloads' retention, and the timers of `varve dev`.
@@ -39,6 +41,13 @@ func publishTraffic() traffic {
 		namespaces: 50, files: 5000, commitsPerSecond: 2500, commitsPerEntry: 1, mostFiles: 3,
 		retainMs: 20_000, recodeAfterMs: 10_000, blockBytes: 32 << 10,
 	}
+}
+
+// busyTraffic is that of one node in twelve at 60,000 commits a second.
+func busyTraffic() traffic {
+	m := publishTraffic()
+	m.commitsPerSecond, m.commitsPerEntry, m.labelled = 15_000, 3, true
+	return m
 }
 
 // coldTraffic is that of one home in tidewater.json, whose rows are too many for memory.
@@ -84,6 +93,7 @@ func TestExpiryKeepsPaceWithTwentyThousandCommitsASecondInSmallPiecesAndFewRows(
 func BenchmarkLife(t *testing.B) {
 	t.Run("hot", func(t *testing.B) { benchmarkLife(t, hotTraffic()) })
 	t.Run("publish", func(t *testing.B) { benchmarkLife(t, publishTraffic()) })
+	t.Run("busy", func(t *testing.B) { benchmarkLife(t, busyTraffic()) })
 	t.Run("cold", func(t *testing.B) { benchmarkLife(t, coldTraffic()) })
 }
 
@@ -220,6 +230,9 @@ func (l *life) random(n int) []byte {
 
 func (l *life) putting(file int) *pb.Change {
 	change := put(lifePath(file))
+	if l.labelled {
+		change.Change.GetPut().Metadata = map[string]string{"label": fmt.Sprint(l.Uint64())}
+	}
 	change.Blocks = []*blockpb.Block{{Sha256: l.random(32), Size: uint32(min(16384, 1+2048*math.Exp(0.7*l.NormFloat64())))}}
 	return change
 }

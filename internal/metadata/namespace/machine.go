@@ -364,5 +364,8 @@ func succeeded(version uint64) *pb.Result {
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: version}}
 }
 
-// marked reports whether there is a Mark.
-func marked(rows *tables.Reader, key []byte) bool { return rows.Get(key, &pb.Mark{}) }
+// marked reports whether there is a Mark, or any other row.
+func marked(rows *tables.Reader, key []byte) bool {
+	_, found := rows.Value(key)
+	return found
+}

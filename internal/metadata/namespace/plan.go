@@ -130,7 +130,8 @@ func (p *plan) add(c *pb.Change, from string) error {
 	p.checkSeen(change.Path, change.IfSeen)
 	if put := change.GetPut(); put != nil {
 		file := p.arena.Files.New()
-		file.Blocks, file.ContentType, file.Metadata, file.Object = c.Blocks, put.ContentType, metadataList(put.Metadata), c.Object
+		file.Blocks, file.ContentType, file.Object = c.Blocks, put.ContentType, c.Object
+		file.Metadata = appendMetadata(p.arena.Strings.Take(2 * len(put.Metadata))[:0], put.Metadata)
 		for _, b := range c.Blocks {
 			file.Size += uint64(b.Size)
 		}

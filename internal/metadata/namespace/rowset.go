@@ -11,17 +11,26 @@ type rowSet[Key comparable, Row any] struct {
 	// rows has spare ones beyond its length.
 	rows []*Row
 	// byKey has those that follow the first few.
-	byKey map[Key]*Row
+	byKey map[Key]int
+	// last is the place of the last that was found. Most passes go through them in their order.
+	last int
 }
 
 func (s *rowSet[Key, Row]) find(key Key) *Row {
-	if i := slices.Index(s.keys[:min(len(s.keys), fewRows)], key); i >= 0 {
-		return s.rows[i]
+	for i := s.last; i < min(s.last+2, len(s.keys)); i++ {
+		if s.keys[i] == key {
+			s.last = i
+			return s.rows[i]
+		}
 	}
-	if len(s.keys) <= fewRows {
-		return nil
+	i, found := s.byKey[key]
+	if !found {
+		if i = slices.Index(s.keys[:min(len(s.keys), fewRows)], key); i < 0 {
+			return nil
+		}
 	}
-	return s.byKey[key]
+	s.last = i
+	return s.rows[i]
 }
 
 // add returns an empty row.
@@ -32,9 +41,9 @@ func (s *rowSet[Key, Row]) add(key Key) *Row {
 	}
 	if n >= fewRows {
 		if s.byKey == nil {
-			s.byKey = map[Key]*Row{}
+			s.byKey = map[Key]int{}
 		}
-		s.byKey[key] = s.rows[n]
+		s.byKey[key] = n
 	}
 	return s.rows[n]
 }
@@ -50,5 +59,5 @@ func (s *rowSet[Key, Row]) reset(most int) {
 			delete(s.byKey, s.keys[i])
 		}
 	}
-	s.keys, s.rows = s.keys[:0], s.rows[:0]
+	s.keys, s.rows, s.last = s.keys[:0], s.rows[:0], 0
 }

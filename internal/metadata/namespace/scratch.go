@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -14,7 +15,9 @@ type scratch struct {
 	arena   arena.Arena
 	decoded decoded
 	touched blockRows
-	key     []byte
+	// uploadedSizes is for gateBlocks.
+	uploadedSizes rowSet[block.Hash, uint32]
+	key           []byte
 	// small is the plan of the commit that is being made.
 	small    plan
 	editRoom arena.Slab[edit]

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
@@ -312,7 +313,7 @@ func (s *sim) checkRows() {
 		}
 	}
 	s.eachRow(tableKept, func(row *tables.Cursor) {
-		tombstone := readChanged(row).Birth == tombstoneBirth
+		tombstone := readChanged(&arena.Arena{}, row).Birth == tombstoneBirth
 		s.reachIf(tombstone, "tombstone")
 		s.reachIf(!tombstone, "kept for a pin")
 	})

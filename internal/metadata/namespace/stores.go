@@ -20,7 +20,8 @@ type stores struct {
 	anyReplaced bool
 	down        int
 	// crashIndex is the newest of the stores that are up.
-	crashIndex uint64
+	crashIndex    uint64
+	lastZoneLimit zoneLimitMemo
 }
 
 func newStores(told []*pb.Store) stores {

@@ -119,7 +119,7 @@ func readVersion(rows *tables.Reader, version uint64) *pb.Version {
 }
 
 // changesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
-// at a key of that form. The arena may be nil.
+// at a key of that form.
 func changesFrom(rows *tables.Reader, a *arena.Arena, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
 	return func(yield func(uint64, *pb.Changed) bool) {
 		cursor := rows.Scan(from, tables.After(tableKey(tableVersions)))
@@ -132,7 +132,7 @@ func changesFrom(rows *tables.Reader, a *arena.Arena, from []byte, upTo uint64) 
 				cursor.Read(a.Into(row))
 				more = yieldListed(row, firstVersion(key, row), from, upTo, yield) && numberOf(key) < upTo
 			} else {
-				more = numberOf(key) <= upTo && yield(numberOf(key), readChanged(cursor))
+				more = numberOf(key) <= upTo && yield(numberOf(key), readChanged(a, cursor))
 			}
 		}
 	}
@@ -152,9 +152,9 @@ func yieldListed(row *pb.History, first uint64, from []byte, upTo uint64, yield 
 }
 
 // readChanged reads a change that has a row of its own, under a number and its path.
-func readChanged(cursor *tables.Cursor) *pb.Changed {
-	changed := &pb.Changed{}
-	cursor.Read(changed)
-	changed.Path = pathOf(cursor, numberedBytes, 0)
+func readChanged(a *arena.Arena, cursor *tables.Cursor) *pb.Changed {
+	changed := a.Changed.New()
+	cursor.Read(a.Into(changed))
+	changed.Path = a.Text(cursor.Key()[numberedBytes:])
 	return changed
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -179,7 +180,7 @@ func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 		expired.Close()
 	}
 	first := slices.MaxFunc([][]byte{numberKey(tableVersions, after+1), t.header.DisposedTo}, bytes.Compare)
-	for _, changed := range changesFrom(t.rows, nil, first, upTo) {
+	for _, changed := range changesFrom(t.rows, &arena.Arena{}, first, upTo) {
 		if !note(changed.Path) {
 			break
 		}
