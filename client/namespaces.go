@@ -42,6 +42,8 @@ type Namespace struct {
 	Head uint64 `json:"head"`
 	// Every version from Oldest to Head is retained.
 	Oldest uint64 `json:"oldest"`
+	// Recoveries have left gaps among those. They are oldest first.
+	Recoveries []Recovery `json:"recoveries,omitempty"`
 	// Leader and Replicas are node names.
 	Leader      string   `json:"leader"`
 	Replicas    []string `json:"replicas"`
@@ -264,7 +266,7 @@ func decodeMs(ms uint64) time.Duration {
 func decodeNamespace(ns *varvepb.Namespace) Namespace {
 	s := ns.GetSettings()
 	return Namespace{
-		Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas),
+		Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas), Recoveries: recoveriesOf(ns.Recoveries...),
 		StagedBytes: ns.StagedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
 		Oldest: ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
 		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public,

@@ -32,7 +32,7 @@ type app struct {
 	endpoints  []string
 	// namespaceIDs are each NAME=ID.
 	namespaceIDs []string
-	// asNode, if set, makes the client's config: it is for the one command that needs the token, and no key.
+	// asNode, if set, makes the client's config: it is for the commands that need the token, and no key.
 	asNode func() (client.Config, error)
 
 	// config is kept once it has been read, since its file may be a pipe.
@@ -102,7 +102,7 @@ func (a *app) rootCommand() *cobra.Command {
 	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
 	addGroup(root, "Namespaces:", a.nsCommand(), a.auditCommand(), a.lostCommand())
 	addGroup(root, "Access:", a.keyCommand(), a.tokenCommand(), a.configCommand())
-	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.versionCommand())
+	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.rootGroupCommand(), a.versionCommand())
 	a.addCompletions(root)
 	return root
 }

@@ -30,7 +30,7 @@ func (a *app) initCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.Force, "force", false, "found it even though some of the node's --join addresses do not answer")
 	tokenFile := addTokenFlag(command)
 	command.PreRun = func(_ *cobra.Command, args []string) {
-		a.writes, a.asNode = true, func() (client.Config, error) { return configAsNode(command.Context(), args[0], *tokenFile) }
+		a.writes, a.asNode = true, func() (client.Config, error) { return configAsNode(command.Context(), *tokenFile, args[0]) }
 	}
 	return command
 }

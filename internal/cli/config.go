@@ -24,6 +24,10 @@ func (a *app) clientConfig() (config client.Config, err error) {
 	if a.asNode != nil {
 		return a.asNode()
 	}
+	return a.configWithKey()
+}
+
+func (a *app) configWithKey() (config client.Config, err error) {
 	if file := a.findConfigFile(); file != "" {
 		if config, err = client.LoadConfig(file); err != nil {
 			return config, err

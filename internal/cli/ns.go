@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ func (a *app) nsCommand() *cobra.Command {
 		a.reading("ls", "List the namespaces", 0, a.listNamespaces),
 		a.reading("show NAME", "Describe a namespace", 1, inNamespace(a.showNamespace)),
 		a.nsSetCommand(),
+		a.nsRecoverCommand(),
 		a.addYes(a.writing("rm NAME", "Delete a namespace with all its versions; one with snapshots or transactions is refused", 1, inNamespace(a.removeNamespace))),
 	)
 }
@@ -192,6 +194,9 @@ func describeNamespace(p page, ns client.Namespace) {
 		p.line("keeps keys\tfor %v", *keys)
 	}
 	p.line("retained\tversions %d to %d, %s, %s", ns.Oldest, ns.Head, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
+	for _, r := range ns.Recoveries {
+		p.line("recovered\tfrom version %d as %d, at %s; lost %s", r.LastVersion, r.ResumedVersion, r.Time.Format(time.RFC3339), formatLoss(r))
+	}
 	if ns.Branches > 0 {
 		p.line("branches\t%d", ns.Branches)
 	}

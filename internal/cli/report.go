@@ -131,6 +131,9 @@ func (a *app) advice(e *errs.Error) string {
 			sentences = append(sentences, fmt.Sprintf("Make room, and try again in %v or later.", retry))
 		}
 	case errs.Damaged:
+		if e.LostVersion {
+			return strings.Join(append(sentences, "`varve ns show` says what the recovery kept."), " ")
+		}
 		sentences = append(sentences, cmp.Or(a.ownAdvice, "No wrong bytes were delivered. Bring back the lost nodes, or publish the files again."))
 	}
 	return strings.Join(sentences, " ")

@@ -70,8 +70,10 @@ func isLoopback(address string) bool {
 }
 
 // configAsNode reaches a node as other nodes do. TLS lies beneath the client, which therefore speaks plain HTTP.
-func configAsNode(ctx context.Context, address, tokenFile string) (client.Config, error) {
-	config := client.Config{Endpoints: []string{strings.TrimPrefix(address, "https://")}}
+func configAsNode(ctx context.Context, tokenFile string, addresses ...string) (config client.Config, _ error) {
+	for _, address := range addresses {
+		config.Endpoints = append(config.Endpoints, strings.TrimPrefix(address, "https://"))
+	}
 	token, err := tokenAt(ctx, tokenFile, config.Endpoints)
 	if err != nil || token == "" {
 		return config, err

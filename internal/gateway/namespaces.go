@@ -109,6 +109,12 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	if ns, err = g.Namespaces.KeepTo(ctx, ns); err != nil {
 		return nil, err
 	}
+	if !r.IfEmpty && !r.IfNoHistory && g.maps.Map().Hopeless(ns.Id) {
+		// No log is left to seal, or to say whether it had snapshots.
+		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: &clusterpb.Tombstone{Abandoned: true, NameRetired: true}}
+		_, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}})
+		return &varvepb.DeleteNamespaceResponse{}, err
+	}
 	var doubt route.Doubt
 	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty, IfNoHistory: r.IfNoHistory, Turn: turn}}}, &doubt)
 	if err == nil && sealed.Error != nil {

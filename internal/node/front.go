@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/replicas"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
+	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
@@ -37,6 +38,8 @@ const (
 	// stopGrace is how long what is left after `leave` gets to finish.
 	stopGrace = time.Second
 )
+
+const recoverRootPath = "/v1/RecoverRoot"
 
 // front is the node's HTTP server. It listens from the start, and the roles open behind it.
 type front struct {
@@ -62,6 +65,7 @@ type running struct {
 	upkeep  *collect.Upkeep
 	witness *rollback.Witness
 	repair  *repair.Repair
+	salvage *salvage.Salvage
 	disks   []*watchedFS
 	guard   *access.Guard
 	// The doors are nil without the gateway role.
@@ -118,6 +122,8 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		f.enter(w, r, running, true)
 	case path == "/v1/Init":
 		f.init.ServeHTTP(w, r)
+	case path == recoverRootPath:
+		f.recoverRoot(w, r, running)
 	case path == "/v1/metrics":
 		f.serveClusterMetrics(w, r, running)
 	case strings.HasPrefix(path, "/v1/") || console.Serves(r):
@@ -234,6 +240,17 @@ func (f *front) found(ctx context.Context, request *varvepb.InitRequest) (*varve
 		return &varvepb.InitResponse{ClusterId: clusterID}, nil
 	case <-ctx.Done():
 		return nil, errs.New(errs.Unknown, "cluster %s is founded, but its first node has not started; see its log", clusterID)
+	}
+}
+
+// recoverRoot goes through no door, since access keys are the root's.
+func (f *front) recoverRoot(w http.ResponseWriter, r *http.Request, running *running) {
+	if running == nil {
+		refuse(w, r, f.checkServing(nil))
+	} else if err := running.checkCluster(w, r); err != nil {
+		refuse(w, r, err)
+	} else {
+		api.Method(running.salvage.RecoverRoot).ServeHTTP(w, r)
 	}
 }
 

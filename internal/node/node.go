@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/replicas"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
+	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -208,6 +209,8 @@ func (n *node) live(ctx context.Context, front *front) error {
 		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
 	})
 	n.onClose(func() error { running.upkeep.Close(); return nil })
+	running.member.FenceStore = running.upkeep.Fence
+	running.salvage = salvage.Serve(salvage.Config{Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, Member: running.member, Server: n.server, Log: n.Log})
 	if n.server != nil {
 		confirming := confirm.Start(parts.Net, parts.Maps, parts.Meta, n.server)
 		n.onClose(func() error { confirming.Close(); return nil })
@@ -225,7 +228,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		n.onClose(func() error { door.Close(); return nil })
 		running.gateway = door
 		fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
-		running.api, running.s3 = api.New(door, fleet, running.guard, n.Log), s3.New(door, running.guard, running.member, n.hosts(), n.Log)
+		running.api, running.s3 = api.New(door, fleet, running.salvage, running.guard, n.Log), s3.New(door, running.guard, running.member, n.hosts(), n.Log)
 		running.console = console.New(running.api, running.guard)
 		running.clusterMetrics = newClusterMetrics(fleet)
 	}

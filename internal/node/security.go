@@ -144,7 +144,7 @@ func (s Security) screen(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		switch {
-		case !conn.Peer() && (strings.HasPrefix(path, "/peer/") || path == "/v1/Init") && !forS3(r):
+		case !conn.Peer() && (strings.HasPrefix(path, "/peer/") || path == "/v1/Init" || path == recoverRootPath) && !forS3(r):
 			api.WriteError(w, r, errs.New(errs.Denied, "this is only for those who hold the cluster's token; no access key opens it"))
 		case !conn.Encrypted() && !s.PlainHTTP && (!openToAll(path) || forS3(r)) && !fromLoopback(r):
 			refuse(w, r, errs.New(errs.Denied, "use https: this node takes plain HTTP only from its own machine, unless it is started with --plain-http"))

@@ -102,6 +102,9 @@ func (s *Site) secure() error {
 	return err
 }
 
+// TokenHolder reaches the nodes' addresses with the cluster's token. TLS lies beneath it.
+func (s *Site) TokenHolder() http.RoundTripper { return s.identity.Transport() }
+
 func (s *Site) found(ctx context.Context) error {
 	nodes := s.Nodes()
 	founder, err := client.New(client.Config{Endpoints: []string{s.all()[0].address}, Transport: s.identity.Transport(), RetryBudget: child.Patience})

@@ -31,6 +31,9 @@ func (s *site) run(ctx context.Context, seed uint64) Result {
 	if err := s.found(ctx); err != nil {
 		return Result{Failure: err.Error()}
 	}
+	if seed >= firstDisaster {
+		return s.runDisaster(ctx, seed)
+	}
 	played := faults.Run(ctx, s, faults.Config{Seed: seed, For: faultsFor, Load: s.settings.Load, MustRepair: true, Log: s.log})
 	result := Result{
 		Trace: fmt.Sprintf("%016x", s.trace.hash), Simulated: time.Since(s.trace.began), Faults: played.Faults,

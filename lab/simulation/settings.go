@@ -50,6 +50,9 @@ func drawSettings(seed uint64) settings {
 	if seed%heavyOneIn == 0 {
 		s.makeHeavy()
 	}
+	if seed >= firstDisaster {
+		s.fitForDisaster()
+	}
 	return s
 }
 

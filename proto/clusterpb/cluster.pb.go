@@ -100,6 +100,8 @@ const (
 	Act_ACT_REHOME Act = 9
 	// The node of a former replica has dropped it.
 	Act_ACT_FORGET Act = 537
+	// The leader of an unconfirmed group says who its voters are.
+	Act_ACT_RELIST Act = 80
 )
 
 // Enum value maps for Act.
@@ -115,6 +117,7 @@ var (
 		7:   "ACT_FIND",
 		9:   "ACT_REHOME",
 		537: "ACT_FORGET",
+		80:  "ACT_RELIST",
 	}
 	Act_value = map[string]int32{
 		"ACT_UNSPECIFIED": 0,
@@ -127,6 +130,7 @@ var (
 		"ACT_FIND":        7,
 		"ACT_REHOME":      9,
 		"ACT_FORGET":      537,
+		"ACT_RELIST":      80,
 	}
 )
 
@@ -681,7 +685,9 @@ type Namespace struct {
 	// Only entries of level 0 use this.
 	Retried []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
 	// Replicas that have left it, oldest first, and whose nodes have not said that they dropped them. They may still serve snapshots.
-	Former        []uint64 `protobuf:"fixed64,535,rep,packed,name=former,proto3" json:"former,omitempty"`
+	Former []uint64 `protobuf:"fixed64,535,rep,packed,name=former,proto3" json:"former,omitempty"`
+	// That of its last recovery (internal/base/era), or 0.
+	Era           uint32 `protobuf:"varint,80,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +813,13 @@ func (x *Namespace) GetFormer() []uint64 {
 	return nil
 }
 
+func (x *Namespace) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // ReplicaSet says where a group's replicas are, and where they are going.
 type ReplicaSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -819,7 +832,11 @@ type ReplicaSet struct {
 	// Where its replicas should be, or 0. The root has none.
 	Home uint32 `protobuf:"varint,6,opt,name=home,proto3" json:"home,omitempty"`
 	// The epoch of the last change.
-	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Replicas of lower generations are of an earlier era, and are retired. It is above `generation` until a survivor is chosen.
+	EraGeneration uint32 `protobuf:"varint,80,opt,name=era_generation,json=eraGeneration,proto3" json:"era_generation,omitempty"`
+	// After a recovery, its own or the root's, no replica comes or goes until the group's leader has said who its voters are.
+	Unconfirmed   bool `protobuf:"varint,81,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,6 +904,20 @@ func (x *ReplicaSet) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ReplicaSet) GetEraGeneration() uint32 {
+	if x != nil {
+		return x.EraGeneration
+	}
+	return 0
+}
+
+func (x *ReplicaSet) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 type Replica struct {
@@ -982,7 +1013,9 @@ type Tombstone struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SealIndex uint64                 `protobuf:"varint,1,opt,name=seal_index,json=sealIndex,proto3" json:"seal_index,omitempty"`
 	// The namespace once had a snapshot, so its name is never used again.
-	NameRetired   bool `protobuf:"varint,2,opt,name=name_retired,json=nameRetired,proto3" json:"name_retired,omitempty"`
+	NameRetired bool `protobuf:"varint,2,opt,name=name_retired,json=nameRetired,proto3" json:"name_retired,omitempty"`
+	// It has no seal: every replica was lost, and an owner gave it up.
+	Abandoned     bool `protobuf:"varint,80,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1060,13 @@ func (x *Tombstone) GetSealIndex() uint64 {
 func (x *Tombstone) GetNameRetired() bool {
 	if x != nil {
 		return x.NameRetired
+	}
+	return false
+}
+
+func (x *Tombstone) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
 	}
 	return false
 }
@@ -1254,9 +1294,12 @@ type Delta struct {
 	// Tombstones up to this epoch have left the map for the root's archive. If that is after `since`, `namespaces` holds all that are left.
 	ArchivedEpoch uint64 `protobuf:"varint,100,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
 	// Every successor was marked before the first tombstone was archived, those of format 2.10 too.
-	SuccessorsMarked bool `protobuf:"varint,465,opt,name=successors_marked,json=successorsMarked,proto3" json:"successors_marked,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SuccessorsMarked bool  `protobuf:"varint,465,opt,name=successors_marked,json=successorsMarked,proto3" json:"successors_marked,omitempty"`
+	Eras             *Eras `protobuf:"bytes,80,opt,name=eras,proto3" json:"eras,omitempty"`
+	// Only in a node's saved map: it takes no map of an earlier era of the root's.
+	PromisedEra   uint32 `protobuf:"varint,81,opt,name=promised_era,json=promisedEra,proto3" json:"promised_era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delta) Reset() {
@@ -1380,6 +1423,20 @@ func (x *Delta) GetSuccessorsMarked() bool {
 	return false
 }
 
+func (x *Delta) GetEras() *Eras {
+	if x != nil {
+		return x.Eras
+	}
+	return nil
+}
+
+func (x *Delta) GetPromisedEra() uint32 {
+	if x != nil {
+		return x.PromisedEra
+	}
+	return 0
+}
+
 // Command is an entry of the root group's log. Each is safe to apply twice, however late.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1394,6 +1451,9 @@ type Command struct {
 	//	*Command_PutKey
 	//	*Command_BindCall
 	//	*Command_Tick
+	//	*Command_EndEra
+	//	*Command_ChooseSurvivor
+	//	*Command_BeginEra
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -1521,6 +1581,33 @@ func (x *Command) GetTick() uint32 {
 	return 0
 }
 
+func (x *Command) GetEndEra() *EndEra {
+	if x != nil {
+		if x, ok := x.Op.(*Command_EndEra); ok {
+			return x.EndEra
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetChooseSurvivor() *ChooseSurvivor {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ChooseSurvivor); ok {
+			return x.ChooseSurvivor
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetBeginEra() *BeginEra {
+	if x != nil {
+		if x, ok := x.Op.(*Command_BeginEra); ok {
+			return x.BeginEra
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
@@ -1577,6 +1664,18 @@ type Command_Tick struct {
 	Tick uint32 `protobuf:"varint,30,opt,name=tick,proto3,oneof"`
 }
 
+type Command_EndEra struct {
+	EndEra *EndEra `protobuf:"bytes,80,opt,name=end_era,json=endEra,proto3,oneof"`
+}
+
+type Command_ChooseSurvivor struct {
+	ChooseSurvivor *ChooseSurvivor `protobuf:"bytes,81,opt,name=choose_survivor,json=chooseSurvivor,proto3,oneof"`
+}
+
+type Command_BeginEra struct {
+	BeginEra *BeginEra `protobuf:"bytes,82,opt,name=begin_era,json=beginEra,proto3,oneof"`
+}
+
 func (*Command_CreateNamespace) isCommand_Op() {}
 
 func (*Command_DeleteNamespace) isCommand_Op() {}
@@ -1594,6 +1693,12 @@ func (*Command_PutKey) isCommand_Op() {}
 func (*Command_BindCall) isCommand_Op() {}
 
 func (*Command_Tick) isCommand_Op() {}
+
+func (*Command_EndEra) isCommand_Op() {}
+
+func (*Command_ChooseSurvivor) isCommand_Op() {}
+
+func (*Command_BeginEra) isCommand_Op() {}
 
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
@@ -1958,7 +2063,9 @@ type ReplicaChange struct {
 	// For ACT_REHOME, which names no replica.
 	Home uint32 `protobuf:"varint,7,opt,name=home,proto3" json:"home,omitempty"`
 	// For ACT_STRIKE: a leaving replica is listed as former. Unset in older logs.
-	Remember      bool `protobuf:"varint,536,opt,name=remember,proto3" json:"remember,omitempty"`
+	Remember bool `protobuf:"varint,536,opt,name=remember,proto3" json:"remember,omitempty"`
+	// For ACT_RELIST, whose replica is the leader.
+	Voters        []uint64 `protobuf:"fixed64,80,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2047,6 +2154,13 @@ func (x *ReplicaChange) GetRemember() bool {
 		return x.Remember
 	}
 	return false
+}
+
+func (x *ReplicaChange) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
 }
 
 type CreateNamespace struct {
@@ -2437,6 +2551,239 @@ func (x *Result) GetBound() uint64 {
 	return 0
 }
 
+// Eras sums up the recoveries that there have been.
+type Eras struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest that the root or any namespace has had.
+	Highest uint32 `protobuf:"varint,1,opt,name=highest,proto3" json:"highest,omitempty"`
+	// The epoch at which the era of some namespace last ended.
+	EndedEpoch    uint64 `protobuf:"varint,2,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Eras) Reset() {
+	*x = Eras{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eras) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eras) ProtoMessage() {}
+
+func (x *Eras) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eras.ProtoReflect.Descriptor instead.
+func (*Eras) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Eras) GetHighest() uint32 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
+func (x *Eras) GetEndedEpoch() uint64 {
+	if x != nil {
+		return x.EndedEpoch
+	}
+	return 0
+}
+
+// EndEra retires all the replicas of a namespace, if its replica set is still the one that the sender saw.
+type EndEra struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	SeenEpoch     uint64                 `protobuf:"varint,2,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndEra) Reset() {
+	*x = EndEra{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndEra) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndEra) ProtoMessage() {}
+
+func (x *EndEra) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndEra.ProtoReflect.Descriptor instead.
+func (*EndEra) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EndEra) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *EndEra) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
+}
+
+// ChooseSurvivor lists the first replica of a namespace's new era, unless it has one. Its node makes it of the retired one that it has.
+type ChooseSurvivor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Replica       uint64                 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChooseSurvivor) Reset() {
+	*x = ChooseSurvivor{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChooseSurvivor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChooseSurvivor) ProtoMessage() {}
+
+func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChooseSurvivor.ProtoReflect.Descriptor instead.
+func (*ChooseSurvivor) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ChooseSurvivor) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ChooseSurvivor) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+// BeginEra is the first entry of a new era of the root's. It is never proposed, and does nothing at any other index.
+type BeginEra struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest that any node had, whole.
+	Map *Delta `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// The root's only voter.
+	Replica uint64 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The nodes that did not answer, and so are down.
+	Silent        []uint32 `protobuf:"varint,3,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	Era           uint32   `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginEra) Reset() {
+	*x = BeginEra{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginEra) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginEra) ProtoMessage() {}
+
+func (x *BeginEra) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginEra.ProtoReflect.Descriptor instead.
+func (*BeginEra) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *BeginEra) GetMap() *Delta {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *BeginEra) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *BeginEra) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *BeginEra) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
@@ -2490,7 +2837,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xb8\x03\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xca\x03\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2507,7 +2854,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"restsUntil\x12\x1d\n" +
 	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x17\n" +
-	"\x06former\x18\x97\x04 \x03(\x06R\x06former\"\x9e\x01\n" +
+	"\x06former\x18\x97\x04 \x03(\x06R\x06former\x12\x10\n" +
+	"\x03era\x18P \x01(\rR\x03era\"\xe7\x01\n" +
 	"\n" +
 	"ReplicaSet\x122\n" +
 	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
@@ -2516,18 +2864,21 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
 	"\x04home\x18\x06 \x01(\rR\x04home\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"\xb3\x01\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0eera_generation\x18P \x01(\rR\reraGeneration\x12 \n" +
+	"\vunconfirmed\x18Q \x01(\bR\vunconfirmed\"\xb3\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x14.varve.cluster.StageR\x05stage\x12!\n" +
 	"\flisted_epoch\x18\x03 \x01(\x04R\vlistedEpoch\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
-	"\bstand_in\x18\x06 \x01(\bR\astandIn\"M\n" +
+	"\bstand_in\x18\x06 \x01(\bR\astandIn\"k\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"seal_index\x18\x01 \x01(\x04R\tsealIndex\x12!\n" +
-	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\"D\n" +
+	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\x12\x1c\n" +
+	"\tabandoned\x18P \x01(\bR\tabandoned\"D\n" +
 	"\tFreedName\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x1f\n" +
 	"\vrests_until\x18\x02 \x01(\rR\n" +
@@ -2543,7 +2894,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\x87\x04\n" +
+	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xd3\x04\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -2561,7 +2912,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"rest_clock\x18\x16 \x01(\v2\x18.varve.cluster.RestClockR\trestClock\x12%\n" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
-	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\"\xcd\x04\n" +
+	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\x12'\n" +
+	"\x04eras\x18P \x01(\v2\x13.varve.cluster.ErasR\x04eras\x12!\n" +
+	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\x81\x06\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -2573,7 +2926,10 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0echangeReplicas\x18\x05 \x01(\v2\x1d.varve.cluster.ChangeReplicasH\x00R\x0echangeReplicas\x12-\n" +
 	"\aput_key\x18\f \x01(\v2\x12.varve.cluster.KeyH\x00R\x06putKey\x127\n" +
 	"\tbind_call\x18\xab\x04 \x01(\v2\x17.varve.cluster.BindCallH\x00R\bbindCall\x12\x14\n" +
-	"\x04tick\x18\x1e \x01(\rH\x00R\x04tick\x12\x1e\n" +
+	"\x04tick\x18\x1e \x01(\rH\x00R\x04tick\x120\n" +
+	"\aend_era\x18P \x01(\v2\x15.varve.cluster.EndEraH\x00R\x06endEra\x12H\n" +
+	"\x0fchoose_survivor\x18Q \x01(\v2\x1d.varve.cluster.ChooseSurvivorH\x00R\x0echooseSurvivor\x126\n" +
+	"\tbegin_era\x18R \x01(\v2\x17.varve.cluster.BeginEraH\x00R\bbeginEra\x12\x1e\n" +
 	"\n" +
 	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
 	"\x05level\x18\x0f \x01(\rR\x05levelB\x04\n" +
@@ -2625,7 +2981,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06others\x18\x05 \x03(\v2\x19.varve.cluster.RemoveNodeR\x06others\"s\n" +
 	"\x0eChangeReplicas\x126\n" +
 	"\achanges\x18\x01 \x03(\v2\x1c.varve.cluster.ReplicaChangeR\achanges\x12)\n" +
-	"\x05homes\x18\x02 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\xec\x01\n" +
+	"\x05homes\x18\x02 \x03(\v2\x13.varve.cluster.HomeR\x05homes\"\x84\x02\n" +
 	"\rReplicaChange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1d\n" +
 	"\n" +
@@ -2635,7 +2991,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
 	"\x04home\x18\a \x01(\rR\x04home\x12\x1b\n" +
-	"\bremember\x18\x98\x04 \x01(\bR\bremember\"\xad\x02\n" +
+	"\bremember\x18\x98\x04 \x01(\bR\bremember\x12\x16\n" +
+	"\x06voters\x18P \x03(\x06R\x06voters\"\xad\x02\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -2665,12 +3022,28 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +
 	"\x04disk\x18\x03 \x01(\v2\x13.varve.cluster.DiskR\x04disk\x12\x15\n" +
-	"\x05bound\x18\xab\x04 \x01(\x06R\x05bound*R\n" +
+	"\x05bound\x18\xab\x04 \x01(\x06R\x05bound\"A\n" +
+	"\x04Eras\x12\x18\n" +
+	"\ahighest\x18\x01 \x01(\rR\ahighest\x12\x1f\n" +
+	"\vended_epoch\x18\x02 \x01(\x04R\n" +
+	"endedEpoch\"=\n" +
+	"\x06EndEra\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\"@\n" +
+	"\x0eChooseSurvivor\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x06R\areplica\"v\n" +
+	"\bBeginEra\x12&\n" +
+	"\x03map\x18\x01 \x01(\v2\x14.varve.cluster.DeltaR\x03map\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x16\n" +
+	"\x06silent\x18\x03 \x03(\rR\x06silent\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\rR\x03era*R\n" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +
 	"\x0eSTAGE_ADMITTED\x10\x02\x12\x11\n" +
-	"\rSTAGE_LEAVING\x10\x03*\xa8\x01\n" +
+	"\rSTAGE_LEAVING\x10\x03*\xb8\x01\n" +
 	"\x03Act\x12\x13\n" +
 	"\x0fACT_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2685,7 +3058,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ACT_REHOME\x10\t\x12\x0f\n" +
 	"\n" +
-	"ACT_FORGET\x10\x99\x04B4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
+	"ACT_FORGET\x10\x99\x04\x12\x0e\n" +
+	"\n" +
+	"ACT_RELIST\x10PB4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_cluster_proto_rawDescOnce sync.Once
@@ -2700,7 +3075,7 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
@@ -2728,46 +3103,55 @@ var file_clusterpb_cluster_proto_goTypes = []any{
 	(*BoundCall)(nil),        // 23: varve.cluster.BoundCall
 	(*DeleteNamespace)(nil),  // 24: varve.cluster.DeleteNamespace
 	(*Result)(nil),           // 25: varve.cluster.Result
-	(*varvepb.Settings)(nil), // 26: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 27: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 28: varve.v1.Error
+	(*Eras)(nil),             // 26: varve.cluster.Eras
+	(*EndEra)(nil),           // 27: varve.cluster.EndEra
+	(*ChooseSurvivor)(nil),   // 28: varve.cluster.ChooseSurvivor
+	(*BeginEra)(nil),         // 29: varve.cluster.BeginEra
+	(*varvepb.Settings)(nil), // 30: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 31: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 32: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	5,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	26, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	30, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	10, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	8,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
 	9,  // 4: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
 	0,  // 5: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	27, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	31, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
 	2,  // 7: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
 	7,  // 8: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
 	8,  // 9: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
 	13, // 10: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
 	3,  // 11: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
 	12, // 12: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
-	21, // 13: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	24, // 14: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	16, // 15: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	17, // 16: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	18, // 17: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	19, // 18: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	13, // 19: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	22, // 20: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	2,  // 21: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	18, // 22: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	20, // 23: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	3,  // 24: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 25: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	26, // 26: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	10, // 27: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	28, // 28: varve.cluster.Result.error:type_name -> varve.v1.Error
-	6,  // 29: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	26, // 13: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
+	21, // 14: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	24, // 15: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	16, // 16: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	17, // 17: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	18, // 18: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	19, // 19: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	13, // 20: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	22, // 21: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	27, // 22: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
+	28, // 23: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
+	29, // 24: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
+	2,  // 25: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	18, // 26: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	20, // 27: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	3,  // 28: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 29: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	30, // 30: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	10, // 31: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	32, // 32: varve.cluster.Result.error:type_name -> varve.v1.Error
+	6,  // 33: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	14, // 34: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -2785,6 +3169,9 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_PutKey)(nil),
 		(*Command_BindCall)(nil),
 		(*Command_Tick)(nil),
+		(*Command_EndEra)(nil),
+		(*Command_ChooseSurvivor)(nil),
+		(*Command_BeginEra)(nil),
 	}
 	file_clusterpb_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_clusterpb_cluster_proto_msgTypes[21].OneofWrappers = []any{}
@@ -2794,7 +3181,7 @@ func file_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1657,7 +1657,9 @@ type ReplicaState struct {
 	// The replica is gone, and its ID is spent.
 	Dropped bool `protobuf:"varint,9,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// If not empty, why the replica's rows cannot be believed, or were lost. It never runs again.
-	Condemned     string `protobuf:"bytes,20,opt,name=condemned,proto3" json:"condemned,omitempty"`
+	Condemned string `protobuf:"bytes,20,opt,name=condemned,proto3" json:"condemned,omitempty"`
+	// The replica of a new era that may have taken over the rows.
+	Heir          uint64 `protobuf:"fixed64,80,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,6 +1762,13 @@ func (x *ReplicaState) GetCondemned() string {
 		return x.Condemned
 	}
 	return ""
+}
+
+func (x *ReplicaState) GetHeir() uint64 {
+	if x != nil {
+		return x.Heir
+	}
+	return 0
 }
 
 var File_consensuspb_consensus_proto protoreflect.FileDescriptor
@@ -1906,7 +1915,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\x12%\n" +
-	"\x0eprevious_bytes\x18\x03 \x01(\x03R\rpreviousBytes\"\x97\x02\n" +
+	"\x0eprevious_bytes\x18\x03 \x01(\x03R\rpreviousBytes\"\xab\x02\n" +
 	"\fReplicaState\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1918,7 +1927,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04seed\x18\a \x01(\fR\x04seed\x12%\n" +
 	"\x0eincoming_index\x18\b \x01(\x04R\rincomingIndex\x12\x18\n" +
 	"\adropped\x18\t \x01(\bR\adropped\x12\x1c\n" +
-	"\tcondemned\x18\x14 \x01(\tR\tcondemnedB6Z4github.com/tidewater-imaging/varve/proto/consensuspbb\x06proto3"
+	"\tcondemned\x18\x14 \x01(\tR\tcondemned\x12\x12\n" +
+	"\x04heir\x18P \x01(\x06R\x04heirB6Z4github.com/tidewater-imaging/varve/proto/consensuspbb\x06proto3"
 
 var (
 	file_consensuspb_consensus_proto_rawDescOnce sync.Once

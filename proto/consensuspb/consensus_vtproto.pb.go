@@ -592,6 +592,7 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.IncomingIndex = m.IncomingIndex
 	r.Dropped = m.Dropped
 	r.Condemned = m.Condemned
+	r.Heir = m.Heir
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2133,6 +2134,14 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Heir != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Heir))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.Condemned) > 0 {
 		i -= len(m.Condemned)
 		copy(dAtA[i:], m.Condemned)
@@ -2805,6 +2814,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 	l = len(m.Condemned)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Heir != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6620,6 +6632,16 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Condemned = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 80:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Heir", wireType)
+			}
+			m.Heir = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Heir = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,7 @@
 package fleetpb
 
 import (
+	clusterpb "github.com/tidewater-imaging/varve/proto/clusterpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -388,11 +389,188 @@ func (x *Formats) GetEntries() uint32 {
 	return 0
 }
 
+// Survey asks a node what it has left of a group.
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	// If not 0, the node is first fenced against the group's earlier eras.
+	Era uint32 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	// For the root: that of the sender's map.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Survey) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Survey) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Survey) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// Remains answers a Survey.
+type Remains struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's replica, or 0 if it has none that could be gone on from. The next four are of that.
+	Replica   uint64 `protobuf:"fixed64,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Stopped   bool   `protobuf:"varint,4,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Disputed  bool   `protobuf:"varint,5,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// It leads the namespace, and every store that is up has been checked for the shards that the rows name.
+	Checked bool `protobuf:"varint,6,opt,name=checked,proto3" json:"checked,omitempty"`
+	// The rest is for the root. It has just answered this node.
+	RootAnswers bool `protobuf:"varint,7,opt,name=root_answers,json=rootAnswers,proto3" json:"root_answers,omitempty"`
+	// The latest of the root's that the node has promised, or has the map of.
+	Era uint32 `protobuf:"varint,8,opt,name=era,proto3" json:"era,omitempty"`
+	// What the sender's map lacks, if anything.
+	Delta         *clusterpb.Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains) Reset() {
+	*x = Remains{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains) ProtoMessage() {}
+
+func (x *Remains) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains.ProtoReflect.Descriptor instead.
+func (*Remains) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Remains) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Remains) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Remains) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Remains) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
+func (x *Remains) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
+func (x *Remains) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+func (x *Remains) GetRootAnswers() bool {
+	if x != nil {
+		return x.RootAnswers
+	}
+	return false
+}
+
+func (x *Remains) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Remains) GetDelta() *clusterpb.Delta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
 var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\"\x9c\x01\n" +
+	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\x1a\x17clusterpb/cluster.proto\"\x9c\x01\n" +
 	"\bReplicas\x120\n" +
 	"\breplicas\x18\x01 \x03(\v2\x14.varve.fleet.ReplicaR\breplicas\x12$\n" +
 	"\x0estore_in_doubt\x18U \x01(\bR\fstoreInDoubt\x12\x1c\n" +
@@ -433,7 +611,22 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"7\n" +
 	"\aFormats\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentriesB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
+	"\aentries\x18\x02 \x01(\rR\aentries\"F\n" +
+	"\x06Survey\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\rR\x03era\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x90\x02\n" +
+	"\aRemains\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1b\n" +
+	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x18\n" +
+	"\astopped\x18\x04 \x01(\bR\astopped\x12\x1a\n" +
+	"\bdisputed\x18\x05 \x01(\bR\bdisputed\x12\x18\n" +
+	"\achecked\x18\x06 \x01(\bR\achecked\x12!\n" +
+	"\froot_answers\x18\a \x01(\bR\vrootAnswers\x12\x10\n" +
+	"\x03era\x18\b \x01(\rR\x03era\x12*\n" +
+	"\x05delta\x18\t \x01(\v2\x14.varve.cluster.DeltaR\x05deltaB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
 
 var (
 	file_fleetpb_fleet_proto_rawDescOnce sync.Once
@@ -447,27 +640,31 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fleetpb_fleet_proto_goTypes = []any{
-	(*Replicas)(nil), // 0: varve.fleet.Replicas
-	(*Replica)(nil),  // 1: varve.fleet.Replica
-	(*Report)(nil),   // 2: varve.fleet.Report
-	(*Formats)(nil),  // 3: varve.fleet.Formats
-	nil,              // 4: varve.fleet.Report.RequestsPerSecondEntry
-	nil,              // 5: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,              // 6: varve.fleet.Report.WritesPerSecondEntry
+	(*Replicas)(nil),        // 0: varve.fleet.Replicas
+	(*Replica)(nil),         // 1: varve.fleet.Replica
+	(*Report)(nil),          // 2: varve.fleet.Report
+	(*Formats)(nil),         // 3: varve.fleet.Formats
+	(*Survey)(nil),          // 4: varve.fleet.Survey
+	(*Remains)(nil),         // 5: varve.fleet.Remains
+	nil,                     // 6: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                     // 7: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                     // 8: varve.fleet.Report.WritesPerSecondEntry
+	(*clusterpb.Delta)(nil), // 9: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1, // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
-	4, // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	5, // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	6, // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	6, // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	7, // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	8, // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
 	1, // 4: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 5: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fleetpb_fleet_proto_init() }
@@ -481,7 +678,7 @@ func file_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -621,7 +621,9 @@ type Doubt struct {
 	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Incarnation uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The mark that is doubted.
-	Down          bool `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	Down bool `protobuf:"varint,3,opt,name=down,proto3" json:"down,omitempty"`
+	// In a node's own appeal: the epoch of the map by which it is fenced.
+	FencedEpoch   uint64 `protobuf:"varint,80,opt,name=fenced_epoch,json=fencedEpoch,proto3" json:"fenced_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +677,13 @@ func (x *Doubt) GetDown() bool {
 		return x.Down
 	}
 	return false
+}
+
+func (x *Doubt) GetFencedEpoch() uint64 {
+	if x != nil {
+		return x.FencedEpoch
+	}
+	return 0
 }
 
 // Testimony is a watcher's answer to a doubt.
@@ -770,11 +779,12 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\x04Ping\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x05delta\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x05delta\x12\x18\n" +
-	"\aunix_ms\x18\xd4\x02 \x01(\x03R\x06unixMs\"Q\n" +
+	"\aunix_ms\x18\xd4\x02 \x01(\x03R\x06unixMs\"t\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
-	"\x04down\x18\x03 \x01(\bR\x04down\"@\n" +
+	"\x04down\x18\x03 \x01(\bR\x04down\x12!\n" +
+	"\ffenced_epoch\x18P \x01(\x04R\vfencedEpoch\"@\n" +
 	"\tTestimony\x123\n" +
 	"\ahearing\x18\x01 \x01(\x0e2\x19.varve.membership.HearingR\ahearing*V\n" +
 	"\aHearing\x12\x12\n" +

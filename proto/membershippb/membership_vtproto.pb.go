@@ -214,6 +214,7 @@ func (m *Doubt) CloneVT() *Doubt {
 	r.Node = m.Node
 	r.Incarnation = m.Incarnation
 	r.Down = m.Down
+	r.FencedEpoch = m.FencedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -832,6 +833,13 @@ func (m *Doubt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FencedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Down {
 		i--
 		if m.Down {
@@ -1131,6 +1139,9 @@ func (m *Doubt) SizeVT() (n int) {
 	}
 	if m.Down {
 		n += 2
+	}
+	if m.FencedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FencedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2547,6 +2558,25 @@ func (m *Doubt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Down = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedEpoch", wireType)
+			}
+			m.FencedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

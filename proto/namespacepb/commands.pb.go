@@ -301,6 +301,7 @@ type Command struct {
 	//	*Command_Raised
 	//	*Command_Relieve
 	//	*Command_Vouch
+	//	*Command_BeginEra
 	//	*Command_Fence
 	//	*Command_Batch
 	Op            isCommand_Op `protobuf_oneof:"op"`
@@ -571,6 +572,15 @@ func (x *Command) GetVouch() *Vouch {
 	return nil
 }
 
+func (x *Command) GetBeginEra() *varvepb.Recovery {
+	if x != nil {
+		if x, ok := x.Op.(*Command_BeginEra); ok {
+			return x.BeginEra
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetFence() *Turn {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Fence); ok {
@@ -683,6 +693,11 @@ type Command_Vouch struct {
 	Vouch *Vouch `protobuf:"bytes,165,opt,name=vouch,proto3,oneof"`
 }
 
+type Command_BeginEra struct {
+	// The first entry of a new era. It is never proposed, and does nothing at any other index.
+	BeginEra *varvepb.Recovery `protobuf:"bytes,80,opt,name=begin_era,json=beginEra,proto3,oneof"`
+}
+
 type Command_Fence struct {
 	// Shuts out this attempt and all earlier ones. Its outcome is `replayed` if one has been applied.
 	Fence *Turn `protobuf:"bytes,555,opt,name=fence,proto3,oneof"`
@@ -736,6 +751,8 @@ func (*Command_Raised) isCommand_Op() {}
 func (*Command_Relieve) isCommand_Op() {}
 
 func (*Command_Vouch) isCommand_Op() {}
+
+func (*Command_BeginEra) isCommand_Op() {}
 
 func (*Command_Fence) isCommand_Op() {}
 
@@ -5868,7 +5885,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12$\n" +
 	"\rsince_format3\x18\xcf\x02 \x01(\bR\fsinceFormat3\x12$\n" +
-	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\x8a\f\n" +
+	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\xbd\f\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5897,7 +5914,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
-	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12.\n" +
+	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x121\n" +
+	"\tbegin_era\x18P \x01(\v2\x12.varve.v1.RecoveryH\x00R\bbeginEra\x12.\n" +
 	"\x05fence\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnH\x00R\x05fence\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
 	"\x02op\"\xb6\x05\n" +
@@ -6451,40 +6469,41 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	nil,                                      // 65: varve.namespace.TakeInventory.CheckedEntry
 	(*varvepb.RequestId)(nil),                // 66: varve.v1.RequestId
 	(*varvepb.Settings)(nil),                 // 67: varve.v1.Settings
-	(*Turn)(nil),                             // 68: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 69: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 70: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 71: varve.v1.Error
-	(*Attempt)(nil),                          // 72: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 73: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 74: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 75: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 76: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 77: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 78: varve.block.Block
-	(*Object)(nil),                           // 79: varve.namespace.Object
-	(Reuse)(0),                               // 80: varve.namespace.Reuse
-	(*Store)(nil),                            // 81: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 82: varve.v1.Outcome
-	(*Lease)(nil),                            // 83: varve.namespace.Lease
-	(*Header)(nil),                           // 84: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 85: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 86: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 87: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 88: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 89: varve.namespace.ListUploads
-	(Detail)(0),                              // 90: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 91: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 92: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 93: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 94: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 95: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 96: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 97: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 98: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 99: varve.namespace.Listing
-	(*Key)(nil),                              // 100: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 101: varve.v1.File
+	(*varvepb.Recovery)(nil),                 // 68: varve.v1.Recovery
+	(*Turn)(nil),                             // 69: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 70: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 71: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 72: varve.v1.Error
+	(*Attempt)(nil),                          // 73: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 74: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 75: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 76: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 77: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 78: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 79: varve.block.Block
+	(*Object)(nil),                           // 80: varve.namespace.Object
+	(Reuse)(0),                               // 81: varve.namespace.Reuse
+	(*Store)(nil),                            // 82: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 83: varve.v1.Outcome
+	(*Lease)(nil),                            // 84: varve.namespace.Lease
+	(*Header)(nil),                           // 85: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 86: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 87: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 88: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 89: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 90: varve.namespace.ListUploads
+	(Detail)(0),                              // 91: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 92: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 93: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 94: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 95: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 96: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 97: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 98: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 99: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 100: varve.namespace.Listing
+	(*Key)(nil),                              // 101: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 102: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
 	66,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
@@ -6513,135 +6532,136 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	17,  // 23: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
 	18,  // 24: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
 	8,   // 25: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	68,  // 26: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
-	5,   // 27: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	20,  // 28: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	69,  // 29: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	70,  // 30: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	71,  // 31: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	72,  // 32: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	69,  // 33: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 34: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	73,  // 35: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	74,  // 36: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	68,  // 37: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	70,  // 38: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	71,  // 39: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	71,  // 40: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	69,  // 41: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	75,  // 42: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	14,  // 43: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	75,  // 44: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	76,  // 45: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	76,  // 46: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	54,  // 47: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	77,  // 48: varve.namespace.Change.change:type_name -> varve.v1.Change
-	78,  // 49: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	79,  // 50: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	80,  // 51: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	81,  // 52: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	68,  // 53: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	71,  // 54: varve.namespace.Result.error:type_name -> varve.v1.Error
-	82,  // 55: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	29,  // 56: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	28,  // 57: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	83,  // 58: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	84,  // 59: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	28,  // 60: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	85,  // 61: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	34,  // 62: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	36,  // 63: varve.namespace.Query.list:type_name -> varve.namespace.List
-	56,  // 64: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	57,  // 65: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	58,  // 66: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	37,  // 67: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	38,  // 68: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	39,  // 69: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	42,  // 70: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	43,  // 71: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	44,  // 72: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	50,  // 73: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	53,  // 74: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	86,  // 75: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	87,  // 76: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	88,  // 77: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	89,  // 78: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	32,  // 79: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	40,  // 80: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	62,  // 81: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	31,  // 82: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	35,  // 83: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	69,  // 84: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	45,  // 85: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	90,  // 86: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	34,  // 87: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	78,  // 88: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 89: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 90: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	66,  // 91: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	75,  // 92: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	75,  // 93: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	69,  // 94: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 95: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	75,  // 96: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	69,  // 97: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	75,  // 98: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	48,  // 99: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	46,  // 100: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	63,  // 101: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	69,  // 102: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	67,  // 103: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	75,  // 104: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	85,  // 105: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	46,  // 106: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	67,  // 107: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	75,  // 108: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	75,  // 109: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	67,  // 110: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	52,  // 111: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	64,  // 112: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	69,  // 113: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	65,  // 114: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	54,  // 115: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	81,  // 116: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	71,  // 117: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	60,  // 118: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	91,  // 119: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	92,  // 120: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	93,  // 121: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	61,  // 122: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	94,  // 123: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	95,  // 124: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	96,  // 125: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 126: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	45,  // 127: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	97,  // 128: varve.namespace.Answer.places:type_name -> varve.block.Place
-	51,  // 129: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	55,  // 130: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	98,  // 131: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	49,  // 132: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	99,  // 133: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	47,  // 134: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	33,  // 135: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	41,  // 136: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	100, // 137: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	60,  // 138: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	101, // 139: varve.namespace.Located.file:type_name -> varve.v1.File
-	97,  // 140: varve.namespace.Located.places:type_name -> varve.block.Place
-	79,  // 141: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	78,  // 142: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	97,  // 143: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	71,  // 144: varve.namespace.Located.error:type_name -> varve.v1.Error
-	85,  // 145: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	67,  // 146: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	85,  // 147: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	72,  // 148: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	97,  // 149: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	150, // [150:150] is the sub-list for method output_type
-	150, // [150:150] is the sub-list for method input_type
-	150, // [150:150] is the sub-list for extension type_name
-	150, // [150:150] is the sub-list for extension extendee
-	0,   // [0:150] is the sub-list for field type_name
+	68,  // 26: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	69,  // 27: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	5,   // 28: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	20,  // 29: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	70,  // 30: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	71,  // 31: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	72,  // 32: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	73,  // 33: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	70,  // 34: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 35: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	74,  // 36: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	75,  // 37: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	69,  // 38: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	71,  // 39: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	72,  // 40: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	72,  // 41: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	70,  // 42: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	76,  // 43: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 44: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	76,  // 45: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	77,  // 46: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	77,  // 47: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	54,  // 48: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	78,  // 49: varve.namespace.Change.change:type_name -> varve.v1.Change
+	79,  // 50: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	80,  // 51: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	81,  // 52: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	82,  // 53: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	69,  // 54: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	72,  // 55: varve.namespace.Result.error:type_name -> varve.v1.Error
+	83,  // 56: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	29,  // 57: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	28,  // 58: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	84,  // 59: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	85,  // 60: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	28,  // 61: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	86,  // 62: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	34,  // 63: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	36,  // 64: varve.namespace.Query.list:type_name -> varve.namespace.List
+	56,  // 65: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	57,  // 66: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	58,  // 67: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	37,  // 68: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	38,  // 69: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	39,  // 70: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	42,  // 71: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	43,  // 72: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	44,  // 73: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	50,  // 74: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	53,  // 75: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	87,  // 76: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	88,  // 77: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	89,  // 78: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	90,  // 79: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	32,  // 80: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	40,  // 81: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	62,  // 82: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	31,  // 83: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	35,  // 84: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	70,  // 85: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	45,  // 86: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	91,  // 87: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	34,  // 88: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	79,  // 89: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 90: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 91: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	66,  // 92: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	76,  // 93: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	76,  // 94: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	70,  // 95: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 96: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	76,  // 97: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	70,  // 98: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	76,  // 99: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	48,  // 100: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	46,  // 101: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	63,  // 102: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	70,  // 103: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	67,  // 104: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	76,  // 105: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	86,  // 106: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	46,  // 107: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	67,  // 108: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	76,  // 109: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	76,  // 110: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	67,  // 111: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	52,  // 112: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	64,  // 113: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	70,  // 114: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	65,  // 115: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	54,  // 116: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	82,  // 117: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	72,  // 118: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	60,  // 119: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	92,  // 120: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	93,  // 121: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	94,  // 122: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	61,  // 123: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	95,  // 124: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	96,  // 125: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	97,  // 126: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 127: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	45,  // 128: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	98,  // 129: varve.namespace.Answer.places:type_name -> varve.block.Place
+	51,  // 130: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	55,  // 131: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	99,  // 132: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	49,  // 133: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	100, // 134: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	47,  // 135: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	33,  // 136: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	41,  // 137: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	101, // 138: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	60,  // 139: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	102, // 140: varve.namespace.Located.file:type_name -> varve.v1.File
+	98,  // 141: varve.namespace.Located.places:type_name -> varve.block.Place
+	80,  // 142: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	79,  // 143: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	98,  // 144: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	72,  // 145: varve.namespace.Located.error:type_name -> varve.v1.Error
+	86,  // 146: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	67,  // 147: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	86,  // 148: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	73,  // 149: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	98,  // 150: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	151, // [151:151] is the sub-list for method output_type
+	151, // [151:151] is the sub-list for method input_type
+	151, // [151:151] is the sub-list for extension type_name
+	151, // [151:151] is the sub-list for extension extendee
+	0,   // [0:151] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -6674,6 +6694,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Raised)(nil),
 		(*Command_Relieve)(nil),
 		(*Command_Vouch)(nil),
+		(*Command_BeginEra)(nil),
 		(*Command_Fence)(nil),
 		(*Command_Batch)(nil),
 	}

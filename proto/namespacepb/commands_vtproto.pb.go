@@ -298,6 +298,21 @@ func (m *Command_Vouch) CloneVT() isCommand_Op {
 	return r
 }
 
+func (m *Command_BeginEra) CloneVT() isCommand_Op {
+	if m == nil {
+		return (*Command_BeginEra)(nil)
+	}
+	r := new(Command_BeginEra)
+	if rhs := m.BeginEra; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Recovery }); ok {
+			r.BeginEra = vtpb.CloneVT()
+		} else {
+			r.BeginEra = proto.Clone(rhs).(*varvepb.Recovery)
+		}
+	}
+	return r
+}
+
 func (m *Command_Fence) CloneVT() isCommand_Op {
 	if m == nil {
 		return (*Command_Fence)(nil)
@@ -3096,6 +3111,39 @@ func (m *Command_Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_BeginEra) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_BeginEra) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BeginEra != nil {
+		if vtmsg, ok := interface{}(m.BeginEra).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.BeginEra)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -9269,6 +9317,24 @@ func (m *Command_Batch) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_BeginEra) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BeginEra != nil {
+		if size, ok := interface{}(m.BeginEra).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.BeginEra)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Command_Relieve) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -12941,6 +13007,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.AlsoEnd = append(m.AlsoEnd, &EndLease{})
 			if err := m.AlsoEnd[len(m.AlsoEnd)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeginEra", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Op.(*Command_BeginEra); ok {
+				if unmarshal, ok := interface{}(oneof.BeginEra).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.BeginEra); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &varvepb.Recovery{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Op = &Command_BeginEra{BeginEra: v}
 			}
 			iNdEx = postIndex
 		case 145:

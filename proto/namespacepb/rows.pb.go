@@ -180,7 +180,9 @@ type Header struct {
 	RaisesStripes bool      `protobuf:"varint,587,opt,name=raises_stripes,json=raisesStripes,proto3" json:"raises_stripes,omitempty"`
 	Freezes       []*Freeze `protobuf:"bytes,513,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// Kept from level 1 on, so that a description need not go through the leases.
-	Open          *OpenCounts `protobuf:"bytes,45,opt,name=open,proto3" json:"open,omitempty"`
+	Open *OpenCounts `protobuf:"bytes,45,opt,name=open,proto3" json:"open,omitempty"`
+	// One for each recovery, oldest first.
+	Gaps          []*Gap `protobuf:"bytes,80,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -652,6 +654,13 @@ func (x *Header) GetFreezes() []*Freeze {
 func (x *Header) GetOpen() *OpenCounts {
 	if x != nil {
 		return x.Open
+	}
+	return nil
+}
+
+func (x *Header) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -3500,11 +3509,90 @@ func (x *Turn) GetNumber() uint32 {
 	return 0
 }
 
+// Gap is the numbers that a recovery stepped over, since the lost log may have given them.
+type Gap struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Recovery *varvepb.Recovery      `protobuf:"bytes,1,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// Transactions were counted up to the first of these, and went on after the second.
+	LastTransaction    uint64 `protobuf:"varint,2,opt,name=last_transaction,json=lastTransaction,proto3" json:"last_transaction,omitempty"`
+	ResumedTransaction uint64 `protobuf:"varint,3,opt,name=resumed_transaction,json=resumedTransaction,proto3" json:"resumed_transaction,omitempty"`
+	// Shards of the leases from this one up to the new era are kept until that logged time, whether or not a row names them.
+	FirstLease         uint64 `protobuf:"varint,4,opt,name=first_lease,json=firstLease,proto3" json:"first_lease,omitempty"`
+	QuarantinedUntilMs uint64 `protobuf:"varint,5,opt,name=quarantined_until_ms,json=quarantinedUntilMs,proto3" json:"quarantined_until_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Gap) GetRecovery() *varvepb.Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Gap) GetLastTransaction() uint64 {
+	if x != nil {
+		return x.LastTransaction
+	}
+	return 0
+}
+
+func (x *Gap) GetResumedTransaction() uint64 {
+	if x != nil {
+		return x.ResumedTransaction
+	}
+	return 0
+}
+
+func (x *Gap) GetFirstLease() uint64 {
+	if x != nil {
+		return x.FirstLease
+	}
+	return 0
+}
+
+func (x *Gap) GetQuarantinedUntilMs() uint64 {
+	if x != nil {
+		return x.QuarantinedUntilMs
+	}
+	return 0
+}
+
 var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x95\x11\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xbf\x11\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -3578,7 +3666,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\rraises_copies\x18\xca\x04 \x01(\bR\fraisesCopies\x12&\n" +
 	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\x122\n" +
 	"\afreezes\x18\x81\x04 \x03(\v2\x17.varve.namespace.FreezeR\afreezes\x12/\n" +
-	"\x04open\x18- \x01(\v2\x1b.varve.namespace.OpenCountsR\x04open\"o\n" +
+	"\x04open\x18- \x01(\v2\x1b.varve.namespace.OpenCountsR\x04open\x12(\n" +
+	"\x04gaps\x18P \x03(\v2\x14.varve.namespace.GapR\x04gaps\"o\n" +
 	"\n" +
 	"OpenCounts\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\x04R\ftransactions\x12\x1a\n" +
@@ -3836,7 +3925,14 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"2\n" +
 	"\x04Turn\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06numberB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
+	"\x06number\x18\x02 \x01(\rR\x06number\"\xe4\x01\n" +
+	"\x03Gap\x12.\n" +
+	"\brecovery\x18\x01 \x01(\v2\x12.varve.v1.RecoveryR\brecovery\x12)\n" +
+	"\x10last_transaction\x18\x02 \x01(\x04R\x0flastTransaction\x12/\n" +
+	"\x13resumed_transaction\x18\x03 \x01(\x04R\x12resumedTransaction\x12\x1f\n" +
+	"\vfirst_lease\x18\x04 \x01(\x04R\n" +
+	"firstLease\x120\n" +
+	"\x14quarantined_until_ms\x18\x05 \x01(\x04R\x12quarantinedUntilMsB6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_rows_proto_rawDescOnce sync.Once
@@ -3851,7 +3947,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -3886,58 +3982,62 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Key)(nil),                   // 30: varve.namespace.Key
 	(*Attempt)(nil),               // 31: varve.namespace.Attempt
 	(*Turn)(nil),                  // 32: varve.namespace.Turn
-	(*varvepb.Settings)(nil),      // 33: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 34: varve.block.PackId
-	(*blockpb.Block)(nil),         // 35: varve.block.Block
-	(*Object)(nil),                // 36: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 37: varve.block.Pack
-	(*varvepb.Error)(nil),         // 38: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 39: varve.v1.CommitOptions
-	(*Upload)(nil),                // 40: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 41: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 42: varve.v1.RequestId
-	(*Completion)(nil),            // 43: varve.namespace.Completion
+	(*Gap)(nil),                   // 33: varve.namespace.Gap
+	(*varvepb.Settings)(nil),      // 34: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 35: varve.block.PackId
+	(*blockpb.Block)(nil),         // 36: varve.block.Block
+	(*Object)(nil),                // 37: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 38: varve.block.Pack
+	(*varvepb.Error)(nil),         // 39: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 40: varve.v1.CommitOptions
+	(*Upload)(nil),                // 41: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 42: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 43: varve.v1.RequestId
+	(*Completion)(nil),            // 44: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 45: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	33, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	34, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	34, // 4: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	35, // 5: varve.namespace.File.blocks:type_name -> varve.block.Block
-	36, // 6: varve.namespace.File.object:type_name -> varve.namespace.Object
-	34, // 7: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	37, // 8: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	37, // 9: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	37, // 10: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	35, // 11: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	14, // 12: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	15, // 13: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	14, // 14: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	21, // 15: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
-	0,  // 16: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	24, // 17: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	38, // 18: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	39, // 19: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	40, // 20: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	36, // 21: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	31, // 22: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	22, // 23: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	23, // 24: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	41, // 25: varve.namespace.Job.change:type_name -> varve.v1.Change
-	25, // 26: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	42, // 27: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	41, // 28: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	5,  // 29: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	38, // 30: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	43, // 31: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	31, // 32: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	32, // 33: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	35, // 5: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	36, // 6: varve.namespace.File.blocks:type_name -> varve.block.Block
+	37, // 7: varve.namespace.File.object:type_name -> varve.namespace.Object
+	35, // 8: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	38, // 9: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	38, // 10: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	38, // 11: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	36, // 12: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	14, // 13: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	15, // 14: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	14, // 15: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	21, // 16: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	0,  // 17: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
+	24, // 18: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	39, // 19: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	40, // 20: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	41, // 21: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	37, // 22: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	31, // 23: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	22, // 24: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	23, // 25: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	42, // 26: varve.namespace.Job.change:type_name -> varve.v1.Change
+	25, // 27: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	43, // 28: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	42, // 29: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 30: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	39, // 31: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	44, // 32: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	31, // 33: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	32, // 34: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	45, // 35: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -3954,7 +4054,7 @@ func file_namespacepb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

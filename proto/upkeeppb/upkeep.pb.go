@@ -32,7 +32,9 @@ type EraseOrder struct {
 	// At most 4,096 shard names, end to end, as block.ShardName encodes them.
 	Names []byte `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
 	// At most 4,096.
-	Tallies       []*Tally `protobuf:"bytes,3,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Tallies []*Tally `protobuf:"bytes,3,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// That of the rows which gave the proof. A store passes over the names of a namespace that is in a later one.
+	Era           uint32 `protobuf:"varint,80,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *EraseOrder) GetTallies() []*Tally {
 		return x.Tallies
 	}
 	return nil
+}
+
+func (x *EraseOrder) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Tally says that a lease has ended, and how many of its shards the log knows to be on this store. A store that got
@@ -407,12 +416,13 @@ var File_upkeeppb_upkeep_proto protoreflect.FileDescriptor
 
 const file_upkeeppb_upkeep_proto_rawDesc = "" +
 	"\n" +
-	"\x15upkeeppb/upkeep.proto\x12\fvarve.upkeep\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\"i\n" +
+	"\x15upkeeppb/upkeep.proto\x12\fvarve.upkeep\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\"{\n" +
 	"\n" +
 	"EraseOrder\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05names\x18\x02 \x01(\fR\x05names\x12-\n" +
-	"\atallies\x18\x03 \x03(\v2\x13.varve.upkeep.TallyR\atallies\"S\n" +
+	"\atallies\x18\x03 \x03(\v2\x13.varve.upkeep.TallyR\atallies\x12\x10\n" +
+	"\x03era\x18P \x01(\rR\x03era\"S\n" +
 	"\x05Tally\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x16\n" +

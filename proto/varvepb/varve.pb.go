@@ -164,7 +164,9 @@ type Error struct {
 	RequestId string `protobuf:"bytes,20,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// With `unknown`: a removal is pending. It is applied, but these nodes have not heard of it, and may go on serving what was
 	// removed. Repeat it until it succeeds.
-	UnheardBy     []string `protobuf:"bytes,108,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
+	UnheardBy []string `protobuf:"bytes,108,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
+	// With `damaged`: the version is one that a recovery stepped over. If it was ever made, it is lost.
+	LostVersion   bool `protobuf:"varint,80,opt,name=lost_version,json=lostVersion,proto3" json:"lost_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *Error) GetUnheardBy() []string {
 		return x.UnheardBy
 	}
 	return nil
+}
+
+func (x *Error) GetLostVersion() bool {
+	if x != nil {
+		return x.LostVersion
+	}
+	return false
 }
 
 type PathVersion struct {
@@ -2620,6 +2629,333 @@ func (x *RemoveNodeResponse) GetNotes() []string {
 	return nil
 }
 
+// Recovery says how a namespace went on from one replica, after the loss of its majority.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The survivor's last version, and the time of its commit.
+	LastVersion       uint64 `protobuf:"varint,1,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	LastVersionUnixMs int64  `protobuf:"varint,2,opt,name=last_version_unix_ms,json=lastVersionUnixMs,proto3" json:"last_version_unix_ms,omitempty"`
+	// The version that the recovery made, with the same files. There is none between the two.
+	ResumedVersion uint64 `protobuf:"varint,3,opt,name=resumed_version,json=resumedVersion,proto3" json:"resumed_version,omitempty"`
+	UnixMs         int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The group's notaries showed that nothing was acknowledged which the survivor lacked.
+	Complete bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The log is known to have had at least so many more entries. An entry may hold many commits, or none.
+	MissingEntries uint64 `protobuf:"varint,6,opt,name=missing_entries,json=missingEntries,proto3" json:"missing_entries,omitempty"`
+	// Open transactions and multipart uploads that it ended.
+	EndedTransactions uint64 `protobuf:"varint,7,opt,name=ended_transactions,json=endedTransactions,proto3" json:"ended_transactions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_varvepb_varve_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Recovery) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *Recovery) GetLastVersionUnixMs() int64 {
+	if x != nil {
+		return x.LastVersionUnixMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetResumedVersion() uint64 {
+	if x != nil {
+		return x.ResumedVersion
+	}
+	return 0
+}
+
+func (x *Recovery) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *Recovery) GetMissingEntries() uint64 {
+	if x != nil {
+		return x.MissingEntries
+	}
+	return 0
+}
+
+func (x *Recovery) GetEndedTransactions() uint64 {
+	if x != nil {
+		return x.EndedTransactions
+	}
+	return 0
+}
+
+type RecoverNamespaceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverNamespaceRequest) Reset() {
+	*x = RecoverNamespaceRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverNamespaceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverNamespaceRequest) ProtoMessage() {}
+
+func (x *RecoverNamespaceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverNamespaceRequest.ProtoReflect.Descriptor instead.
+func (*RecoverNamespaceRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *RecoverNamespaceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RecoverNamespaceResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Recovery *Recovery              `protobuf:"bytes,1,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The node whose replica it went on from.
+	Survivor string `protobuf:"bytes,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	// What the operator should know, in sentences.
+	Notes         []string `protobuf:"bytes,3,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverNamespaceResponse) Reset() {
+	*x = RecoverNamespaceResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverNamespaceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverNamespaceResponse) ProtoMessage() {}
+
+func (x *RecoverNamespaceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverNamespaceResponse.ProtoReflect.Descriptor instead.
+func (*RecoverNamespaceResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *RecoverNamespaceResponse) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *RecoverNamespaceResponse) GetSurvivor() string {
+	if x != nil {
+		return x.Survivor
+	}
+	return ""
+}
+
+func (x *RecoverNamespaceResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+type RecoverRootRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Go on even though no majority of the nodes outside the root answers.
+	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRootRequest) Reset() {
+	*x = RecoverRootRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRootRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRootRequest) ProtoMessage() {}
+
+func (x *RecoverRootRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRootRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRootRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *RecoverRootRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RecoverRootResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node on which the root began anew, and those that did not answer.
+	Survivor string   `protobuf:"bytes,1,opt,name=survivor,proto3" json:"survivor,omitempty"`
+	Silent   []string `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`
+	// What the newest map held.
+	Namespaces    uint32   `protobuf:"varint,3,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
+	Keys          uint32   `protobuf:"varint,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	Notes         []string `protobuf:"bytes,5,rep,name=notes,proto3" json:"notes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRootResponse) Reset() {
+	*x = RecoverRootResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRootResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRootResponse) ProtoMessage() {}
+
+func (x *RecoverRootResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRootResponse.ProtoReflect.Descriptor instead.
+func (*RecoverRootResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *RecoverRootResponse) GetSurvivor() string {
+	if x != nil {
+		return x.Survivor
+	}
+	return ""
+}
+
+func (x *RecoverRootResponse) GetSilent() []string {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *RecoverRootResponse) GetNamespaces() uint32 {
+	if x != nil {
+		return x.Namespaces
+	}
+	return 0
+}
+
+func (x *RecoverRootResponse) GetKeys() uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return 0
+}
+
+func (x *RecoverRootResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
 type OkToStopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
@@ -2629,7 +2965,7 @@ type OkToStopRequest struct {
 
 func (x *OkToStopRequest) Reset() {
 	*x = OkToStopRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2977,7 @@ func (x *OkToStopRequest) String() string {
 func (*OkToStopRequest) ProtoMessage() {}
 
 func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[37]
+	mi := &file_varvepb_varve_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2990,7 @@ func (x *OkToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopRequest.ProtoReflect.Descriptor instead.
 func (*OkToStopRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{37}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OkToStopRequest) GetNames() []string {
@@ -2675,7 +3011,7 @@ type OkToStopResponse struct {
 
 func (x *OkToStopResponse) Reset() {
 	*x = OkToStopResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +3023,7 @@ func (x *OkToStopResponse) String() string {
 func (*OkToStopResponse) ProtoMessage() {}
 
 func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[38]
+	mi := &file_varvepb_varve_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +3036,7 @@ func (x *OkToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OkToStopResponse.ProtoReflect.Descriptor instead.
 func (*OkToStopResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{38}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OkToStopResponse) GetOk() bool {
@@ -2728,7 +3064,7 @@ type Scheme struct {
 
 func (x *Scheme) Reset() {
 	*x = Scheme{}
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +3076,7 @@ func (x *Scheme) String() string {
 func (*Scheme) ProtoMessage() {}
 
 func (x *Scheme) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[39]
+	mi := &file_varvepb_varve_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +3089,7 @@ func (x *Scheme) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scheme.ProtoReflect.Descriptor instead.
 func (*Scheme) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{39}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Scheme) GetData() uint32 {
@@ -2793,7 +3129,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +3141,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[40]
+	mi := &file_varvepb_varve_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +3154,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{40}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Settings) GetProtection() string {
@@ -2908,14 +3244,16 @@ type Namespace struct {
 	Transactions uint64 `protobuf:"varint,18,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	Branches     uint64 `protobuf:"varint,84,opt,name=branches,proto3" json:"branches,omitempty"`
 	// Anyone may read it, without a key.
-	Public        bool `protobuf:"varint,30,opt,name=public,proto3" json:"public,omitempty"`
+	Public bool `protobuf:"varint,30,opt,name=public,proto3" json:"public,omitempty"`
+	// Oldest first. The versions that they stepped over are not retained.
+	Recoveries    []*Recovery `protobuf:"bytes,80,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
 	*x = Namespace{}
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3265,7 @@ func (x *Namespace) String() string {
 func (*Namespace) ProtoMessage() {}
 
 func (x *Namespace) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[41]
+	mi := &file_varvepb_varve_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3278,7 @@ func (x *Namespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namespace.ProtoReflect.Descriptor instead.
 func (*Namespace) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{41}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Namespace) GetName() string {
@@ -3083,6 +3421,13 @@ func (x *Namespace) GetPublic() bool {
 	return false
 }
 
+func (x *Namespace) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
 type CreateNamespaceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3099,7 +3444,7 @@ type CreateNamespaceRequest struct {
 
 func (x *CreateNamespaceRequest) Reset() {
 	*x = CreateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3111,7 +3456,7 @@ func (x *CreateNamespaceRequest) String() string {
 func (*CreateNamespaceRequest) ProtoMessage() {}
 
 func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[42]
+	mi := &file_varvepb_varve_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3124,7 +3469,7 @@ func (x *CreateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{42}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CreateNamespaceRequest) GetName() string {
@@ -3171,7 +3516,7 @@ type GetNamespaceRequest struct {
 
 func (x *GetNamespaceRequest) Reset() {
 	*x = GetNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3528,7 @@ func (x *GetNamespaceRequest) String() string {
 func (*GetNamespaceRequest) ProtoMessage() {}
 
 func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[43]
+	mi := &file_varvepb_varve_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3541,7 @@ func (x *GetNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*GetNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{43}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetNamespaceRequest) GetName() string {
@@ -3214,7 +3559,7 @@ type ListNamespacesRequest struct {
 
 func (x *ListNamespacesRequest) Reset() {
 	*x = ListNamespacesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3571,7 @@ func (x *ListNamespacesRequest) String() string {
 func (*ListNamespacesRequest) ProtoMessage() {}
 
 func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[44]
+	mi := &file_varvepb_varve_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3584,7 @@ func (x *ListNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{44}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
 type ListNamespacesResponse struct {
@@ -3252,7 +3597,7 @@ type ListNamespacesResponse struct {
 
 func (x *ListNamespacesResponse) Reset() {
 	*x = ListNamespacesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3609,7 @@ func (x *ListNamespacesResponse) String() string {
 func (*ListNamespacesResponse) ProtoMessage() {}
 
 func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[45]
+	mi := &file_varvepb_varve_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3277,7 +3622,7 @@ func (x *ListNamespacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamespacesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamespacesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{45}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListNamespacesResponse) GetNamespaces() []*Namespace {
@@ -3300,7 +3645,7 @@ type UpdateNamespaceRequest struct {
 
 func (x *UpdateNamespaceRequest) Reset() {
 	*x = UpdateNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3657,7 @@ func (x *UpdateNamespaceRequest) String() string {
 func (*UpdateNamespaceRequest) ProtoMessage() {}
 
 func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[46]
+	mi := &file_varvepb_varve_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3670,7 @@ func (x *UpdateNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*UpdateNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{46}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UpdateNamespaceRequest) GetName() string {
@@ -3371,7 +3716,7 @@ type DeleteNamespaceRequest struct {
 
 func (x *DeleteNamespaceRequest) Reset() {
 	*x = DeleteNamespaceRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3728,7 @@ func (x *DeleteNamespaceRequest) String() string {
 func (*DeleteNamespaceRequest) ProtoMessage() {}
 
 func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[47]
+	mi := &file_varvepb_varve_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3741,7 @@ func (x *DeleteNamespaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{47}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *DeleteNamespaceRequest) GetName() string {
@@ -3435,7 +3780,7 @@ type DeleteNamespaceResponse struct {
 
 func (x *DeleteNamespaceResponse) Reset() {
 	*x = DeleteNamespaceResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3792,7 @@ func (x *DeleteNamespaceResponse) String() string {
 func (*DeleteNamespaceResponse) ProtoMessage() {}
 
 func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[48]
+	mi := &file_varvepb_varve_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3805,7 @@ func (x *DeleteNamespaceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespaceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteNamespaceResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{48}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
 }
 
 // Change is one part of a commit. The order of changes does not matter: sources are read as they were
@@ -3491,7 +3836,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3848,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[49]
+	mi := &file_varvepb_varve_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3861,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Change) GetPath() string {
@@ -3636,7 +3981,7 @@ type Seen struct {
 
 func (x *Seen) Reset() {
 	*x = Seen{}
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3993,7 @@ func (x *Seen) String() string {
 func (*Seen) ProtoMessage() {}
 
 func (x *Seen) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[50]
+	mi := &file_varvepb_varve_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +4006,7 @@ func (x *Seen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seen.ProtoReflect.Descriptor instead.
 func (*Seen) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{50}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Seen) GetVersion() uint64 {
@@ -3694,7 +4039,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3706,7 +4051,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[51]
+	mi := &file_varvepb_varve_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3719,7 +4064,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{51}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Put) GetContentType() string {
@@ -3767,7 +4112,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +4124,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[52]
+	mi := &file_varvepb_varve_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4137,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{52}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Delete) GetMissingOk() bool {
@@ -3815,7 +4160,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +4172,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[53]
+	mi := &file_varvepb_varve_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +4185,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{53}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Copy) GetFrom() string {
@@ -3882,7 +4227,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4239,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[54]
+	mi := &file_varvepb_varve_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4252,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{54}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Restore) GetFromRef() string {
@@ -3939,7 +4284,7 @@ type CommitOptions struct {
 
 func (x *CommitOptions) Reset() {
 	*x = CommitOptions{}
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4296,7 @@ func (x *CommitOptions) String() string {
 func (*CommitOptions) ProtoMessage() {}
 
 func (x *CommitOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[55]
+	mi := &file_varvepb_varve_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4309,7 @@ func (x *CommitOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitOptions.ProtoReflect.Descriptor instead.
 func (*CommitOptions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{55}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CommitOptions) GetRequestId() *RequestId {
@@ -4039,7 +4384,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4396,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[56]
+	mi := &file_varvepb_varve_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4409,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{56}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CommitRequest) GetNamespace() string {
@@ -4126,7 +4471,7 @@ type PublishPart struct {
 
 func (x *PublishPart) Reset() {
 	*x = PublishPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4483,7 @@ func (x *PublishPart) String() string {
 func (*PublishPart) ProtoMessage() {}
 
 func (x *PublishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[57]
+	mi := &file_varvepb_varve_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4496,7 @@ func (x *PublishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishPart.ProtoReflect.Descriptor instead.
 func (*PublishPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{57}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PublishPart) GetPart() isPublishPart_Part {
@@ -4253,7 +4598,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4610,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[58]
+	mi := &file_varvepb_varve_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4623,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{58}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SettleRequest) GetNamespace() string {
@@ -4306,7 +4651,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4663,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[59]
+	mi := &file_varvepb_varve_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4676,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{59}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StatRequest) GetNamespace() string {
@@ -4367,7 +4712,7 @@ type StatResponse struct {
 
 func (x *StatResponse) Reset() {
 	*x = StatResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4724,7 @@ func (x *StatResponse) String() string {
 func (*StatResponse) ProtoMessage() {}
 
 func (x *StatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[60]
+	mi := &file_varvepb_varve_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4737,7 @@ func (x *StatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatResponse.ProtoReflect.Descriptor instead.
 func (*StatResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{60}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StatResponse) GetFile() *File {
@@ -4443,7 +4788,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4455,7 +4800,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[61]
+	mi := &file_varvepb_varve_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4468,7 +4813,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{61}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *File) GetPath() string {
@@ -4556,7 +4901,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4568,7 +4913,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[62]
+	mi := &file_varvepb_varve_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4581,7 +4926,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{62}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Block) GetSha256() string {
@@ -4635,7 +4980,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4647,7 +4992,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[63]
+	mi := &file_varvepb_varve_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4660,7 +5005,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{63}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ListRequest) GetNamespace() string {
@@ -4744,7 +5089,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4756,7 +5101,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[64]
+	mi := &file_varvepb_varve_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4769,7 +5114,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{64}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListResponse) GetFiles() []*File {
@@ -4819,7 +5164,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4831,7 +5176,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[65]
+	mi := &file_varvepb_varve_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4844,7 +5189,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{65}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReadFilesRequest) GetNamespace() string {
@@ -4880,7 +5225,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5237,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[66]
+	mi := &file_varvepb_varve_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5250,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{66}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadFilesResponse) GetContents() []*Content {
@@ -4936,7 +5281,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4948,7 +5293,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[67]
+	mi := &file_varvepb_varve_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4961,7 +5306,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{67}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Content) GetFile() *File {
@@ -4997,7 +5342,7 @@ type CreateSnapshotRequest struct {
 
 func (x *CreateSnapshotRequest) Reset() {
 	*x = CreateSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5009,7 +5354,7 @@ func (x *CreateSnapshotRequest) String() string {
 func (*CreateSnapshotRequest) ProtoMessage() {}
 
 func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[68]
+	mi := &file_varvepb_varve_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5022,7 +5367,7 @@ func (x *CreateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*CreateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{68}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *CreateSnapshotRequest) GetNamespace() string {
@@ -5064,7 +5409,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5421,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[69]
+	mi := &file_varvepb_varve_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5434,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{69}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DeleteSnapshotRequest) GetNamespace() string {
@@ -5124,7 +5469,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5136,7 +5481,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[70]
+	mi := &file_varvepb_varve_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5494,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{70}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -5176,7 +5521,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5533,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[71]
+	mi := &file_varvepb_varve_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5546,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{71}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -5231,7 +5576,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5243,7 +5588,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[72]
+	mi := &file_varvepb_varve_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5256,7 +5601,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{72}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Snapshot) GetName() string {
@@ -5304,7 +5649,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5316,7 +5661,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[73]
+	mi := &file_varvepb_varve_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5329,7 +5674,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{73}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *LogRequest) GetNamespace() string {
@@ -5379,7 +5724,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5391,7 +5736,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[74]
+	mi := &file_varvepb_varve_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5404,7 +5749,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{74}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *LogResponse) GetEntries() []*LogEntry {
@@ -5441,7 +5786,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5453,7 +5798,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[75]
+	mi := &file_varvepb_varve_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5466,7 +5811,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{75}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *LogEntry) GetVersion() uint64 {
@@ -5542,7 +5887,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5554,7 +5899,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[76]
+	mi := &file_varvepb_varve_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5567,7 +5912,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{76}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *DiffRequest) GetNamespace() string {
@@ -5625,7 +5970,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5637,7 +5982,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[77]
+	mi := &file_varvepb_varve_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5650,7 +5995,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{77}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *DiffResponse) GetDifferences() []*Difference {
@@ -5696,7 +6041,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5708,7 +6053,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[78]
+	mi := &file_varvepb_varve_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5721,7 +6066,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{78}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Difference) GetPath() string {
@@ -5772,7 +6117,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5784,7 +6129,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[79]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5797,7 +6142,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{79}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -5831,7 +6176,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5843,7 +6188,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[80]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5856,7 +6201,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{80}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -5886,7 +6231,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +6243,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[81]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +6256,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{81}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -5987,7 +6332,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +6344,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[82]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +6357,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{82}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -6064,7 +6409,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6076,7 +6421,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6089,7 +6434,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -6128,7 +6473,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6140,7 +6485,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6153,7 +6498,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
 }
 
 type ListTransactionsRequest struct {
@@ -6167,7 +6512,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6524,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6192,7 +6537,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -6219,7 +6564,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6231,7 +6576,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6244,7 +6589,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -6276,7 +6621,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6288,7 +6633,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6301,7 +6646,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Transaction) GetRef() string {
@@ -6383,7 +6728,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6395,7 +6740,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6408,7 +6753,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -6444,7 +6789,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6456,7 +6801,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6469,7 +6814,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -6569,7 +6914,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"\x13varvepb/varve.proto\x12\bvarve.v1\"0\n" +
 	"\aFailure\x12%\n" +
-	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xf8\x02\n" +
+	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\x9b\x03\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -6588,7 +6933,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x14 \x01(\tR\trequestId\x12\x1d\n" +
 	"\n" +
-	"unheard_by\x18l \x03(\tR\tunheardBy\";\n" +
+	"unheard_by\x18l \x03(\tR\tunheardBy\x12!\n" +
+	"\flost_version\x18P \x01(\bR\vlostVersion\";\n" +
 	"\vPathVersion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"_\n" +
@@ -6786,7 +7132,31 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"*\n" +
 	"\x12RemoveNodeResponse\x12\x14\n" +
-	"\x05notes\x18\x01 \x03(\tR\x05notes\"'\n" +
+	"\x05notes\x18\x01 \x03(\tR\x05notes\"\x94\x02\n" +
+	"\bRecovery\x12!\n" +
+	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12/\n" +
+	"\x14last_version_unix_ms\x18\x02 \x01(\x03R\x11lastVersionUnixMs\x12'\n" +
+	"\x0fresumed_version\x18\x03 \x01(\x04R\x0eresumedVersion\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x1a\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12'\n" +
+	"\x0fmissing_entries\x18\x06 \x01(\x04R\x0emissingEntries\x12-\n" +
+	"\x12ended_transactions\x18\a \x01(\x04R\x11endedTransactions\"-\n" +
+	"\x17RecoverNamespaceRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"|\n" +
+	"\x18RecoverNamespaceResponse\x12.\n" +
+	"\brecovery\x18\x01 \x01(\v2\x12.varve.v1.RecoveryR\brecovery\x12\x1a\n" +
+	"\bsurvivor\x18\x02 \x01(\tR\bsurvivor\x12\x14\n" +
+	"\x05notes\x18\x03 \x03(\tR\x05notes\"*\n" +
+	"\x12RecoverRootRequest\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"\x93\x01\n" +
+	"\x13RecoverRootResponse\x12\x1a\n" +
+	"\bsurvivor\x18\x01 \x01(\tR\bsurvivor\x12\x16\n" +
+	"\x06silent\x18\x02 \x03(\tR\x06silent\x12\x1e\n" +
+	"\n" +
+	"namespaces\x18\x03 \x01(\rR\n" +
+	"namespaces\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\rR\x04keys\x12\x14\n" +
+	"\x05notes\x18\x05 \x03(\tR\x05notes\"'\n" +
 	"\x0fOkToStopRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"<\n" +
 	"\x10OkToStopResponse\x12\x0e\n" +
@@ -6812,7 +7182,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0e_keep_versionsB\x0e\n" +
 	"\f_keep_for_msB\x13\n" +
 	"\x11_max_staged_bytesB\x13\n" +
-	"\x11_keep_keys_for_ms\"\xcf\x04\n" +
+	"\x11_keep_keys_for_ms\"\x83\x05\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -6834,7 +7204,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tsnapshots\x18\x11 \x01(\x04R\tsnapshots\x12\"\n" +
 	"\ftransactions\x18\x12 \x01(\x04R\ftransactions\x12\x1a\n" +
 	"\bbranches\x18T \x01(\x04R\bbranches\x12\x16\n" +
-	"\x06public\x18\x1e \x01(\bR\x06public\"\x9e\x01\n" +
+	"\x06public\x18\x1e \x01(\bR\x06public\x122\n" +
+	"\n" +
+	"recoveries\x18P \x03(\v2\x12.varve.v1.RecoveryR\n" +
+	"recoveries\"\x9e\x01\n" +
 	"\x16CreateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x02 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1a\n" +
@@ -7133,7 +7506,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\xb3\x12\n" +
+	"\x05ADMIN\x10\x032\xda\x13\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -7142,7 +7515,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\bGetDrain\x12\x19.varve.v1.GetDrainRequest\x1a\x0f.varve.v1.Drain\x12G\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x1c.varve.v1.RemoveNodeResponse\x12A\n" +
-	"\bOkToStop\x12\x19.varve.v1.OkToStopRequest\x1a\x1a.varve.v1.OkToStopResponse\x126\n" +
+	"\bOkToStop\x12\x19.varve.v1.OkToStopRequest\x1a\x1a.varve.v1.OkToStopResponse\x12Y\n" +
+	"\x10RecoverNamespace\x12!.varve.v1.RecoverNamespaceRequest\x1a\".varve.v1.RecoverNamespaceResponse\x12J\n" +
+	"\vRecoverRoot\x12\x1c.varve.v1.RecoverRootRequest\x1a\x1d.varve.v1.RecoverRootResponse\x126\n" +
 	"\tCreateKey\x12\x1a.varve.v1.CreateKeyRequest\x1a\r.varve.v1.Key\x126\n" +
 	"\tUpdateKey\x12\x1a.varve.v1.UpdateKeyRequest\x1a\r.varve.v1.Key\x126\n" +
 	"\tRevokeKey\x12\x1a.varve.v1.RevokeKeyRequest\x1a\r.varve.v1.Key\x12A\n" +
@@ -7186,7 +7561,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 96)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -7226,205 +7601,216 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*RemoveNodeRequest)(nil),        // 35: varve.v1.RemoveNodeRequest
 	(*NodeToRemove)(nil),             // 36: varve.v1.NodeToRemove
 	(*RemoveNodeResponse)(nil),       // 37: varve.v1.RemoveNodeResponse
-	(*OkToStopRequest)(nil),          // 38: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 39: varve.v1.OkToStopResponse
-	(*Scheme)(nil),                   // 40: varve.v1.Scheme
-	(*Settings)(nil),                 // 41: varve.v1.Settings
-	(*Namespace)(nil),                // 42: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 43: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 44: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 45: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 46: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 47: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 48: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 49: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 50: varve.v1.Change
-	(*Seen)(nil),                     // 51: varve.v1.Seen
-	(*Put)(nil),                      // 52: varve.v1.Put
-	(*Delete)(nil),                   // 53: varve.v1.Delete
-	(*Copy)(nil),                     // 54: varve.v1.Copy
-	(*Restore)(nil),                  // 55: varve.v1.Restore
-	(*CommitOptions)(nil),            // 56: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 57: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 58: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 59: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 60: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 61: varve.v1.StatResponse
-	(*File)(nil),                     // 62: varve.v1.File
-	(*Block)(nil),                    // 63: varve.v1.Block
-	(*ListRequest)(nil),              // 64: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 65: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),         // 66: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),        // 67: varve.v1.ReadFilesResponse
-	(*Content)(nil),                  // 68: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),    // 69: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 70: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 71: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 72: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 73: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 74: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 75: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 76: varve.v1.LogEntry
-	(*DiffRequest)(nil),              // 77: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 78: varve.v1.DiffResponse
-	(*Difference)(nil),               // 79: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 80: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 81: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 82: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 83: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 84: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 85: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 86: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 87: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 88: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 89: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 90: varve.v1.AuditResponse
-	nil,                              // 91: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 92: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 93: varve.v1.Put.MetadataEntry
-	nil,                              // 94: varve.v1.Put.S3HeadersEntry
-	nil,                              // 95: varve.v1.File.MetadataEntry
-	nil,                              // 96: varve.v1.File.S3HeadersEntry
+	(*Recovery)(nil),                 // 38: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),  // 39: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil), // 40: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),       // 41: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),      // 42: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),          // 43: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),         // 44: varve.v1.OkToStopResponse
+	(*Scheme)(nil),                   // 45: varve.v1.Scheme
+	(*Settings)(nil),                 // 46: varve.v1.Settings
+	(*Namespace)(nil),                // 47: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),   // 48: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),      // 49: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),    // 50: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),   // 51: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),   // 52: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),   // 53: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),  // 54: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                   // 55: varve.v1.Change
+	(*Seen)(nil),                     // 56: varve.v1.Seen
+	(*Put)(nil),                      // 57: varve.v1.Put
+	(*Delete)(nil),                   // 58: varve.v1.Delete
+	(*Copy)(nil),                     // 59: varve.v1.Copy
+	(*Restore)(nil),                  // 60: varve.v1.Restore
+	(*CommitOptions)(nil),            // 61: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 62: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 63: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 64: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 65: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 66: varve.v1.StatResponse
+	(*File)(nil),                     // 67: varve.v1.File
+	(*Block)(nil),                    // 68: varve.v1.Block
+	(*ListRequest)(nil),              // 69: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 70: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),         // 71: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),        // 72: varve.v1.ReadFilesResponse
+	(*Content)(nil),                  // 73: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),    // 74: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 75: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 76: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 77: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 78: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 79: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 80: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 81: varve.v1.LogEntry
+	(*DiffRequest)(nil),              // 82: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 83: varve.v1.DiffResponse
+	(*Difference)(nil),               // 84: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 85: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 86: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 87: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 88: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 89: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 90: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 91: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 92: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 93: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 94: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 95: varve.v1.AuditResponse
+	nil,                              // 96: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 97: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 98: varve.v1.Put.MetadataEntry
+	nil,                              // 99: varve.v1.Put.S3HeadersEntry
+	nil,                              // 100: varve.v1.File.MetadataEntry
+	nil,                              // 101: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
-	2,  // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
-	3,  // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
-	10, // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	63, // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
-	0,  // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
-	11, // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
-	11, // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
-	11, // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
-	12, // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	28, // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	29, // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	27, // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
-	22, // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	91, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
-	23, // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
-	23, // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
-	24, // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
-	25, // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
-	26, // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	92, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	29, // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	36, // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	40, // 22: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	40, // 23: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	41, // 24: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	41, // 25: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	42, // 26: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	41, // 27: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	4,  // 28: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	41, // 29: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	52, // 30: varve.v1.Change.put:type_name -> varve.v1.Put
-	53, // 31: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	54, // 32: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	55, // 33: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	51, // 34: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	93, // 35: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	94, // 36: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	4,  // 37: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	50, // 38: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	56, // 39: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	50, // 40: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	56, // 41: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	63, // 42: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,  // 43: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	62, // 44: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	63, // 45: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	95, // 46: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	63, // 47: varve.v1.File.blocks:type_name -> varve.v1.Block
-	96, // 48: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	62, // 49: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	68, // 50: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	62, // 51: varve.v1.Content.file:type_name -> varve.v1.File
-	2,  // 52: varve.v1.Content.error:type_name -> varve.v1.Error
-	4,  // 53: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,  // 54: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	73, // 55: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	76, // 56: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	79, // 57: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	63, // 58: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,  // 59: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	56, // 60: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,  // 61: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	88, // 62: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,  // 63: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20, // 64: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30, // 65: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32, // 66: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33, // 67: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35, // 68: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	38, // 69: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	13, // 70: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14, // 71: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15, // 72: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16, // 73: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18, // 74: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	43, // 75: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	44, // 76: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	45, // 77: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	47, // 78: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	48, // 79: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	57, // 80: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	59, // 81: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	60, // 82: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	64, // 83: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	66, // 84: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	74, // 85: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	77, // 86: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	80, // 87: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	89, // 88: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,  // 89: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	82, // 90: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	83, // 91: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	84, // 92: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	84, // 93: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	86, // 94: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	69, // 95: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	70, // 96: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	71, // 97: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,  // 98: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21, // 99: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31, // 100: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29, // 101: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34, // 102: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	37, // 103: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	39, // 104: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	12, // 105: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12, // 106: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12, // 107: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17, // 108: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19, // 109: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	42, // 110: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	42, // 111: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	46, // 112: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	42, // 113: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	49, // 114: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,  // 115: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,  // 116: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	61, // 117: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	65, // 118: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	67, // 119: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	75, // 120: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	78, // 121: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	81, // 122: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	90, // 123: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,  // 124: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,  // 125: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,  // 126: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	85, // 127: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	88, // 128: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	87, // 129: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,  // 130: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,  // 131: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	72, // 132: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	98, // [98:133] is the sub-list for method output_type
-	63, // [63:98] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	2,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
+	3,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
+	10,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
+	68,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
+	11,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
+	11,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
+	11,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
+	12,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
+	28,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	29,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	27,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	22,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
+	96,  // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	23,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
+	23,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
+	24,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
+	25,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
+	26,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
+	97,  // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	29,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	36,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	38,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	45,  // 23: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	45,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	46,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	38,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	46,  // 27: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	47,  // 28: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	46,  // 29: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	4,   // 30: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	46,  // 31: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	57,  // 32: varve.v1.Change.put:type_name -> varve.v1.Put
+	58,  // 33: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	59,  // 34: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	60,  // 35: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	56,  // 36: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	98,  // 37: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	99,  // 38: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	4,   // 39: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	55,  // 40: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	61,  // 41: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	55,  // 42: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	61,  // 43: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	68,  // 44: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,   // 45: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	67,  // 46: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	68,  // 47: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	100, // 48: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	68,  // 49: varve.v1.File.blocks:type_name -> varve.v1.Block
+	101, // 50: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	67,  // 51: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	73,  // 52: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	67,  // 53: varve.v1.Content.file:type_name -> varve.v1.File
+	2,   // 54: varve.v1.Content.error:type_name -> varve.v1.Error
+	4,   // 55: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,   // 56: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	78,  // 57: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	81,  // 58: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	84,  // 59: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	68,  // 60: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,   // 61: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	61,  // 62: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,   // 63: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	93,  // 64: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	6,   // 65: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20,  // 66: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30,  // 67: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32,  // 68: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33,  // 69: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35,  // 70: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	43,  // 71: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	39,  // 72: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	41,  // 73: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	13,  // 74: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14,  // 75: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15,  // 76: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16,  // 77: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18,  // 78: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	48,  // 79: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	49,  // 80: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	50,  // 81: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	52,  // 82: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	53,  // 83: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	62,  // 84: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	64,  // 85: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	65,  // 86: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	69,  // 87: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	71,  // 88: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	79,  // 89: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	82,  // 90: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	85,  // 91: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	94,  // 92: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,   // 93: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	87,  // 94: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	88,  // 95: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	89,  // 96: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	89,  // 97: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	91,  // 98: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	74,  // 99: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	75,  // 100: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	76,  // 101: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	7,   // 102: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21,  // 103: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31,  // 104: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29,  // 105: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34,  // 106: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	37,  // 107: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	44,  // 108: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	40,  // 109: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	42,  // 110: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	12,  // 111: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12,  // 112: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12,  // 113: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17,  // 114: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19,  // 115: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	47,  // 116: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	47,  // 117: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	51,  // 118: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	47,  // 119: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	54,  // 120: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,   // 121: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,   // 122: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	66,  // 123: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	70,  // 124: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	72,  // 125: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	80,  // 126: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	83,  // 127: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	86,  // 128: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	95,  // 129: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,   // 130: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,   // 131: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,   // 132: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	90,  // 133: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	93,  // 134: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	92,  // 135: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,   // 136: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,   // 137: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	77,  // 138: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	102, // [102:139] is the sub-list for method output_type
+	65,  // [65:102] is the sub-list for method input_type
+	65,  // [65:65] is the sub-list for extension type_name
+	65,  // [65:65] is the sub-list for extension extendee
+	0,   // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -7436,30 +7822,30 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[13].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[31].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[40].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[49].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[45].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[54].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
 		(*Change_Copy)(nil),
 		(*Change_Restore)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[51].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[55].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[57].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[56].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[60].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[62].OneofWrappers = []any{
 		(*PublishPart_Change)(nil),
 		(*PublishPart_DataBytes)(nil),
 		(*PublishPart_EndCrc32C)(nil),
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[87].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   96,
+			NumMessages:   101,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ func TestOnRealProcesses(t *testing.T) {
 		"a bounded run keeps every promise":      boundedRun,
 		"a node that ends unasked fails the run": unaskedEnd,
 		"a wait that does not end fails the run": endlessWait,
+		"lost majorities are recovered":          lostMajorities,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

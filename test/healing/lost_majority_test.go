@@ -1,59 +1,153 @@
 package healing
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
-func TestANamespaceThatHasLostItsMajorityForGoodStaysInTheWay(t *testing.T) {
-	o := newOperator(t, 7, client.Settings{Protection: "replicated", Copies: 4})
+// newDrill has a snapshot of a file that outlasts three nodes, and a root that outlasts two.
+func newDrill(t *testing.T) (o operator, root, replicas []string) {
+	o = newOperator(t, 9, client.Settings{Protection: "replicated", Copies: 4})
 	o.must(o.put("a", []byte("a")))
 	o.Varve("snapshot", "create", "varve://tiles", "paper").OK(t)
-	gateway := o.Join("z1", "gateway")
-	o.awaitState(gateway, "up")
-	harness.Eventually(t, "a root that outlasts two nodes", func() error {
-		status, err := o.api.Status(t.Context())
-		if err == nil && len(status.RootReplicas) < 5 {
-			err = fmt.Errorf("it is %v", status.RootReplicas)
-		}
-		return err
-	})
+	o.awaitProblem("", "")
 	o.AwaitRecovery()
+	status, err := o.api.Status(t.Context())
+	o.must(err)
 	ns, err := o.api.GetNamespace(t.Context(), "tiles")
 	o.must(err)
-	dead := ns.Replicas[:2]
-	o.Kill(dead...)
-	for _, name := range dead {
-		o.awaitState(name, "down")
-	}
-	others := o.Names(ns.Replicas...)
-	store := others[slices.IndexFunc(others, func(name string) bool { return name != gateway })]
+	return o, status.RootReplicas, ns.Replicas
+}
 
-	o.Varve("node", "drain", "--no-wait", gateway).OK(t)
-
-	config := o.ConfigFor(store)
-	blocked := map[string]string{
-		"node drain --no-wait " + store: "cannot tell what namespace tiles needs",
-		"node ok-to-stop " + store:      "namespaces did not count their packs: tiles",
-		"snapshot ls tiles":             "namespace tiles has no leader",
-		"ns rm tiles --yes":             "namespace tiles has no leader",
+// drill runs the commands under a heading of the operator's guide, as they are written, and returns what they print.
+func (o operator) drill(heading string, env ...string) string {
+	o.t.Helper()
+	guide, err := os.ReadFile("../../docs/operating.md")
+	o.must(err)
+	block := regexp.MustCompile("\n### " + heading + "\n(?s).*?```sh\n(.*?)```").FindSubmatch(guide)
+	if block == nil {
+		o.t.Fatalf("the guide has no commands under %q", heading)
 	}
-	for command, why := range blocked {
-		var result harness.Result
-		// A root that is short of two voters may itself be slow to answer, which is another refusal.
-		harness.Eventually(t, "the namespace's part in "+command, func() error {
-			result = o.Varve(append(strings.Fields(command), "--retry-for", "1s", "--config", config)...)
-			if result.Exit != 0 && !strings.Contains(result.Stdout, why) {
-				return fmt.Errorf("%v", result)
+	shell := exec.CommandContext(o.t.Context(), "sh", "-exc", string(block[1]))
+	shell.Dir = o.Dir()
+	shell.Env = append(env, "VARVE_CONFIG="+o.ConfigFile(), "PATH="+filepath.Dir(harness.Binary("varve"))+":"+os.Getenv("PATH"))
+	output, err := shell.CombinedOutput()
+	if o.t.Logf("%s", output); err != nil {
+		o.t.Fatal(err)
+	}
+	return string(output)
+}
+
+func (o operator) destroy(names ...string) {
+	o.Kill(names...)
+	o.Wipe(names...)
+}
+
+// expectRoutineWork does what a namespace without a majority stands in the way of.
+func (o operator) expectRoutineWork() {
+	store := o.Running()[0]
+	o.awaitOkToStop(store)
+	o.Varve("node", "drain", store).OK(o.t)
+}
+
+func TestTheDrillForANamespaceWhoseMajorityIsGone(t *testing.T) {
+	o, _, replicas := newDrill(t)
+	o.Varve("ns", "recover", "tiles").Fails(t, "invalid")
+	o.Varve("ns", "recover", "tiles", "--yes").Fails(t, "conflict")
+	o.destroy(replicas[:2]...)
+
+	o.wantWords(o.drill("A namespace whose majority is gone"), "on "+replicas[2], "all up to version 1,", "cannot be read: 0 files")
+	o.must(o.check("paper", "a", []byte("a")))
+	o.wantWords(o.Varve("snapshot", "ls", "tiles").OK(t).Stdout, "paper")
+	o.wantWords(o.Varve("ls", "varve://tiles@v2/").Fails(t, "damaged"), "version 2, if it was ever made, is lost")
+	o.must(o.put("b", []byte("b")))
+	o.expectRoutineWork()
+	o.Varve("snapshot", "rm", "tiles", "paper", "--yes").OK(t)
+	o.Varve("ns", "rm", "tiles", "--yes").OK(t)
+}
+
+func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T) {
+	o := newOperator(t, 9, client.Settings{Protection: "replicated", Copies: 4, KeepVersions: new(uint64(1))}, "--replace-after", "1h", "--repair-after", "1h")
+	ns, err := o.api.GetNamespace(t.Context(), "tiles")
+	o.must(err)
+	stale := ns.Replicas[2]
+	// A copy on the node that is away would outlast the rest.
+	harness.Eventually(t, "a file that "+stale+" has no copy of", func() error {
+		if o.must(o.put("erased", o.content(time.Now().String(), 1000))); slices.Contains(o.holders("erased"), stale) {
+			return errors.New("it has")
+		}
+		return nil
+	})
+	o.must(o.put("kept", []byte("kept")))
+	awaitCollection := func() {
+		harness.Eventually(t, "collection", func() error {
+			audit, err := o.api.Audit(t.Context(), "tiles")
+			if err == nil && (audit.GarbageShards > 0 || audit.Packs > audit.Files) {
+				err = fmt.Errorf("%+v", audit)
 			}
-			return nil
+			return err
 		})
-		knownbug.Expect(t, "majority-gone-for-good", result.Exit != 0, command+": "+why)
 	}
+	awaitCollection()
+	o.AwaitRecovery()
+	o.Stop(stale)
+	o.Varve("rm", "varve://tiles/erased").OK(t)
+	awaitCollection()
+	o.destroy(ns.Replicas[:2]...)
+	o.Restart(stale)
+
+	var report struct {
+		client.Recovery
+		LostFiles []client.LostFile `json:"lost_files"`
+	}
+	o.Varve("ns", "recover", "tiles", "--yes", "--retry-for", "1m").JSON(t, &report)
+	if report.Complete || report.MissingEntries == 0 || len(report.LostFiles) != 1 || report.LostFiles[0].Path != "erased" {
+		t.Fatalf("the report is %+v", report)
+	}
+	o.must(o.check("", "kept", []byte("kept")))
+}
+
+func TestTheDrillForANamespaceWithNoReplicaLeft(t *testing.T) {
+	o, _, replicas := newDrill(t)
+	o.destroy(replicas...)
+	// The root may have had a majority on the same nodes.
+	if result := o.Varve("root", "recover", "--yes"); result.Exit != 0 {
+		result.Fails(t, "conflict")
+	}
+	o.wantWords(o.Varve("ns", "recover", "tiles", "--yes").Fails(t, "damaged"), "varve ns rm tiles --yes")
+	o.Varve("ns", "rm", "tiles", "--yes", "--retry-for", "1s").Fails(t, "unavailable")
+
+	o.drill("A namespace with no replica left", "GONE="+strings.Join(replicas, " "))
+	o.wantWords(o.Varve("ns", "create", "tiles", "--reuse", "--copies", "3", "--protection", "replicated").Fails(t, "conflict"), "retired")
+	o.expectRoutineWork()
+}
+
+func TestTheDrillForARootWhoseMajorityIsGone(t *testing.T) {
+	o, root, replicas := newDrill(t)
+	o.Varve("root", "recover", "--yes").Fails(t, "conflict")
+	o.Run(harness.Command{Args: []string{"--json", "root", "recover", "--yes"}, Env: []string{"VARVE_TOKEN="}}).Fails(t, "denied")
+	slices.SortStableFunc(root, func(a, b string) int { return slices.Index(replicas, a) - slices.Index(replicas, b) })
+	o.destroy(root[:3]...)
+
+	output := o.drill("A root whose majority is gone")
+	o.wantWords(output, "kept: 1 namespace and 1 access key")
+	if strings.Contains(output, "need `varve ns recover`") {
+		o.drill("A namespace whose majority is gone")
+	}
+	o.Restart(root[:3]...)
+	o.awaitProblem("", "")
+	o.Varve("ns", "create", "later").OK(t)
+	o.must(o.check("paper", "a", []byte("a")))
+	o.must(o.put("b", []byte("b")))
 }

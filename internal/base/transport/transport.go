@@ -57,6 +57,7 @@ const (
 	KindReplicas   Kind = 128
 	KindRepair     Kind = 144
 	KindFleet      Kind = 160
+	KindSalvage    Kind = 240
 )
 
 // Message is what vtprotobuf generates. A nil Message is an empty one.

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
+	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
 	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
@@ -49,10 +50,10 @@ type door struct {
 	arenas      sync.Pool // of *arena.Arena
 }
 
-// New returns the handler of everything under /v1/ except Init, which a node answers before it has a gateway.
-func New(g *gateway.Gateway, f *admin.Fleet, guard *access.Guard, log *slog.Logger) http.Handler {
+// New returns the handler of everything under /v1/ except Init and RecoverRoot, which a node answers without a gateway.
+func New(g *gateway.Gateway, f *admin.Fleet, s *salvage.Salvage, guard *access.Guard, log *slog.Logger) http.Handler {
 	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld), replies: patient.NewReplies()}
-	d.methods = d.listMethods(f)
+	d.methods = d.listMethods(f, s)
 	d.bodies.New = func() any { return &parts{Reader: bufio.NewReaderSize(nil, readBufferBytes), arenas: &d.arenas} }
 	d.arenas.New = func() any { return new(arena.Arena) }
 	return d
@@ -152,7 +153,8 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 // tellsOfChange picks the replies that must never be refused. Those of the other changes are too small for that.
 func tellsOfChange(response proto.Message) bool {
 	switch response.(type) {
-	case *varvepb.Outcome, *varvepb.Key, *varvepb.Namespace, *varvepb.RemoveNodeResponse, *varvepb.InitResponse:
+	case *varvepb.Outcome, *varvepb.Key, *varvepb.Namespace, *varvepb.RemoveNodeResponse, *varvepb.InitResponse,
+		*varvepb.RecoverNamespaceResponse, *varvepb.RecoverRootResponse:
 		return true
 	}
 	return false

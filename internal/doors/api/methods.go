@@ -7,13 +7,14 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
+	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // rule says whether a caller may make a request. No method can be listed without one.
 type rule[In any] func(context.Context, access.Caller, In) error
 
-func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
+func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoint {
 	g := d.gateway
 	w := withdrawals{d.guard, f}
 	listLost := func(ctx context.Context, r *varvepb.ListLostRequest) (*varvepb.ListLostResponse, error) {
@@ -30,6 +31,8 @@ func (d *door) listMethods(f *admin.Fleet) map[string]endpoint {
 		"UpdateKey":  method(w.updateKey, operator),
 		"RevokeKey":  method(w.revokeKey, operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
+
+		"RecoverNamespace": method(s.RecoverNamespace, operator),
 
 		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
 		"UpdateNamespace": method(g.Commits.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -53,6 +54,9 @@ func (v *visit) commit() error {
 	}
 	v.Ref = v.Steady(list.At)
 	before := names.VersionRef(max(list.At, 1) - 1)
+	if era.Begins(list.At) {
+		before = names.VersionRef(list.At) + "~1" // A recovery has left a gap.
+	}
 	if _, err := v.firstFile(before, "/"); errs.Is(err, errs.NotFound) {
 		return v.show("oldest-commit", nil)
 	}

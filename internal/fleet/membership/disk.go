@@ -95,6 +95,7 @@ func LoadMap(files vfs.FS, dir, clusterID string, log *slog.Logger) *cluster.Cac
 		log.Warn("the saved map is of another cluster, and will be fetched again", "cluster", saved.ClusterId)
 	default:
 		maps.Merge(saved)
+		maps.Promise(saved.PromisedEra)
 	}
 	return maps
 }
@@ -109,11 +110,7 @@ func (m *Member) saveMaps(ctx context.Context) {
 		changed := m.Maps.Changed()
 		stopping := ctx.Err() != nil
 		if current := m.Maps.Map(); current.Epoch() > savedEpoch {
-			whole, err := current.CheckedSince(0)
-			if err == nil {
-				err = SaveRecord(m.FS, m.Dir, mapFile, whole)
-			}
-			if err != nil {
+			if err := m.saveMap(); err != nil {
 				m.Log.Warn("cannot save the map", "error", err)
 			} else {
 				savedEpoch = current.Epoch()
@@ -125,4 +122,16 @@ func (m *Member) saveMaps(ctx context.Context) {
 		}
 		pause(ctx, m.DownAfter, changed)
 	}
+}
+
+// saveMap writes the map as it is now, with the era that the node has promised.
+func (m *Member) saveMap() error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	whole, err := m.Maps.Map().CheckedSince(0)
+	if err != nil {
+		return err
+	}
+	whole.PromisedEra = m.Maps.Era()
+	return SaveRecord(m.FS, m.Dir, mapFile, whole)
 }

@@ -60,7 +60,7 @@ func (m *Member) inquire(doubt *membershippb.Doubt) error {
 		return err
 	}
 	node := m.Maps.Map().Current(transport.Peer{Node: doubt.Node, Incarnation: doubt.Incarnation})
-	if node == nil || node.Down != doubt.Down {
+	if node == nil || node.Down != doubt.Down || node.Down && doubt.FencedEpoch < m.Maps.Map().EraEndedEpoch() {
 		return nil
 	}
 	var watchers []transport.Peer

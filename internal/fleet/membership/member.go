@@ -75,6 +75,8 @@ type Parts struct {
 	Host      *consensus.Host
 	FreeBytes func() uint64
 	StoreDead func() bool
+	// FenceStore returns once the store erases nothing more on the word of an era that the map shows to have ended. It may be nil.
+	FenceStore func() error
 	// RootSettled reports whether the root's replicas are where they should be. It comes with Host.
 	RootSettled func() bool
 	// MayBeOutgrown reports whether this node is the root's only voter, on a disk that may be an old image. It comes with Host too.
@@ -101,6 +103,11 @@ type Member struct {
 	lonelyRounds int
 	graph        *graph
 	graphEpoch   uint64
+	// fencedEpoch is that of the map at the last Fence.
+	fencedEpoch uint64
+
+	// saving is held while the map's file is written.
+	saving sync.Mutex
 }
 
 // NewMember registers the member's handlers with the Net. Run does the rest.

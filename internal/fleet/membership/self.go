@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
-	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
 // A store that has less than fullBytes counts as full until it has roomyBytes. The gap keeps a store
@@ -57,7 +56,7 @@ func (m *Member) keepRecord(ctx context.Context) error {
 					movedAt = result.Epoch
 				}
 			} else if node.Down {
-				m.doubt(&membershippb.Doubt{Node: node.Id, Incarnation: node.Incarnation, Down: true})
+				m.appeal()
 			}
 		}
 		if !pause(ctx, m.round, changed) {
@@ -96,6 +95,9 @@ func (m *Member) correction(node *clusterpb.Node, rested bool) *clusterpb.Update
 func (m *Member) awaitReplacement(ctx context.Context) error {
 	for {
 		changed := m.Maps.Changed()
+		if m.forgotten(m.Maps.Map()) {
+			return RolledBack{Reason: "the root has been recovered from a map that lacks this disk"}
+		}
 		if node := m.Maps.Map().Node(m.self.Node); node.GetRemoved() {
 			return fmt.Errorf("node %s "+Removed+"; to join again, start it with an empty directory in place of %s",
 				node.Name, m.Dir)

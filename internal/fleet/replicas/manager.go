@@ -70,6 +70,7 @@ func Start(config Config) *Manager {
 	s.running.Go(func() { s.decide(ctx) })
 	s.running.Go(func() { newReconciler(s).run(ctx) })
 	s.running.Go(func() { s.sendReports(ctx) })
+	s.running.Go(func() { s.relist(ctx) })
 	return s
 }
 

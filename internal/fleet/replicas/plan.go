@@ -52,7 +52,9 @@ func plan(m *cluster.Map, f facts) *clusterpb.ChangeReplicas {
 	p := &planner{draft: newDraft(m, f), singleVoter: f.singleVoter}
 	p.arrange()
 	for id, replicaSet := range m.ReplicaSets {
-		p.sort(p.group(id, replicaSet))
+		if !replicaSet.Unconfirmed {
+			p.sort(p.group(id, replicaSet))
+		}
 	}
 	slices.SortStableFunc(p.needy, func(a, b *group) int {
 		return cmp.Or(compareBools(a.id != cluster.RootGroup, b.id != cluster.RootGroup), cmp.Compare(a.margin(member.live), b.margin(member.live)))

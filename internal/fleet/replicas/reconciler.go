@@ -146,6 +146,9 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 	}
 	for _, c := range u.charges {
 		replicaSet := m.ReplicaSet(c.group)
+		if replicaSet.GetUnconfirmed() {
+			continue
+		}
 		replica := cluster.ReplicaOf(replicaSet, c.id)
 		if replica == nil && replicaSet != nil && m.Former(c.group, c.id) {
 			// Removals of snapshots wait for it, until the root knows that it is gone.

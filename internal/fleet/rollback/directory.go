@@ -26,9 +26,10 @@ func (w *Witness) Voters(group uint64) []consensus.ReplicaID {
 	return convert(w.Maps.Map().Leaders(group), func(id uint64) consensus.ReplicaID { return consensus.ReplicaID(id) })
 }
 
-// Left is that of consensus.Directory.
+// Left is that of consensus.Directory. A retired replica was removed by no entry, so its fellows may not do without it.
 func (w *Witness) Left(group uint64, id consensus.ReplicaID) bool {
-	return w.Maps.Map().Left(group, id)
+	m := w.Maps.Map()
+	return m.Left(group, id) && !m.Retired(group, id)
 }
 
 // LostDisk is that of consensus.Directory. The map shows it once the root has admitted the node's next disk. The root

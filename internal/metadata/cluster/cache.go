@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -12,6 +13,8 @@ import (
 type Cache struct {
 	merging sync.Mutex
 	current atomic.Pointer[cached]
+	// promised is an era of the root's, for which a recovery has fenced this node.
+	promised atomic.Uint32
 }
 
 type cached struct {
@@ -34,7 +37,7 @@ func (c *Cache) Map() *Map { return c.current.Load().m }
 func (c *Cache) Changed() <-chan struct{} { return c.current.Load().replaced }
 
 // Merge brings the map up to the delta's epoch at least, and keeps the delta's records. It reports false,
-// and changes nothing, if the delta leaves a gap or is of another cluster.
+// and changes nothing, if the delta leaves a gap, or is of another cluster or an earlier era.
 func (c *Cache) Merge(delta *clusterpb.Delta) bool {
 	c.merging.Lock()
 	defer c.merging.Unlock()
@@ -42,13 +45,25 @@ func (c *Cache) Merge(delta *clusterpb.Delta) bool {
 	if id := old.m.clusterID; (id != "" && id != delta.GetClusterId()) || delta.GetSince() > old.m.epoch {
 		return false
 	}
-	if delta.GetEpoch() > old.m.epoch {
-		m := old.m.with(delta)
-		m.sums.note(m, delta)
-		c.current.Store(&cached{m: m, replaced: make(chan struct{})})
-		close(old.replaced)
+	base := old.m
+	switch of := era.Of(delta.GetEpoch()); {
+	case of < c.Era(), of > base.Era() && delta.Since != 0:
+		return false
+	case delta.GetEpoch() <= base.epoch:
+		return true
+	case of > base.Era():
+		// This map may have gone further than the one that the root was recovered from.
+		base = NewMap(nil)
+		base.sums = old.m.sums
 	}
+	m := base.with(delta)
+	m.sums.note(m, delta)
+	c.replace(m)
 	return true
+}
+
+func (c *Cache) replace(m *Map) {
+	close(c.current.Swap(&cached{m: m, replaced: make(chan struct{})}).replaced)
 }
 
 // WhileUp returns a context that also ends once a node is marked down, for a call that would otherwise wait out its patience.

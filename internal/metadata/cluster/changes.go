@@ -59,6 +59,10 @@ func (m *Map) changeReplica(replicaSet *clusterpb.ReplicaSet, change *clusterpb.
 		replicaSet.Home = change.Home
 	case act == clusterpb.Act_ACT_FORGET:
 		return m.Former(change.Group, consensus.ReplicaID(change.Replica))
+	case act == clusterpb.Act_ACT_RELIST:
+		return relist(replicaSet, change.Voters)
+	case replicaSet.Unconfirmed:
+		return false
 	case replica == nil:
 		return act == clusterpb.Act_ACT_ENLIST && m.enlist(replicaSet, change)
 	case act == clusterpb.Act_ACT_ADMIT && replica.Stage == Learner && !replica.Lost:

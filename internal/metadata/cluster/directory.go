@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -56,7 +57,7 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	}
 	ns := &clusterpb.Namespace{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
-		Origin: freed.Origin, RestsUntil: freed.RestsUntil,
+		Origin: max(freed.Origin, era.Start(m.state.Era())), RestsUntil: freed.RestsUntil,
 	}
 	if m.state.level == level.Zero {
 		m.inheritAtZero(batch, create, ns, delta)
@@ -86,6 +87,8 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 		return errs.New(errs.Invalid, "namespace %s cannot be deleted without its seal", known.Name)
 	case known.Tombstone != nil:
 		return nil
+	case deletion.Tombstone.Abandoned && !m.state.Hopeless(known.Id):
+		return errs.New(errs.Conflict, "namespace %s has a replica that may yet serve, and so cannot be deleted without its seal", known.Name)
 	}
 	deleted := known.CloneVT()
 	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried = deletion.Tombstone, nil, nil

@@ -134,6 +134,8 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, encoded []byte) any {
 		result.Error = m.createOnce(batch, index, command.GetCreateNamespace())
 	case command.GetBindCall() != nil:
 		result.Bound = m.bindCall(batch, command.GetBindCall())
+	case command.GetBeginEra() != nil:
+		result.Error = m.beginEra(batch, index, command.GetBeginEra())
 	default:
 		result.Disk, result.Error = m.run(batch, command)
 	}
@@ -158,6 +160,10 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 	case *clusterpb.Command_ChangeReplicas:
 		m.changeReplicas(batch, op.ChangeReplicas)
 		return nil, nil
+	case *clusterpb.Command_EndEra:
+		return nil, m.endEra(batch, op.EndEra)
+	case *clusterpb.Command_ChooseSurvivor:
+		return nil, m.chooseSurvivor(batch, op.ChooseSurvivor)
 	case *clusterpb.Command_Tick:
 		m.tick(batch, op.Tick)
 		return nil, nil
@@ -171,6 +177,7 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	delta.Since, delta.ArchivedEpoch = m.state.epoch, max(delta.ArchivedEpoch, m.state.archivedEpoch)
 	delta.SuccessorsMarked = delta.SuccessorsMarked || m.state.successorsMarked
 	delta.Level, delta.RestClock = max(delta.Level, m.state.level), cmp.Or(delta.RestClock, m.state.restClock)
+	delta.Eras = cmp.Or(delta.Eras, m.state.eras)
 	if len(delta.Root) == 0 {
 		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
 	}
@@ -199,7 +206,7 @@ func sameFate(a, b *clusterpb.Node) bool {
 func write(batch *tables.Batch, delta *clusterpb.Delta) {
 	batch.Put([]byte{headTable}, &clusterpb.Delta{
 		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet, ArchivedEpoch: delta.ArchivedEpoch,
-		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level, RestClock: delta.RestClock,
+		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level, RestClock: delta.RestClock, Eras: delta.Eras,
 	})
 	for _, node := range delta.Nodes {
 		batch.Put(nodeKey(node.Id), node)

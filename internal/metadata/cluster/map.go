@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -41,6 +42,7 @@ type Map struct {
 	// successorsMarked says that no namespace needs the archive to be known as a successor.
 	successorsMarked bool
 	restClock        *clusterpb.RestClock
+	eras             *clusterpb.Eras
 
 	keys []*clusterpb.Key
 
@@ -144,10 +146,13 @@ func findNamespace(sorted []*clusterpb.Namespace, id uint64) (int, bool) {
 	return slices.BinarySearchFunc(sorted, id, func(n *clusterpb.Namespace, id uint64) int { return cmp.Compare(n.Id, id) })
 }
 
-// Since returns what brings a map at that epoch up to this one. Since(0) is the whole map.
+// Since returns what brings a map at that epoch up to this one. That is the whole map for 0, and for an epoch of an earlier era.
 func (m *Map) Since(epoch uint64) *clusterpb.Delta {
+	if era.Of(epoch) < m.Era() {
+		epoch = 0
+	}
 	delta := &clusterpb.Delta{
-		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch, Level: m.level, RestClock: m.restClock,
+		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch, Level: m.level, RestClock: m.restClock, Eras: m.eras,
 		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch, SuccessorsMarked: m.successorsMarked,
 	}
 	for _, node := range m.nodes {
@@ -177,7 +182,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 func (m *Map) with(delta *clusterpb.Delta) *Map {
 	next := *m
 	next.clusterID, next.epoch, next.level = delta.GetClusterId(), delta.GetEpoch(), max(m.level, delta.GetLevel())
-	next.restClock = cmp.Or(delta.GetRestClock(), m.restClock)
+	next.restClock, next.eras = cmp.Or(delta.GetRestClock(), m.restClock), cmp.Or(delta.GetEras(), m.eras)
 	if len(delta.GetRoot()) > 0 {
 		next.root, next.rootReplicaSet = delta.Root, delta.RootReplicaSet
 	}

@@ -78,9 +78,9 @@ func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Di
 	case holder.GetEpoch() != join.SeenEpoch:
 		// This may be a late join from a disk that has since given up, or been wiped in its turn.
 		return nil, errs.New(errs.Unavailable, "the record of node %s changed during the join", node.Name)
-	case join.FormerIncarnation != 0 && (holder == nil || holder.Removed):
+	case join.FormerIncarnation != 0 && (holder == nil && m.state.Era() == 0 || holder.GetRemoved()):
 		return nil, errs.New(errs.Invalid, "node %s has been removed from the cluster; to join again, start it with an empty directory", node.Name)
-	case join.FormerIncarnation != 0 && join.FormerIncarnation != holder.Incarnation && holder.Address != node.Address:
+	case join.FormerIncarnation != 0 && holder != nil && join.FormerIncarnation != holder.Incarnation && holder.Address != node.Address:
 		return nil, errs.New(errs.Invalid, "node %s has been replaced by another disk, at %s", node.Name, holder.Address)
 	case holder == nil && len(m.state.nodes) >= maxNodes:
 		return nil, errs.New(errs.Invalid, "the cluster has %d nodes, which is the most it can have", maxNodes)
@@ -106,7 +106,7 @@ func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Di
 	}
 	node.Down, node.WrittenOff, node.Removed, node.WasStore, node.SettingAside = false, false, false, false, false
 	node.StoreDead, node.MetaFull = false, false
-	node.Draining = holder.GetDraining()
+	node.Draining, node.Incarnation = holder.GetDraining(), max(node.Incarnation, m.state.leastIncarnation())
 	disk := &clusterpb.Disk{Node: node.Id, Incarnation: node.Incarnation}
 	batch.Put(diskKey(node.DiskId), disk)
 	m.change(batch, &clusterpb.Delta{Nodes: m.state.WithCells(node)})

@@ -213,6 +213,8 @@ func (h *Host) reconcile(group uint64) (*consensuspb.Applied, error) {
 	state := h.log.State(group)
 	applied, err := h.readApplied(group)
 	switch {
+	case err == nil && applied.Replica != 0 && applied.Replica == state.GetHeir():
+		return h.followHeir(group, applied)
 	case state == nil || applied.Replica > state.Replica:
 		return applied, errors.Join(err, fmt.Errorf("%w it", errForgotten))
 	case state.Dropped || applied.Replica < state.Replica && applied.Index > 0:

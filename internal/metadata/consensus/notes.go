@@ -145,7 +145,7 @@ func (l *loop) hearNotary(w way, errands []*errand, answers []*consensuspb.Note)
 	h, id := l.host, w.notary.Peer()
 	l.desks[w].busy, l.notesDue = false, true
 	for i, e := range errands {
-		if delete(e.out, id); answers == nil || e.moot() {
+		if delete(e.out, id); answers == nil || e.moot() || e.replica.fencedOut(answers[i]) {
 			e.failures[id]++
 			continue
 		}

@@ -60,7 +60,7 @@ func (s *Server) follow(ctx context.Context, m *cluster.Map, ns *clusterpb.Names
 		// A Raft ID names an incarnation, so a node with a new disk never takes up its old votes (rule 8).
 		mine = mine || founders[i].Peer() == s.net.Self() && !m.Left(ns.Id, founders[i]) && !m.Lost(ns.Id, founders[i])
 	}
-	if !mine {
+	if !mine || ns.Era > 0 {
 		return nil
 	}
 	return s.host.Found(ns.Id, founders, func(batch *tables.Batch) { namespace.SeedAt(batch, ns.FirstSettings, ns.Origin) })
@@ -68,13 +68,17 @@ func (s *Server) follow(ctx context.Context, m *cluster.Map, ns *clusterpb.Names
 
 // followReplicas makes only a learner anew. A replica that has come further had rows, so if it is not here it is lost.
 func (s *Server) followReplicas(ctx context.Context, m *cluster.Map, group uint64) error {
-	if status, hosted := s.host.Status(group); hosted && m.Left(group, status.Self) {
+	keep, err := s.followEra(ctx, m, group)
+	if err != nil {
+		return err
+	}
+	if status, hosted := s.host.Status(group); hosted && !keep && m.Left(group, status.Self) {
 		if err := s.dropIfSeconded(ctx, group); err != nil {
 			return err
 		}
 	}
 	for _, replica := range m.ReplicaSet(group).GetReplicas() {
-		if id := consensus.ReplicaID(replica.Id); id.Peer() == s.net.Self() && replica.Stage == cluster.Learner && !replica.Lost {
+		if id := consensus.ReplicaID(replica.Id); id.Peer() == s.net.Self() && replica.Stage == cluster.Learner && !replica.Lost && !s.maps.Retired(group, id) {
 			return s.host.Join(group, id)
 		}
 	}

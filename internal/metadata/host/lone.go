@@ -14,11 +14,15 @@ import (
 
 // CheckLone returns why this node's replica of a group must not serve clients, or nil.
 func (s *Server) CheckLone(group uint64) error {
-	if !s.mayBeOutgrown {
+	_, refounded := s.refounded.Load(group)
+	if !s.mayBeOutgrown && !refounded {
 		return nil
 	}
 	if status, _ := s.host.Status(group); len(status.Voters) != 1 || status.Voters[0] != status.Self {
 		return nil
+	}
+	if refounded {
+		return s.checkHeir(group)
 	}
 	return errs.New(errs.Unavailable, "node %s has restarted as the only voter of its metadata, and cannot tell whether its disk is from before the cluster grew. "+
 		"It serves once three meta nodes run. If the cluster has fewer, restart them with --single-voter", s.maps.Map().Node(s.net.Self().Node).GetName())

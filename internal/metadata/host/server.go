@@ -85,6 +85,8 @@ type Server struct {
 	withdrawals *Withdrawals
 	// mayBeOutgrown is that of Config.
 	mayBeOutgrown bool
+	// refounded has the groups whose new eras this Server has begun.
+	refounded sync.Map
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	ctx     context.Context // it ends with Close

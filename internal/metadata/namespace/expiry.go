@@ -22,7 +22,7 @@ func expiryLimit(h *pb.Header) uint64 {
 	if keep == 0 && h.Settings.GetKeepForMs() == 0 {
 		return 0
 	}
-	limit := h.Head - min(h.Head, max(keep, 1)-1)
+	limit := versionsBack(h, h.Head, max(keep, 1)-1)
 	if staged := h.StagedCommit.GetVersion(); staged != 0 {
 		// The files that it kills are not all in the table of the dead yet.
 		limit = min(limit, staged-1)

@@ -71,7 +71,7 @@ func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 		verdict := pb.Verdict_VERDICT_WAIT
 		if ended[name.Lease] {
 			verdict = pb.Verdict_VERDICT_ERASE
-			if row, _ := shards.find(name); row != nil || fallbacks.keeps(name) {
+			if row, _ := shards.find(name); row != nil || fallbacks.keeps(name) || quarantined(h, name.Lease) {
 				verdict = pb.Verdict_VERDICT_KEEP
 			}
 		}

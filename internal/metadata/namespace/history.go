@@ -28,7 +28,7 @@ func (t tree) log(q *pb.Log) (*varvepb.LogResponse, error) {
 		return nil, err
 	}
 	page, limit := &varvepb.LogResponse{}, min(cmp.Or(int(q.GetLimit()), defaultPageEntries), maxPageEntries)
-	first := min(t.at, cmp.Or(q.GetFrom(), t.at))
+	first := versionsBack(t.header, min(t.at, cmp.Or(q.GetFrom(), t.at)), 0)
 	for version := first; version > t.header.Origin && (version >= t.header.Oldest || version == t.at); {
 		if len(page.Entries) == limit || spent(t.rows) && version != first {
 			page.Next = version
@@ -70,9 +70,9 @@ func (t tree) entry(version uint64) *varvepb.LogEntry {
 // folderEntry returns a version's entry if it changed anything in the folder, and the next version to look at.
 func (t tree) folderEntry(folder string, version uint64) (*varvepb.LogEntry, uint64) {
 	if folder == "" || version >= t.header.Oldest && t.changedIn(folder, version) {
-		return t.entry(version), version - 1
+		return t.entry(version), versionsBack(t.header, version, 1)
 	}
-	return nil, version - 1
+	return nil, versionsBack(t.header, version, 1)
 }
 
 func (t tree) changedIn(folder string, version uint64) bool {
@@ -121,7 +121,7 @@ func (t tree) fileEntry(path string, version uint64) (*varvepb.LogEntry, uint64)
 	if entry.Action = "written"; file == nil {
 		entry.Action = "deleted"
 	}
-	return entry, changed - 1
+	return entry, versionsBack(t.header, changed, 1)
 }
 
 // diff lists how this tree differs from another.

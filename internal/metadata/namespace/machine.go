@@ -291,6 +291,8 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 		return s.tellStores(op.TellStores)
 	case *pb.Command_Batch:
 		return s.commitBatch(op.Batch)
+	case *pb.Command_BeginEra:
+		return s.beginEra(op.BeginEra)
 	case *pb.Command_Seal:
 		return s.seal(op.Seal)
 	case *pb.Command_Fence:

@@ -68,7 +68,7 @@ func lastUnnoted(versions *versionReader, h *pb.Header, from uint64) uint64 {
 	for setback := h.LastSetback; setback > from; {
 		previous := versions.read(setback).GetPreviousSetback()
 		if previous == 0 {
-			return setback - 1
+			return versionsBack(h, setback, 1)
 		}
 		setback = min(previous, setback-1)
 	}

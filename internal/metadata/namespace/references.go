@@ -158,7 +158,9 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 func (p *referencePage) addVersions(c *pb.Change) {
 	first, _ := names.ParseRef(sourceRef(c.Change))
 	since := treeAt(p.rows, p.header, p.header.Head)
-	since.at, since.withTombstones = min(first.Version, since.at), true
+	// The gateway has counted back from the last, and knows of no gap.
+	counted := versionsBack(p.header, c.ThroughVersion, c.ThroughVersion-min(c.ThroughVersion, first.Version))
+	since.at, since.withTombstones = min(counted, since.at), true
 	fromPath, digits, _ := strings.Cut(p.from, "\x00")
 	fromBirth, _ := strconv.ParseUint(digits, 10, 64)
 	addPath := func(path string) (room bool) {

@@ -28,6 +28,7 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 		version, err = lastMadeBy(rows, h, ref.UnixMs)
 	case ref.Numbered:
 		version = cmp.Or(ref.Version, h.Origin) // v0 is the empty version in every namespace.
+		err = checkNotLost(h, version)
 	}
 	switch {
 	case err != nil:
@@ -36,21 +37,22 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 		return 0, errs.New(errs.NotFound, "there is no version %d: the newest is %d", version, h.Head)
 	case version < h.Origin:
 		return 0, errs.New(errs.NotFound, "there is no version %d: this namespace began at %d, above those of a deleted one that had its name", version, h.Origin)
-	case ref.Back > version-h.Origin:
+	case ref.Back > ordinalOf(h, version)-h.Origin:
 		return 0, errs.New(errs.NotFound, "there is nothing %d versions back from version %d", ref.Back, version)
 	}
-	if version -= ref.Back; version < h.Oldest && !rows.Get(numberKey(tablePins, version), &pb.Pin{}) {
+	if version = versionsBack(h, version, ref.Back); version < h.Oldest && !rows.Get(numberKey(tablePins, version), &pb.Pin{}) {
 		return 0, errs.New(errs.NotFound, "version %d has expired: versions are kept from %d on", version, h.Oldest)
 	}
 	return version, nil
 }
 
 // firstCommit is the oldest retained version that a commit made, or will make.
-func firstCommit(h *pb.Header) uint64 { return max(h.Oldest, h.Origin+1) }
+func firstCommit(h *pb.Header) uint64 { return max(h.Oldest, versionAfter(h, h.Origin)) }
 
 // headerAt lets resolve say what a ref named at an earlier head. It may fail if versions have expired since.
 func headerAt(h *pb.Header, head uint64) *pb.Header {
-	return &pb.Header{Head: max(min(head, h.Head), h.Origin), Origin: h.Origin, Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level}
+	head = versionsBack(h, max(min(head, h.Head), h.Origin), 0)
+	return &pb.Header{Head: head, Origin: h.Origin, Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level, Gaps: h.Gaps}
 }
 
 // lastMadeBy finds the newest version whose time is not after the moment. Times come from wall clocks, and rise except at setbacks.
@@ -65,9 +67,10 @@ func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error)
 		}
 		setback = min(version.GetPreviousSetback(), setback-1) // A row that has gone wrong must not make a loop.
 	}
-	made := sort.Search(int(h.Head+1-first), func(i int) bool { return versions.read(first+uint64(i)).GetUnixMs() > unixMs })
+	nth := func(i int) uint64 { return versionAt(h, ordinalOf(h, first)+uint64(i)) }
+	made := sort.Search(int(ordinalOf(h, h.Head)+1-ordinalOf(h, first)), func(i int) bool { return versions.read(nth(i)).GetUnixMs() > unixMs })
 	if made == 0 {
 		return 0, errs.New(errs.NotFound, "no version that is kept had been made by %s", time.UnixMilli(unixMs).UTC().Format(time.RFC3339))
 	}
-	return first + uint64(made) - 1, nil
+	return nth(made - 1), nil
 }

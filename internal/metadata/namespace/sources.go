@@ -166,7 +166,7 @@ func (s step) advanceSource(source *pb.Source, to uint64, b budget) (same bool) 
 	s.saveHistory()
 	versions := &versionReader{rows: s.rows}
 	for first := true; source.Version < to && (first || !b.spent()); first = false {
-		next := source.Version + 1
+		next := versionAfter(s.header, source.Version)
 		if next == s.header.StagedCommit.GetVersion() {
 			break
 		}

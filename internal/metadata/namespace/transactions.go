@@ -117,6 +117,8 @@ func readFate(rows *tables.Reader, h *pb.Header, ref string) (*pb.Fate, error) {
 		return fate, explainBranch(rows, ref, fate, found)
 	case !found && number == 0:
 		return fate, errs.New(errs.NotFound, "there is no transaction %.80q", ref)
+	case !found && gapOfTransaction(h, number) != nil:
+		return fate, errLostTransaction(ref)
 	case !found && number <= h.FatesForgotten:
 		return nil, errs.New(errs.NotFound, "%s began over a day ago and has ended; whether it committed is forgotten", ref)
 	case !found:
@@ -238,6 +240,9 @@ func without(leases []uint64, lease uint64) []uint64 {
 func (s step) forgetFates(b budget) {
 	for h := s.header; h.FatesForgotten < h.FatesOld && !b.spent(); {
 		h.FatesForgotten++
+		if gap := gapOfTransaction(h, h.FatesForgotten); gap != nil {
+			h.FatesForgotten = gap.ResumedTransaction
+		}
 		key, fate := textKey(tableFates, refOf(h, names.TransactionPrefix, h.FatesForgotten)), &pb.Fate{}
 		if s.rows.Get(key, fate) && fate.Lease == 0 {
 			s.batch.Delete(key)

@@ -187,5 +187,5 @@ func (t tree) changesTo(version uint64) uint64 {
 		t.rows.Get(numberKey(tablePins, version), pin)
 		return pin.Version.GetChangesBefore() + pin.Version.GetChanges()
 	}
-	return readVersion(t.rows, version+1).GetChangesBefore()
+	return readVersion(t.rows, versionAfter(t.header, version)).GetChangesBefore()
 }

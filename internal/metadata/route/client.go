@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -186,6 +187,10 @@ func (c *Client) Refresh(ctx context.Context) (leader uint32, err error) {
 	s := c.search(KindQuery, request, "the root group", m.Root())
 	if err := s.run(ctx, delta); err != nil {
 		return 0, err
+	}
+	if era.Of(delta.Epoch) < c.maps.Era() {
+		c.leaders.Delete(uint64(cluster.RootGroup))
+		return 0, errs.New(errs.Unavailable, "`varve root recover` has fenced this node against the root that answers; if that command has failed, run it again")
 	}
 	c.maps.Merge(delta)
 	return s.asked.Peer().Node, nil

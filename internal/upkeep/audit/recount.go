@@ -177,12 +177,23 @@ func (p *pass) checkSums() {
 		{"lists of moved blocks", h.Moves, c.Moves},
 		{"snapshots", h.Snapshots, c.Snapshots},
 		{"cleanups", h.CleanupsMade - h.CleanupsDone, c.CleanupsMade},
-		{"retained versions", h.Head + 1 - max(h.Oldest, h.Origin+1), p.versions},
+		{"retained versions", retainedVersions(h), p.versions},
 	} {
 		if sum.said != sum.counted {
 			p.fault("the header has %d %s, and the rows have %d", sum.said, sum.what, sum.counted)
 		}
 	}
+}
+
+// retainedVersions leaves out those that recoveries have stepped over.
+func retainedVersions(h *pb.Header) uint64 {
+	count := h.Head + 1 - max(h.Oldest, h.Origin+1)
+	for _, gap := range h.Gaps {
+		if r := gap.GetRecovery(); r.GetLastVersion() >= h.Oldest {
+			count -= r.GetResumedVersion() - r.GetLastVersion() - 1
+		}
+	}
+	return count
 }
 
 // checkProgress looks at the header's account of the work that is under way.

@@ -28,6 +28,7 @@ type collector struct {
 	orders chan order
 	fresh  freshLeases
 	doubts *doubts
+	fence  fence
 
 	collectedBytes, faults                         atomic.Uint64
 	ordersDue, verdictsDue, deletionsDue, trashDue backlog

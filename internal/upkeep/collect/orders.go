@@ -102,6 +102,6 @@ func (c *collector) carryOut(o order, words firstWords) {
 		}
 	}
 	if len(confirmed) > 0 {
-		c.succeeded("move shards to the trash", c.Store.TrashConfirmed(confirmed))
+		c.succeeded("move shards to the trash", c.trashConfirmed(confirmed, o.Era))
 	}
 }

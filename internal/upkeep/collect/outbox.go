@@ -28,12 +28,18 @@ type outbox struct {
 	Config
 
 	mu      sync.Mutex
-	byStore map[transport.Peer]*upkeeppb.EraseOrder
+	byStore map[address]*upkeeppb.EraseOrder
 	waiting int
 }
 
+// address keeps apart the proofs of different eras, since an order names only one.
+type address struct {
+	transport.Peer
+	era uint32
+}
+
 func newOutbox(c Config) *outbox {
-	return &outbox{Config: c, byStore: map[transport.Peer]*upkeeppb.EraseOrder{}}
+	return &outbox{Config: c, byStore: map[address]*upkeeppb.EraseOrder{}}
 }
 
 func lengthOf(o *upkeeppb.EraseOrder) int {
@@ -41,7 +47,7 @@ func lengthOf(o *upkeeppb.EraseOrder) int {
 }
 
 // add is called with mu held.
-func (b *outbox) add(to transport.Peer, names []byte, tallies ...*upkeeppb.Tally) {
+func (b *outbox) add(to address, names []byte, tallies ...*upkeeppb.Tally) {
 	o := b.byStore[to]
 	if b.waiting >= maxWaiting || lengthOf(o) >= maxWaitingPerStore {
 		return
@@ -54,26 +60,26 @@ func (b *outbox) add(to transport.Peer, names []byte, tallies ...*upkeeppb.Tally
 	b.waiting += len(names)/block.ShardNameBytes + len(tallies)
 }
 
-func (b *outbox) addShards(shards []heldShard) {
+func (b *outbox) addShards(shards []heldShard, provedIn uint32) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var name [block.ShardNameBytes]byte
 	for _, shard := range shards {
-		b.add(shard.on, shard.name.Append(name[:0]))
+		b.add(address{shard.on, provedIn}, shard.name.Append(name[:0]))
 	}
 }
 
 func (b *outbox) addTally(to transport.Peer, tally *upkeeppb.Tally) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.add(to, nil, tally)
+	b.add(address{Peer: to}, nil, tally)
 }
 
 // take leaves the orders for stores that are down, and drops those for disks that are gone.
-func (b *outbox) take() map[transport.Peer]*upkeeppb.EraseOrder {
+func (b *outbox) take() map[address]*upkeeppb.EraseOrder {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	taken := map[transport.Peer]*upkeeppb.EraseOrder{}
+	taken := map[address]*upkeeppb.EraseOrder{}
 	for to, o := range b.byStore {
 		node := b.Maps.Map().Node(to.Node)
 		gone := node == nil || node.Removed || node.Incarnation > to.Incarnation
@@ -95,8 +101,8 @@ func (b *outbox) send(ctx context.Context) {
 			o := &upkeeppb.EraseOrder{
 				Format: orderFormat, Names: all.Names[:min(len(all.Names), maxOrdered*block.ShardNameBytes)], Tallies: all.Tallies[:min(len(all.Tallies), maxOrdered)],
 			}
-			all.Names, all.Tallies = all.Names[len(o.Names):], all.Tallies[len(o.Tallies):]
-			b.Net.Go(to, transport.Calls, kindEraseOrder, o, orderPatience, func(_ []byte, err error) {
+			o.Era, all.Names, all.Tallies = to.era, all.Names[len(o.Names):], all.Tallies[len(o.Tallies):]
+			b.Net.Go(to.Peer, transport.Calls, kindEraseOrder, o, orderPatience, func(_ []byte, err error) {
 				if err != nil {
 					b.mu.Lock()
 					defer b.mu.Unlock()

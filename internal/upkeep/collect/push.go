@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -152,7 +153,8 @@ func (p *pusher) order(rows *tables.Reader, shards []heldShard) (erased []heldSh
 			}
 		}
 	}
-	p.outbox.addShards(erased)
+	applied, _ := consensus.AppliedIn(rows)
+	p.outbox.addShards(erased, era.Of(applied))
 	return erased
 }
 

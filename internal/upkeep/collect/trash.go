@@ -30,7 +30,7 @@ func (c *collector) emptyTrash(ctx context.Context) {
 		if c.Store.Pressed() {
 			rest = 0
 		}
-		bytes, more, err := c.Store.PurgeConfirmed(rest, shardsPerPurge)
+		bytes, more, err := c.purgeConfirmed(rest)
 		c.collectedBytes.Add(uint64(bytes))
 		c.succeeded("purge shards", err)
 		names, err := c.Store.Rested(rest, shardsPerPurge)
@@ -53,6 +53,7 @@ func (c *collector) emptyTrash(ctx context.Context) {
 // purge gets the second word on shards in the trash, and reports whether it settled them all.
 func (c *collector) purge(ctx context.Context, names []block.ShardName) bool {
 	var erase, keep, undecided gathered
+	asked := c.Maps.Map()
 	byNamespace(names, func(batch []block.ShardName) {
 		ruling := c.judges.secondWord(ctx, batch)
 		erase.add(ruling.erase)
@@ -68,7 +69,7 @@ func (c *collector) purge(ctx context.Context, names []block.ShardName) bool {
 		c.fresh.add(keep.names)
 	}
 	if len(erase.names) > 0 {
-		bytes, err := c.Store.Purge(erase.names)
+		bytes, err := c.purgeJudged(erase.names, asked)
 		c.collectedBytes.Add(uint64(bytes))
 		settled = c.succeeded("purge shards", err) && settled
 	}

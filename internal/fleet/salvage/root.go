@@ -1,0 +1,154 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// RecoverRoot founds the root anew from the newest map that any node has. model/root_era.pml checks it.
+func (s *Salvage) RecoverRoot(ctx context.Context, r *varvepb.RecoverRootRequest) (*varvepb.RecoverRootResponse, error) {
+	// This node's own cache will take no more of the old era's maps.
+	newest := cluster.NewCache()
+	whole, err := s.Maps.Map().CheckedSince(0)
+	if newest.Merge(whole); err != nil || whole.Epoch == 0 {
+		return nil, errs.New(errs.Unavailable, "this node has no map of the cluster; ask another")
+	}
+	found := s.surveyRoot(ctx, newest)
+	if err := checkRootLost(newest.Map(), found, r.Force); err != nil {
+		return nil, err
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, errs.From(err, errs.Unavailable) // Nodes may have seemed silent only for that.
+	}
+	// The root serves nothing from here on, so a caller that goes away does not end the work.
+	response, err := s.beginRootEra(context.WithoutCancel(ctx), newest, found)
+	if err != nil {
+		return nil, unfinished("the root", err)
+	}
+	return response, nil
+}
+
+// surveyRoot asks every member of the newest map that it comes upon.
+func (s *Salvage) surveyRoot(ctx context.Context, newest *cluster.Cache) (found findings) {
+	for {
+		m := newest.Map()
+		found = found.where(func(f finding) bool { return m.Current(cluster.Peer(f.node)) != nil })
+		unasked := slices.DeleteFunc(m.Members(), func(node *clusterpb.Node) bool {
+			return slices.ContainsFunc(found, func(f finding) bool { return f.node.Id == node.Id })
+		})
+		if len(unasked) == 0 {
+			return found
+		}
+		for _, f := range s.survey(ctx, unasked, &fleetpb.Survey{Group: cluster.RootGroup, Epoch: m.Epoch()}, nil) {
+			found = append(found, f)
+			newest.Merge(f.GetDelta())
+			s.Maps.Merge(f.GetDelta()) // It has the addresses.
+		}
+	}
+}
+
+func (all findings) promisedEra() (promised uint32) {
+	for _, f := range all {
+		promised = max(promised, f.GetEra())
+	}
+	return promised
+}
+
+// checkRootLost refuses a recovery that is not needed, or not safe. One that has fenced any node must be finished, whoever answers.
+func checkRootLost(m *cluster.Map, found findings, force bool) error {
+	voters := m.Leaders(cluster.RootGroup)
+	if found.promisedEra() <= m.Era() && (found.majority(voters) != nil || slices.ContainsFunc(found, finding.GetRootAnswers)) {
+		return errs.New(errs.Conflict, "a majority of the root's replicas answers, so it needs no recovery; if it does not serve, `varve status` says why")
+	}
+	// Two recoveries on two sides of a cut cannot both have most of these.
+	outside := found.where(func(f finding) bool { return !holdsOneOf(f.node, voters) })
+	switch away := outside.where(silent); {
+	case len(outside) > 0 && 2*len(away) >= len(outside) && !force:
+		return errs.New(errs.Conflict, "most of the nodes outside the root must answer, or it may be this node that is cut off, and there is no answer from %v; "+
+			"start them, or give --force if they are gone for good too", away)
+	case !slices.ContainsFunc(found.where(answered).nodes(), (*clusterpb.Node).GetMeta):
+		return errs.New(errs.Conflict, "no node with the meta role answers")
+	case m.NextEra(found.promisedEra()) > era.Last:
+		return errs.New(errs.Invalid, "the root has no era left")
+	}
+	return nil
+}
+
+func (s *Salvage) beginRootEra(ctx context.Context, newest *cluster.Cache, found findings) (*varvepb.RecoverRootResponse, error) {
+	next := newest.Map().NextEra(found.promisedEra())
+	fenced := s.survey(ctx, found.where(answered).nodes(), &fleetpb.Survey{Group: cluster.RootGroup, Era: next, Epoch: newest.Map().Epoch()}, nil)
+	if err := checkFenced(fenced); err != nil {
+		return nil, err
+	}
+	for _, f := range fenced {
+		newest.Merge(f.Delta)
+	}
+	m, survivor := newest.Map(), fenced.where(func(f finding) bool { return f.node.Meta }).newest()
+	if m.NextEra(0) > next || m.Current(cluster.Peer(survivor.node)) == nil {
+		return nil, errors.New("the old root has changed the map meanwhile")
+	}
+	begin := &clusterpb.BeginEra{Map: m.Since(0), Replica: uint64(m.RootHeir(survivor.node, next)), Era: next}
+	for _, node := range found.where(silent).nodes() {
+		begin.Silent = append(begin.Silent, node.Id)
+	}
+	founding, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	if _, err := s.Net.Call(founding, cluster.Peer(survivor.node), transport.Calls, kindRefoundRoot, begin); err != nil {
+		return nil, fmt.Errorf("%s has not founded it anew (%s); mend or stop that node", survivor.node.Name, errs.From(err, errs.Unknown).Message)
+	}
+	if !await(ctx, func(context.Context) bool { return s.Maps.Map().Era() >= next }) {
+		return nil, fmt.Errorf("its new map has not come from %s", survivor.node.Name)
+	}
+	response := describeRoot(m, found, survivor)
+	response.Notes = append(response.Notes, s.awaitGrowth(ctx, cluster.RootGroup)...)
+	return response, nil
+}
+
+func (s *Salvage) refoundRoot(ctx context.Context, begin *clusterpb.BeginEra) (*fleetpb.Remains, error) {
+	if s.Server == nil {
+		return nil, errs.New(errs.Invalid, "this node lacks the meta role")
+	}
+	return &fleetpb.Remains{}, s.Server.RefoundRoot(ctx, begin)
+}
+
+func describeRoot(m *cluster.Map, found findings, survivor finding) *varvepb.RecoverRootResponse {
+	response := &varvepb.RecoverRootResponse{Survivor: survivor.node.Name, Silent: found.where(silent).names()}
+	for _, key := range m.Keys() {
+		if !key.Revoked && key.AccessKey != cluster.Anonymous {
+			response.Keys++
+		}
+	}
+	var stopped []string
+	for _, ns := range m.Namespaces() {
+		if ns.Tombstone != nil {
+			continue
+		}
+		present := found.where(func(f finding) bool { return answered(f) && holdsOneOf(f.node, ns.Replicas) })
+		if response.Namespaces++; 2*len(present) <= len(ns.Replicas) {
+			stopped = append(stopped, ns.Name)
+		}
+	}
+	if slices.Sort(stopped); len(stopped) > 0 {
+		response.Notes = append(response.Notes, "these namespaces have no majority either, and need `varve ns recover` unless their nodes return: "+strings.Join(stopped, ", "))
+	}
+	if m.ArchivedEpoch() > 0 && !survives(survivor) {
+		response.Notes = append(response.Notes, "no replica of the root survived, so the names of namespaces that were deleted long ago are no longer retired")
+	}
+	return response
+}
+
+func holdsOneOf(node *clusterpb.Node, replicas []uint64) bool {
+	return slices.ContainsFunc(replicas, func(id uint64) bool { return consensus.ReplicaID(id).Peer() == cluster.Peer(node) })
+}

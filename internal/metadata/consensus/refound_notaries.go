@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// Whatever the old group decides without its survivor rests on a note (backing.go). So its notaries can say what the survivor lacks,
+// and once they hold a term of a later era they back nothing more: an old majority that still runs can neither commit nor read.
+
+// fencePatience is how long a notary that is silent holds a recovery up.
+const fencePatience = 3 * time.Second
+
+// FenceNotary has a node back no more of a group's earlier eras, durably. It returns what the node had noted.
+func FenceNotary(ctx context.Context, net *transport.Net, notary transport.Peer, group uint64, next uint32) (*consensuspb.Note, error) {
+	notes := &consensuspb.Notes{Notes: []*consensuspb.Note{{Group: group, Term: era.FirstTerm(next)}}}
+	response, err := net.Call(ctx, notary, transport.Control, kindNotes, notes)
+	if err != nil {
+		return nil, err
+	}
+	answers := &consensuspb.Notes{}
+	if answers.UnmarshalVT(response) != nil || len(answers.Notes) != 1 {
+		return nil, errs.New(errs.Unavailable, "a notary's answer is not understood")
+	}
+	return answers.Notes[0], nil
+}
+
+// fencedOut reports whether a notary's answer shows that the replica's era has ended. It then counts as no answer, so the
+// replica never takes that term.
+func (r *replica) fencedOut(answer *consensuspb.Note) bool {
+	return era.OfTerm(answer.Term) > era.Of(r.last)
+}
+
+// weighTail returns the last entry to keep of a survivor that has applied all that it knows to be committed.
+//
+// The entries after that were, as a rule, committed too. But a later leader may have replaced them, and given their versions to other
+// commits. So they are kept only if the notaries show that none has.
+func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (keep uint64, loss Loss) {
+	remains, _ := h.remains(group)
+	noted, known := h.fenceNotaries(ctx, group, applied.Notaries, next)
+	keep = applied.Index
+	if known && noted.term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
+		keep = remains.LastIndex
+		loss.None = !position{remains.LastTerm, keep}.before(noted)
+	}
+	if !loss.None && era.Of(noted.index) == era.Of(keep) {
+		loss.Entries = max(noted.index, keep) - keep
+	}
+	return keep, loss
+}
+
+// fenceNotaries returns the last entry that any has noted, and whether so many have answered that no other can have been.
+func (h *Host) fenceNotaries(ctx context.Context, group uint64, notaries []uint64, next uint32) (last position, known bool) {
+	ctx, cancel := context.WithTimeout(ctx, fencePatience)
+	defer cancel()
+	notes := make([]*consensuspb.Note, len(notaries))
+	var calls sync.WaitGroup
+	for i, id := range notaries {
+		calls.Go(func() { notes[i], _ = FenceNotary(ctx, h.config.Net, ReplicaID(id).Peer(), group, next) }) // One that fails has no note.
+	}
+	calls.Wait()
+	var all noted
+	silent := map[transport.Peer]bool{}
+	for i, note := range notes {
+		if silent[ReplicaID(notaries[i]).Peer()] = note == nil; note != nil {
+			all = all.with(note)
+		}
+	}
+	return all.last, !NotariesFromWire(notaries).CanNote(func(notary transport.Peer) bool { return silent[notary] })
+}
+
+// onlyCommands reports whether some entries leave the voters and the notaries as they are.
+func (h *Host) onlyCommands(group, first, last uint64) bool {
+	changes := func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal && e.GetType() != entryCheckpoint }
+	for first <= last {
+		entries, err := h.log.Reader(group).Entries(first, last+1, maxAppendBytes)
+		if err != nil || slices.ContainsFunc(entries, changes) {
+			return false
+		}
+		first += uint64(len(entries))
+	}
+	return true
+}

@@ -1,0 +1,108 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// refound has a node go on alone in era 1, and returns what it was told of the loss.
+func (s *stage) refound(n int) (loss Loss, err error) {
+	err = s.host(n).Refound(s.t.Context(), 1, Refounding{Heir: NewReplicaID(id(n).Peer(), 100), Era: 1, Command: func(told Loss) []byte {
+		loss = told
+		return binary.BigEndian.AppendUint64(nil, s.last.Add(1))
+	}})
+	return loss, err
+}
+
+// expectHeir checks that it has every command that was acknowledged and none that was refused, and takes more.
+func (s *stage) expectHeir(n int) {
+	s.t.Helper()
+	s.eventually("the heir commits", func() bool { return s.propose(n, 1, 0) == nil })
+	s.verifyAt(n, 1, era.Start(1))
+	if status := s.status(n, 1); era.OfTerm(status.Term) != 1 || len(status.Voters) != 1 || len(status.Notaries) > 0 {
+		s.t.Fatalf("the heir is %+v", status)
+	}
+}
+
+func TestAnHeirKeepsWhatItsSurvivorDidNotKnowToBeCommitted(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	known := s.lastIndex(3)
+	s.deliver(func(l letter) bool { return l.to != 3 || l.message.Commit <= known })
+	must(t, s.propose(1, 1, 0))
+	s.eventually("the survivor has the entry", func() bool { left, _ := s.host(3).Remains(1); return left.LastIndex > known })
+	s.stop(1)
+	s.stop(2)
+	if loss, err := s.refound(3); err != nil || !loss.None {
+		t.Fatalf("the loss is %+v: %v", loss, err)
+	}
+	s.expectHeir(3)
+}
+
+func TestAnHeirDropsWhatALaterLeaderHasReplaced(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	known := s.lastIndex(1)
+	s.cutOff(1)
+	s.begin(1, 1, 0)
+	replaced := binary.BigEndian.AppendUint64([]byte("n"), s.last.Load())
+	s.eventually("the survivor has the entry", func() bool { left, _ := s.host(1).Remains(1); return left.LastIndex > known })
+	s.commit(1, 2, 0, 1)
+	if loss, err := s.refound(1); err != nil || loss.None || loss.Entries < 3 {
+		t.Fatalf("the loss is %+v: %v", loss, err)
+	}
+	rows, err := s.host(1).View(1)
+	must(t, err)
+	defer rows.Close()
+	if rows.Get(replaced, &consensuspb.Entry{}) {
+		t.Fatal("the heir has applied an entry in whose place another was committed")
+	}
+}
+
+func TestAnOldMajorityDecidesNothingOnceItsNotariesAreFenced(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	s.cutOff(3)
+	s.commit(1, 1, 0, 3)
+	if loss, err := s.refound(3); err != nil || loss.None || loss.Entries == 0 {
+		t.Fatalf("the loss is %+v: %v", loss, err)
+	}
+	if s.propose(1, 1, 0) == nil || s.propose(2, 1, 0) == nil || s.fresh(1, 1) == nil || s.fresh(2, 1) == nil {
+		t.Fatal("the old majority has answered")
+	}
+}
+
+func TestALossOfPowerAtAnyStepLeavesTheSurvivorOrItsHeir(t *testing.T) {
+	const moreThanItTakes = 12
+	for step := int64(1); step <= moreThanItTakes; step++ {
+		t.Run(fmt.Sprint("sync ", step), func(t *testing.T) {
+			s, _ := newNotarisedStage(t, 3, Config{})
+			s.stop(1)
+			s.stop(2)
+			var steps atomic.Int64
+			var left atomic.Pointer[disktest.FS]
+			files := s.nodes[3].fs
+			files.SetHook(func(op disktest.Op, _ string) error {
+				if op == disktest.Sync && steps.Add(1) == step {
+					left.Store(files.PowerLoss(0, 0))
+				}
+				return nil
+			})
+			_, err := s.refound(3)
+			must(t, err)
+			if !left.CompareAndSwap(nil, files.PowerLoss(0, 0)) && step == moreThanItTakes {
+				t.Fatal("there are more steps to try")
+			}
+			image := left.Load()
+			s.stop(3)
+			s.nodes[3].fs = image
+			s.restart(3, false)
+			_, err = s.refound(3)
+			must(t, err)
+			s.expectHeir(3)
+		})
+	}
+}

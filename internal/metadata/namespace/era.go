@@ -1,0 +1,83 @@
+package namespace
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// transactionsPerEra fits era.Last of them in a ref.
+	transactionsPerEra = 1 << 30
+	// quarantineMs leaves the time to find a disk that was thought lost. It is a week.
+	quarantineMs = 7 * 24 * 3600_000
+)
+
+// beginEra is the first entry after the loss of a majority (rule 11). The lost log may have gone on from this very state, so every
+// number that it could have given is stepped over, and nothing that it could have erased is counted on.
+//
+// It makes a version with no changes, whose number is the entry's index. So the head never goes back, and a condition on an older one fails.
+func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
+	h := s.header
+	if !era.Begins(s.index) || s.index <= h.Head {
+		return failed(errs.New(errs.Invalid, "entry %d cannot begin an era", s.index))
+	}
+	gap := &pb.Gap{
+		Recovery: &varvepb.Recovery{
+			LastVersion: h.Head, LastVersionUnixMs: readVersion(s.rows, h.Head).GetUnixMs(), ResumedVersion: s.index, UnixMs: s.unixMs,
+			Complete: told.GetComplete(), MissingEntries: told.GetMissingEntries(),
+		},
+		// No leader's clock has stamped this entry, so the last one before it is another clock's.
+		LastTransaction: h.TransactionsBegun, FirstLease: h.OtherClockIndex + 1,
+	}
+	if !told.GetComplete() {
+		gap.QuarantinedUntilMs = later(h.LoggedMs, quarantineMs)
+	}
+	passed := era.Of(s.index) - era.Of(h.OtherClockIndex)
+	gap.ResumedTransaction = h.TransactionsBegun + uint64(passed)*transactionsPerEra
+	s.endAllButBranches(gap)
+	s.doubtStores()
+	h.Gaps, h.TransactionsBegun, h.Head = append(h.Gaps, gap), gap.ResumedTransaction, s.index-1
+	message := fmt.Sprintf("recovered from version %d", gap.Recovery.LastVersion)
+	s.addVersion(&pb.Version{UnixMs: s.unixMs, Message: message, ChangesBefore: h.Changes}, false)
+	return succeeded(h.Head)
+}
+
+// endAllButBranches ends the leases, whose shards the lost log may have had erased, and the transactions, which may lack writes
+// that their clients were told of and so would commit in part.
+func (s step) endAllButBranches(gap *pb.Gap) {
+	for _, id := range slices.Sorted(maps.Keys(s.leases.open)) {
+		switch lease := s.leases.open[id]; {
+		case lease == nil || lease.Transaction.GetBranch():
+		case lease.Transaction == nil:
+			gap.FirstLease = min(gap.FirstLease, id)
+			s.endLease(&pb.EndLease{Lease: id})
+		default:
+			if lease.Transaction.Kind == pb.Transaction_KIND_LONG {
+				gap.Recovery.EndedTransactions++
+			}
+			s.discard(lease, errs.New(errs.Unavailable, "the namespace was recovered while it was open, and has nothing of what it wrote"))
+		}
+	}
+}
+
+// doubtStores has the rows checked against every store, as after its crash: they may name shards that the lost log has had erased.
+func (s step) doubtStores() {
+	for _, node := range slices.Sorted(maps.Keys(s.stores.byNode)) {
+		if store := s.stores.byNode[node]; store.Layouts > 0 && !store.Absent {
+			store.CrashIndex = s.index
+			s.putStore(store)
+		}
+	}
+	s.stores.count()
+	s.recheckStagedCommit()
+}
+
+func errLostTransaction(ref string) error {
+	return errs.New(errs.NotFound, "%s began in the part of the log that was lost before the namespace was recovered, which has nothing of what it wrote", ref)
+}

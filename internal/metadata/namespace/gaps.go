@@ -1,0 +1,78 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A recovery leaves a gap in the versions (era.go). Whatever counts versions, or goes from one to the next, steps over it by these.
+
+// ordinalOf numbers the versions without gaps. A number within a gap counts as the version before it.
+func ordinalOf(h *pb.Header, version uint64) uint64 {
+	ordinal := version
+	for _, gap := range h.Gaps {
+		if r := gap.Recovery; version > r.LastVersion {
+			ordinal -= min(version, r.ResumedVersion-1) - r.LastVersion
+		}
+	}
+	return ordinal
+}
+
+// versionAt is the inverse of ordinalOf.
+func versionAt(h *pb.Header, ordinal uint64) uint64 {
+	version := ordinal
+	for _, gap := range h.Gaps {
+		if r := gap.Recovery; version > r.LastVersion {
+			version += r.ResumedVersion - 1 - r.LastVersion
+		}
+	}
+	return version
+}
+
+func versionAfter(h *pb.Header, version uint64) uint64 { return versionAt(h, ordinalOf(h, version)+1) }
+
+// versionsBack stops at version 0.
+func versionsBack(h *pb.Header, version, count uint64) uint64 {
+	ordinal := ordinalOf(h, version)
+	return versionAt(h, ordinal-min(ordinal, count))
+}
+
+// checkNotLost refuses a number within a gap. "Not found" would let a reader take a version that it has seen for one that never was.
+func checkNotLost(h *pb.Header, version uint64) error {
+	for _, gap := range h.Gaps {
+		if r := gap.Recovery; r.LastVersion < version && version < r.ResumedVersion {
+			err := errs.New(errs.Damaged, "version %d, if it was ever made, is lost: after the loss of its replicas the namespace went on from version %d as %d",
+				version, r.LastVersion, r.ResumedVersion)
+			err.LostVersion = true
+			return err
+		}
+	}
+	return nil
+}
+
+// gapOfTransaction returns the gap that a transaction's number lies in, or nil.
+func gapOfTransaction(h *pb.Header, number uint64) *pb.Gap {
+	for _, gap := range h.Gaps {
+		if gap.LastTransaction < number && number <= gap.ResumedTransaction {
+			return gap
+		}
+	}
+	return nil
+}
+
+// quarantined reports whether a lease's shards may hold the files of lost commits, and are kept for now.
+func quarantined(h *pb.Header, lease uint64) bool {
+	return slices.ContainsFunc(h.Gaps, func(gap *pb.Gap) bool {
+		return h.LoggedMs < gap.QuarantinedUntilMs && gap.FirstLease <= lease && lease < gap.Recovery.ResumedVersion
+	})
+}
+
+func recoveriesOf(h *pb.Header) (recoveries []*varvepb.Recovery) {
+	for _, gap := range h.Gaps {
+		recoveries = append(recoveries, gap.Recovery)
+	}
+	return recoveries
+}

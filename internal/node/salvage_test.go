@@ -1,0 +1,126 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/era"
+)
+
+// salvaging is a cluster whose namespace "tiles" has a file on every store, in version 1.
+type salvaging struct {
+	*site
+	nodes []*process
+}
+
+func newSalvaging(t *testing.T, zones string, copies uint32) salvaging {
+	s := salvaging{site: newSite(t)}
+	s.nodes = s.found(zones)
+	c := s.client(s.nodes[0])
+	_, err := c.CreateNamespace(t.Context(), "tiles", copiesOn(copies))
+	must(t, err)
+	_, err = c.Publish(t.Context(), "tiles", []client.Change{client.Put("a", client.Bytes([]byte("kept")))}, client.PublishOptions{})
+	must(t, err)
+	s.awaitSettled(s.nodes)
+	return s
+}
+
+func (s salvaging) lose(nodes ...*process) {
+	for _, p := range nodes {
+		must(s.t, p.stop())
+	}
+}
+
+// expectFile recovers the namespace if it needs that.
+func (s salvaging) expectFile(c *client.Client) {
+	s.t.Helper()
+	if _, err := c.RecoverNamespace(s.t.Context(), "tiles"); client.Code(err) != client.Conflict {
+		must(s.t, err)
+	}
+	got, _, err := c.Read(s.t.Context(), client.Address{Namespace: "tiles", Path: "a"}, client.ReadOptions{})
+	if must(s.t, err); string(got) != "kept" {
+		s.t.Fatalf("the file reads as %q", got)
+	}
+}
+
+func (s salvaging) expectConflict(err error, words string) {
+	s.t.Helper()
+	if client.Code(err) != client.Conflict || !strings.Contains(err.Error(), words) {
+		s.t.Fatalf("got %v, want a conflict with %q", err, words)
+	}
+}
+
+func TestNeitherRecoveryTouchesAGroupWhoseMajorityAnswers(t *testing.T) {
+	s := newSalvaging(t, "abc", 3)
+	s.lose(s.nodes[2])
+	c := s.client(s.nodes[0])
+	_, err := c.RecoverNamespace(t.Context(), "tiles")
+	s.expectConflict(err, "needs no recovery")
+	_, err = c.RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
+	s.expectConflict(err, "needs no recovery")
+	if _, err := c.RecoverNamespace(t.Context(), "other"); client.Code(err) != client.NotFound {
+		t.Errorf("a namespace that is not there gives %v", err)
+	}
+	if m := s.mapAt(s.nodes[0]); m.Era() != 0 || m.EraEndedEpoch() != 0 {
+		t.Errorf("an era has ended: %v", m.Since(0))
+	}
+}
+
+func TestTheLastNodeOfThreeServesAndTakesTheOthersBackOnEmptyDisks(t *testing.T) {
+	s := newSalvaging(t, "abc", 3)
+	s.lose(s.nodes[:2]...)
+	c := s.client(s.nodes[2])
+	recovered, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	if must(t, err); !slices.Equal(recovered.Silent, []string{"n1", "n2"}) || !strings.Contains(fmt.Sprint(recovered.Notes), "tiles") {
+		t.Errorf("the report is %+v", recovered)
+	}
+	s.expectFile(c)
+	for i, p := range s.nodes[:2] {
+		s.nodes[i] = s.start(blank(p.Name, p.Zone, s.nodes[2].Advertise))
+	}
+	s.awaitSettled(s.nodes)
+	s.await("the cluster is whole", func() bool { status, _ := c.Status(t.Context()); return status.Health == "ok" })
+	s.lose(s.nodes[2])
+	s.expectFile(s.client(s.nodes[0]))
+}
+
+func TestARootWithNoSurvivorIsRecoveredFromTheMapsOfMostOtherNodes(t *testing.T) {
+	s := newSalvaging(t, "abcdefgh", 8)
+	voters, others := s.byRoot(s.nodes)
+	s.lose(slices.Concat(voters, others[1:])...)
+	c := s.client(others[0])
+	_, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	s.expectConflict(err, "--force")
+	for i, p := range others[1:] {
+		others[i+1] = s.start(p.Config)
+		s.await("the node is back", func() bool { return s.mapAt(p).Epoch() > 0 })
+	}
+	recovered, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	if must(t, err); recovered.Namespaces != 1 || len(recovered.Silent) != len(voters) {
+		t.Errorf("the report is %+v", recovered)
+	}
+	s.awaitSettled(others)
+	created, err := c.CreateNamespace(t.Context(), "later", copiesOn(2))
+	if must(t, err); !era.Begins(created.Head) {
+		t.Errorf("a namespace whose name the lost root may have given begins at version %d", created.Head)
+	}
+}
+
+func TestANodeThatOnlyTheLostRootHadAdmittedJoinsAgain(t *testing.T) {
+	s := newSalvaging(t, "abc", 3)
+	last := s.nodes[2]
+	s.partition(func(from, to string) bool { return (from == last.Advertise) != (to == last.Advertise) })
+	late := s.start(blank("late", "c", "n1:1", "n2:1"))
+	s.await("the old root admits a node", func() bool { return s.mapAt(late).NodeNamed("late") != nil })
+	_, err := s.client(last).RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	must(t, err)
+	s.heal()
+	s.awaitSettled(append(s.nodes, late))
+	if m := s.mapAt(s.nodes[0]); m.Era() == 0 || m.NodeNamed("late").Incarnation == 1 {
+		t.Errorf("the map is %v", m.Since(0))
+	}
+	s.expectFile(s.client(late))
+}

@@ -1,0 +1,157 @@
+package disaster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/lab/rig"
+)
+
+// fate is what becomes of a majority, and how it comes back.
+type fate struct {
+	name         string
+	strike, undo func(victims []string) error
+}
+
+func each(nodes []string, steps ...func(node string) error) (err error) {
+	for _, step := range steps {
+		for _, node := range nodes {
+			err = errors.Join(err, step(node))
+		}
+	}
+	return err
+}
+
+func (r *run) crash(node string) error {
+	if r.PowerOff {
+		return r.site.PowerOff(node)
+	}
+	return r.site.Kill(node)
+}
+
+// part sets the links between some nodes and all others. Clients still reach both sides.
+func (r *run) part(side []string, link rig.Link) error {
+	return each(side, func(a string) error {
+		return each(r.nodesBut(side...), func(b string) error { return errors.Join(r.site.SetLink(a, b, link), r.site.SetLink(b, a, link)) })
+	})
+}
+
+func (r *run) fates() []fate {
+	all := func(steps ...func(string) error) func([]string) error {
+		return func(victims []string) error { return each(victims, steps...) }
+	}
+	linked := func(link rig.Link) func([]string) error {
+		return func(victims []string) error { return r.part(victims, link) }
+	}
+	return []fate{
+		{"wiped", all(r.crash, r.site.Wipe), all(r.site.Start)},
+		{"down", all(r.crash), all(r.site.Start)},
+		{"cut off", linked(rig.Link{Cut: true}), linked(rig.Link{})},
+		{"paused", all(r.site.Pause), all(r.site.Resume)},
+	}
+}
+
+func (r *run) upTo(longest time.Duration) time.Duration {
+	return time.Duration(r.dice.Int64N(int64(longest)))
+}
+
+func (r *run) round(ctx context.Context) error {
+	group := []string{rootName, r.loads[0].namespace, r.loads[1].namespace}[r.dice.IntN(3)]
+	fate := r.fates()[r.dice.IntN(len(r.fates()))]
+	var victims, survivors []string
+	err := r.await(ctx, "no majority can be taken", func() (err error) { victims, survivors, err = r.aim(ctx, group); return err })
+	if err != nil {
+		return err
+	}
+	r.Log.Info("a majority is taken away", "group", group, "fate", fate.name, "victims", victims, "survivors", survivors)
+	r.counts["majorities "+fate.name]++
+	if r.dice.IntN(2) == 0 { // The survivors fall behind first.
+		err = r.part(survivors, rig.Link{Refused: true})
+		time.Sleep(r.upTo(r.DownAfter + r.ReplaceAfter/2))
+		err = errors.Join(err, r.part(survivors, rig.Link{}))
+	}
+	err = errors.Join(err, fate.strike(victims))
+	if time.Sleep(r.upTo(2 * r.DownAfter)); r.dice.IntN(3) == 0 {
+		err = errors.Join(err, each(survivors, r.crash, r.site.Start))
+	}
+	if err = cmp.Or(err, r.recoverAll(ctx, victims, survivors)); err != nil {
+		return err
+	}
+	time.Sleep(r.upTo(2 * r.DownAfter))
+	r.Log.Info("the majority comes back", "victims", victims)
+	return cmp.Or(fate.undo(victims), r.awaitWhole(ctx))
+}
+
+// aim draws a majority of a group that leaves every namespace a replica.
+func (r *run) aim(ctx context.Context, group string) (victims, survivors []string, err error) {
+	operator := r.client(r.nodesBut())
+	status, err := operator.Status(ctx)
+	entries, listErr := operator.ListNamespaces(ctx)
+	if err = cmp.Or(err, listErr); err != nil {
+		return nil, nil, err
+	}
+	voters := status.RootReplicas
+	if i := slices.IndexFunc(entries, func(e client.NamespaceEntry) bool { return e.Name == group }); i >= 0 {
+		voters = slices.Clone(entries[i].Replicas)
+	}
+	r.dice.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	victims, survivors = voters[:len(voters)/2+1], voters[len(voters)/2+1:]
+	for _, entry := range entries {
+		if len(victims) >= copies || !slices.ContainsFunc(entry.Replicas, func(node string) bool { return !slices.Contains(victims, node) }) {
+			return nil, nil, fmt.Errorf("%v are too many, or all that %s has", victims, entry.Name)
+		}
+	}
+	return victims, survivors, nil
+}
+
+// recoverAll repeats the operator's commands until every group answers. Now and then a survivor crashes in the middle.
+func (r *run) recoverAll(ctx context.Context, victims, survivors []string) error {
+	crashed := make(chan error, 1)
+	if after, node := r.upTo(12*time.Second), survivors[r.dice.IntN(len(survivors))]; r.dice.IntN(3) == 0 {
+		time.AfterFunc(after, func() { crashed <- each([]string{node}, r.crash, r.site.Start) })
+	} else {
+		crashed <- nil
+	}
+	operator := r.client(r.nodesBut(victims...))
+	err := r.await(ctx, "the groups are not recovered", func() error {
+		err := r.recoverRoot(ctx, operator, victims)
+		for _, l := range r.loads {
+			if err == nil {
+				err = r.recoverNamespace(ctx, operator, l.namespace)
+			}
+		}
+		return err
+	})
+	return cmp.Or(err, <-crashed)
+}
+
+// recoverRoot takes a conflict for an answer, as recoverNamespace does: a majority that waits under rule 8 goes on when the rest return.
+func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims []string) error {
+	if r.TokenHolder != nil {
+		operator = r.connect(r.nodesBut(victims...), r.TokenHolder, func(url string) string { return strings.TrimPrefix(url, "https://") })
+	}
+	recovered, err := operator.RecoverRoot(ctx, client.RecoverRootOptions{})
+	if r.Log.Info("root recover", "result", fmt.Sprintf("%+v", recovered), "error", err); err == nil {
+		r.counts["recoveries of the root"]++
+	}
+	return unlessConflict(err)
+}
+
+func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, name string) error {
+	recovered, err := operator.RecoverNamespace(ctx, name)
+	r.Log.Info("ns recover", "name", name, "result", fmt.Sprintf("%+v", recovered.Recovery), "notes", recovered.Notes, "error", err)
+	return unlessConflict(err)
+}
+
+func unlessConflict(err error) error {
+	if client.Code(err) == client.Conflict && strings.Contains(err.Error(), "needs no recovery") {
+		return nil
+	}
+	return err
+}
