@@ -24,7 +24,7 @@ func catalogue() []mutant {
 		batchIgnoresGate(),     // 3
 		eraseOnNoAnswer(),      // 5
 		expiryIgnoresPins(),    // 5
-		evictedTableStaysWhole(), redoForgetsDeletions(),  // 5
+		evictedTableStaysWhole(), redoForgetsDeletions(), startSkipsOlderTail(),  // 5
 		swapWithoutComparing(), // 6
 		readWithoutReadIndex(), // 7
 		logAcksBeforeSync(),    // 8
@@ -179,6 +179,13 @@ func evictedTableStaysWhole() mutant {
 func redoForgetsDeletions() mutant {
 	return mutant{"redo-forgets-deletions", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
 		{"internal/metadata/tables/redo.go", "\t\t\te.set(first, rest[:secondBytes])\n", "if secondBytes > 0 {\n§}\n"},
+	}}
+}
+
+// startSkipsOlderTail has a store's start read on from only one of its log's two ends.
+func startSkipsOlderTail() mutant {
+	return mutant{"start-skips-the-older-tail", slices.Concat(lostBytes(), lostShard()), []edit{
+		{"internal/storage/store/replay.go", "return c.older, true", "return c.older, false"},
 	}}
 }
 

@@ -38,7 +38,9 @@ type Put struct {
 	// Other small shards, which share the message, the sync and the receipt.
 	More []*Put `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
 	// The shards are written so that larger ones can be erased, and may use a part of the disk's reserve.
-	MakesRoom     bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
+	MakesRoom bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
+	// The shards are not about to be re-coded, so they should not share a segment with those that are.
+	Lasting       bool `protobuf:"varint,7,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Put) GetMore() []*Put {
 func (x *Put) GetMakesRoom() bool {
 	if x != nil {
 		return x.MakesRoom
+	}
+	return false
+}
+
+func (x *Put) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
 	}
 	return false
 }
@@ -770,7 +779,7 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\vvarve.store\"\xb2\x01\n" +
+	"\x13storepb/store.proto\x12\vvarve.store\"\xcc\x01\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -779,7 +788,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
 	"\x04more\x18\x06 \x03(\v2\x10.varve.store.PutR\x04more\x12\x1d\n" +
 	"\n" +
-	"makes_room\x18U \x01(\bR\tmakesRoom\"!\n" +
+	"makes_room\x18U \x01(\bR\tmakesRoom\x12\x18\n" +
+	"\alasting\x18\a \x01(\bR\alasting\"!\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"a\n" +
 	"\x03Get\x12\x16\n" +

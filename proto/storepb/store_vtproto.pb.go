@@ -27,6 +27,7 @@ func (m *Put) CloneVT() *Put {
 	r.Format = m.Format
 	r.Size = m.Size
 	r.MakesRoom = m.MakesRoom
+	r.Lasting = m.Lasting
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -358,6 +359,16 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.Lasting {
+		i--
+		if m.Lasting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.More) > 0 {
 		for iNdEx := len(m.More) - 1; iNdEx >= 0; iNdEx-- {
@@ -999,6 +1010,9 @@ func (m *Put) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Lasting {
+		n += 2
+	}
 	if m.MakesRoom {
 		n += 3
 	}
@@ -1425,6 +1439,26 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lasting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lasting = bool(v != 0)
 		case 85:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MakesRoom", wireType)
@@ -2940,6 +2974,26 @@ func (m *Put) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lasting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lasting = bool(v != 0)
 		case 85:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MakesRoom", wireType)

@@ -65,7 +65,7 @@ func (c *Coder) Encode(s *Scheme, pack []byte) ([][]byte, error) {
 	coded := pack[:size*len(shards)]
 	clear(coded[len(pack) : size*int(s.GetData())])
 	for i := range shards {
-		shards[i] = coded[i*size : (i+1)*size : (i+1)*size]
+		shards[i] = ShardOf(s, pack, i)
 	}
 	if s.GetParity() == 0 {
 		return shards, nil
@@ -75,6 +75,15 @@ func (c *Coder) Encode(s *Scheme, pack []byte) ([][]byte, error) {
 		return nil, err
 	}
 	return shards, encoder.Encode(shards)
+}
+
+// ShardOf returns one of the shards that Encode has made of a pack. Copies need no Encode.
+func ShardOf(s *Scheme, pack []byte, i int) []byte {
+	if s.GetData() == 1 {
+		return pack
+	}
+	size := ShardBytes(s, len(pack))
+	return pack[i*size : (i+1)*size : (i+1)*size]
 }
 
 // Rebuild fills in missing pieces of data shards. pieces has an element for each shard: the same range

@@ -19,7 +19,7 @@ func (w *write) mend(ctx context.Context) error {
 			}
 		}
 	}
-	for i := range w.shards {
+	for i := range w.width {
 		pending, prompt := w.pendingSends(i)
 		if w.winners[i] != nil || prompt || pending == maxPendingPerShard {
 			continue
@@ -46,7 +46,7 @@ func (w *write) pendingSends(i int) (pending int, prompt bool) {
 
 // racing reports whether two stores vie for some shard, so that one of them will be free to borrow.
 func (w *write) racing() bool {
-	for i := range w.shards {
+	for i := range w.width {
 		if pending, _ := w.pendingSends(i); pending > 1 && w.winners[i] == nil {
 			return true
 		}

@@ -61,9 +61,9 @@ type outcome struct {
 type write struct {
 	*Packs
 	packs      []*Unwritten
-	shards     [][][]byte // by place in the stripe, and then by pack
-	shardBytes int        // that each store gets
-	cells      []uint32   // of the packs' homes
+	width      int      // of the scheme
+	shardBytes int      // that each store gets
+	cells      []uint32 // of the packs' homes
 	deadline   time.Time
 	busy       bool // its writer is
 
@@ -148,21 +148,19 @@ func (w *write) store(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	width := block.Width(w.scheme())
-	w.shards = make([][][]byte, width)
+	w.width = block.Width(w.scheme())
 	for _, u := range w.packs {
-		shards, err := w.coder.Encode(w.scheme(), u.Data)
-		if err != nil {
+		if w.scheme().Data == 1 {
+			break
+		}
+		if _, err := w.coder.Encode(w.scheme(), u.Data); err != nil {
 			return errs.From(err, errs.Invalid)
 		}
-		for i, shard := range shards {
-			w.shards[i] = append(w.shards[i], shard)
-		}
 	}
-	patience := patienceFor(w.shardBytes * width)
+	patience := patienceFor(w.shardBytes * w.width)
 	w.deadline, w.lagAfter = time.Now().Add(patience), patience/patiencePerLag
-	w.sends, w.winners = make([][]*send, width), make([]*send, width)
-	w.outcomes = make(chan outcome, width*maxPendingPerShard)
+	w.sends, w.winners = make([][]*send, w.width), make([]*send, w.width)
+	w.outcomes = make(chan outcome, w.width*maxPendingPerShard)
 
 	ctx, cancel := context.WithDeadline(ctx, w.deadline)
 	err = w.run(ctx)
@@ -176,17 +174,21 @@ func (w *write) store(ctx context.Context) error {
 
 // conclude gives each pack its receipts, or the error.
 func (w *write) conclude(err error) {
-	if err == nil {
-		w.noteLaggards()
+	if err != nil {
+		for _, u := range w.packs {
+			u.Err = err
+		}
+		return
+	}
+	w.noteLaggards()
+	receipts, memory := make([]*blockpb.Shard, len(w.packs)*w.width), make([]blockpb.Shard, len(w.packs)*w.width)
+	for i := range receipts {
+		r, won := &memory[i], w.winners[i%w.width].receipt
+		receipts[i], r.Node, r.Incarnation, r.Send = r, won.Node, won.Incarnation, won.Send
 	}
 	for _, u := range w.packs {
-		if u.Err = err; err == nil {
-			u.Pack.Size, u.Pack.Shards = uint32(len(u.Data)), make([]*blockpb.Shard, len(w.winners))
-			for i, winner := range w.winners {
-				u.Pack.Shards[i] = winner.receipt.CloneVT()
-			}
-			u.Pack.PassedOver = w.passedOver()
-		}
+		u.Pack.Size, u.Pack.PassedOver = uint32(len(u.Data)), w.passedOver()
+		u.Pack.Shards, receipts = receipts[:w.width:w.width], receipts[w.width:]
 	}
 }
 
@@ -227,7 +229,7 @@ func (w *write) usable(node uint32) bool {
 }
 
 func (w *write) run(ctx context.Context) error {
-	for i := range w.shards {
+	for i := range w.width {
 		w.start(ctx, i)
 	}
 	lag := time.NewTimer(w.lagAfter)
@@ -239,7 +241,7 @@ func (w *write) run(ctx context.Context) error {
 		case <-lag.C:
 		case <-ctx.Done():
 			return errs.New(errs.Unavailable, "%d of a pack's %d shards were stored in time: %v",
-				w.settled(), len(w.shards), context.Cause(ctx))
+				w.settled(), w.width, context.Cause(ctx))
 		}
 		for len(w.outcomes) > 0 {
 			w.record(<-w.outcomes)
@@ -249,7 +251,7 @@ func (w *write) run(ctx context.Context) error {
 			if err := w.mend(ctx); err != nil {
 				return err
 			}
-			if w.settled() < len(w.shards) {
+			if w.settled() < w.width {
 				break
 			}
 			if w.confirm(ctx) {
@@ -276,11 +278,14 @@ func (w *write) start(ctx context.Context, i int) {
 	done := func(err error) { outcomes <- outcome{s, err} }
 	shards := make([]store.Put, len(w.packs))
 	for n, u := range w.packs {
-		shards[n] = store.Put{Name: u.shardName(s), Data: w.shards[i][n]}
+		shards[n] = store.Put{Name: u.shardName(s), Data: block.ShardOf(u.Pack.Scheme, u.Data, i)}
 	}
 	stores := w.stores
 	if w.packs[0].MakesRoom {
 		stores = stores.MakingRoom()
+	}
+	if w.unhurried || w.busy && w.scheme().Data > 1 {
+		stores = stores.Lasting()
 	}
 	if len(shards) == 1 {
 		stores.Start(ctx, holder(s.receipt), shards[0].Name, shards[0].Data, timeout, done)
@@ -303,7 +308,7 @@ func (w *write) record(o outcome) {
 	if o.err != nil {
 		return
 	}
-	if w.stored++; w.stored == (len(w.shards)+2)/3 {
+	if w.stored++; w.stored == (w.width+2)/3 {
 		least := minSmallLag
 		if w.streamed() || w.unhurried || !w.busy {
 			least = minLag

@@ -16,15 +16,18 @@ const (
 	maxQueuedBytes   = 64 << 20
 	// maxBatchBytes keeps the first record of a batch from waiting long for the last.
 	maxBatchBytes = 2 << 20
+	// No disk takes pressedBytes in roomyFor.
+	roomyFor = 50 * time.Millisecond
 )
 
 // pending is a record on its way into the log. done gets nil once it is synced and in the index.
 type pending struct {
 	header
-	sums, data []byte
-	from       position // of the original, if this is a copy
-	makesRoom  bool
-	done       func(error)
+	sums, data         []byte
+	from               position // of the original, if this is a copy
+	makesRoom, lasting bool
+	stored             bool // by the time of done
+	done               func(error)
 }
 
 // appender is the one goroutine that writes the log. It takes whatever waits, and syncs once for all of it.
@@ -32,11 +35,16 @@ type appender struct {
 	disk        *disk
 	index       *index
 	queue       chan []*pending
-	errands     chan func(*tail)
+	errands     chan func(*tails)
 	queuedBytes atomic.Int64
 	stopped     chan struct{}
 
-	tail    tail
+	// together runs the sending of a sync's receipts, so that they leave at once.
+	together atomic.Pointer[func(func())]
+
+	tails *tails
+	// roomyAt is when the disk was last found far from full.
+	roomyAt time.Time
 	novelty *novelty
 	records []byte
 	entries []entry
@@ -45,8 +53,9 @@ type appender struct {
 func startAppender(d *disk, x *index, last segmentID) *appender {
 	a := &appender{
 		disk: d, index: x, queue: make(chan []*pending, maxQueuedRecords), stopped: make(chan struct{}),
-		errands: make(chan func(*tail)), novelty: newNovelty(x), tail: tail{disk: d, end: position{segment: last}},
+		errands: make(chan func(*tails)), novelty: newNovelty(x), tails: newTails(d, last),
 	}
+	a.together.Store(new(func(send func()) { send() }))
 	go a.run()
 	return a
 }
@@ -71,6 +80,7 @@ func (a *appender) add(records ...*pending) {
 
 func (a *appender) finish(p *pending, err error) {
 	a.queuedBytes.Add(-int64(len(p.data)))
+	p.stored = err == nil
 	p.done(err)
 }
 
@@ -80,9 +90,9 @@ func (a *appender) stop() {
 }
 
 // inTurn runs errand between two batches, and waits for it.
-func (a *appender) inTurn(errand func(*tail)) {
+func (a *appender) inTurn(errand func(*tails)) {
 	done := make(chan struct{})
-	a.errands <- func(t *tail) {
+	a.errands <- func(t *tails) {
 		defer close(done)
 		errand(t)
 	}
@@ -91,12 +101,12 @@ func (a *appender) inTurn(errand func(*tail)) {
 
 func (a *appender) run() {
 	defer close(a.stopped)
-	defer a.tail.close()
+	defer a.tails.close()
 	var batch []*pending
 	for {
 		select {
 		case errand := <-a.errands:
-			errand(&a.tail)
+			errand(a.tails)
 		case first, open := <-a.queue:
 			if !open {
 				return
@@ -116,22 +126,56 @@ func (a *appender) writeBatch(batch []*pending) []*pending {
 			batch = append(batch, <-a.queue...)
 		}
 	}
-	for rest := a.sift(batch, bytes); len(rest) > 0; {
-		n, err := a.write(rest)
-		for _, p := range rest[:n] {
-			a.finish(p, coded(err))
+	young, lasting := batch[:0], []*pending(nil)
+	for _, p := range a.sift(batch, bytes) {
+		if p.lasting || p.isCopy() {
+			lasting = append(lasting, p)
+		} else {
+			young = append(young, p)
 		}
-		rest = rest[n:]
 	}
+	a.writeAll(&a.tails.young, young)
+	// A start must meet a record before its copy.
+	if t := &a.tails.lasting; slices.ContainsFunc(lasting, func(p *pending) bool { return p.from.segment > t.end.segment }) {
+		t.closeSegment()
+	}
+	a.writeAll(&a.tails.lasting, lasting)
 	return batch
+}
+
+func (a *appender) writeAll(t *tail, records []*pending) {
+	for len(records) > 0 {
+		n, err := a.write(t, records)
+		written := records[:n]
+		(*a.together.Load())(func() {
+			for _, p := range written {
+				a.finish(p, coded(err))
+			}
+		})
+		records = records[n:]
+	}
 }
 
 func (p *pending) isCopy() bool { return p.from != position{} }
 
+// admit measures a disk that is far from full only now and then, since that costs as much as a small write.
+func (a *appender) admit(bytes int) error {
+	if time.Since(a.roomyAt) >= roomyFor {
+		free, err := a.disk.freeBytes()
+		if err != nil || free < int64(bytes) {
+			return a.disk.admit(bytes)
+		}
+		if free > pressedBytes {
+			a.roomyAt = time.Now()
+		}
+	}
+	return a.disk.writable()
+}
+
 // sift finishes the records that are not to be written, and returns the others. A copy may use the disk's
 // reserve, since it is how room is made.
 func (a *appender) sift(batch []*pending, batchBytes int) []*pending {
-	refusal := a.disk.admit(batchBytes)
+	refusal := a.admit(batchBytes)
 	f := a.index.finder()
 	defer f.close()
 	wanted := batch[:0]
@@ -165,22 +209,21 @@ func (a *appender) checkNew(f *finder, name block.ShardName) error {
 }
 
 // write stores as many records as fit one segment, and returns how many its result is for.
-func (a *appender) write(batch []*pending) (int, error) {
+func (a *appender) write(t *tail, batch []*pending) (int, error) {
 	if err := a.disk.failure(); err != nil {
 		return len(batch), err
 	}
-	onlyCopies := !slices.ContainsFunc(batch, func(p *pending) bool { return !p.isCopy() })
-	if a.tail.room() < batch[0].recordBytes() {
-		if err := a.tail.advance(onlyCopies); err != nil {
+	if t.room() < batch[0].recordBytes() {
+		if err := t.advance(); err != nil {
 			return len(batch), err
 		}
 	}
 	a.records, a.entries = a.records[:0], a.entries[:0]
 	for _, p := range batch {
-		if len(a.records)+p.recordBytes() > a.tail.room() {
+		if len(a.records)+p.recordBytes() > t.room() {
 			break
 		}
-		at := position{a.tail.end.segment, a.tail.end.offset + uint32(len(a.records))}
+		at := position{t.end.segment, t.end.offset + uint32(len(a.records))}
 		a.entries = append(a.entries, entry{header: p.header, at: at, from: p.from})
 		if !p.isCopy() {
 			a.disk.churnBytes.Add(int64(p.recordBytes()))
@@ -188,16 +231,16 @@ func (a *appender) write(batch []*pending) (int, error) {
 		a.records = append(append(p.append(a.records, at), p.sums...), p.data...)
 	}
 	a.records = append(a.records, make([]byte, endBytes)...)
-	if err := a.tail.write(a.records); err != nil {
+	if err := t.write(a.records); err != nil {
 		return len(a.entries), err
 	}
-	if !onlyCopies {
-		a.tail.prepare()
+	if t == &a.tails.young {
+		t.prepare()
 	}
 	// A copy looks its original up, for which a table may have to be opened.
-	err := a.index.add(a.entries, a.tail.end, applyWritten)
+	err := a.index.add(a.entries, t.checkpoint(), applyWritten)
 	for transient(err) && a.index.fs.wait(time.After(roomPoll)) {
-		err = a.index.add(a.entries, a.tail.end, applyWritten)
+		err = a.index.add(a.entries, t.checkpoint(), applyWritten)
 	}
 	if errors.As(err, new(lookupError)) && unreadable(err) {
 		a.index.damaged(a.disk.suspect(err)) // The store must stop in any case, and this way it opens again if its disk works.

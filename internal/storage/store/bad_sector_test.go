@@ -121,7 +121,7 @@ func TestABadSectorThatACopyMeetsHasTheIndexRebuiltAndLeavesTheStoreAlive(t *tes
 	must(t, r.put(0, small))
 	p, _, err := r.store.lookUp(nameOf(0))
 	fs.before(failing("read", ".sst", syscall.EIO))
-	must(t, errors.Join(err, r.store.index.db.Flush()))
+	must(t, errors.Join(err, r.store.index.flushAndForget()))
 	done, body := make(chan error, 1), content(0, small)
 	r.store.appender.add(&pending{
 		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, done: func(err error) { done <- err },

@@ -27,15 +27,20 @@ var edges = sync.Pool{New: func() any { return new([pieceBytes]byte) }}
 // Client puts shards into stores and gets them back. It computes the checksums and it checks them, so
 // nothing in between has to be trusted. It is safe for concurrent use.
 type Client struct {
-	net       *transport.Net
-	makesRoom bool
+	net                *transport.Net
+	makesRoom, lasting bool
 }
 
 // NewClient returns a client that reaches stores through net.
 func NewClient(net *transport.Net) *Client { return &Client{net: net} }
 
 // MakingRoom returns a client for shards that let larger ones be erased. A store that is full takes those into its reserve.
-func (c *Client) MakingRoom() *Client { return &Client{net: c.net, makesRoom: true} }
+func (c *Client) MakingRoom() *Client {
+	return &Client{net: c.net, makesRoom: true, lasting: c.lasting}
+}
+
+// Lasting returns a client for shards that are not about to be re-coded. A store keeps those apart, and syncs them a little slower.
+func (c *Client) Lasting() *Client { return &Client{net: c.net, makesRoom: c.makesRoom, lasting: true} }
 
 // Start sends a shard and never blocks. done is called exactly once and must not block. It gets nil only after
 // that incarnation has synced the shard: that is the receipt. A name that was sent before gets errs.Conflict,
@@ -72,11 +77,16 @@ type Put struct {
 // StartAll is Start for shards of at most SmallBytes, which share one message and one sync. The receipt is for all of
 // them, and an error says nothing of any. Their bytes are copied before it returns.
 func (c *Client) StartAll(to transport.Peer, shards []Put, timeout time.Duration, done func(error)) {
-	puts := make([]*storepb.Put, len(shards))
+	puts, memory := make([]*storepb.Put, len(shards)), make([]storepb.Put, len(shards))
+	fronts := make([]byte, 0, len(shards)*(block.ShardNameBytes+2*sumBytes))
 	for i, s := range shards {
-		puts[i] = &storepb.Put{Name: encodeName(s.Name), Size: uint32(len(s.Data)), Sums: seedOf(s.Name).sums(s.Data), Data: s.Data}
+		put, start := &memory[i], len(fronts)
+		fronts = s.Name.Append(fronts)
+		put.Name = fronts[start:]
+		fronts = seedOf(s.Name).appendSums(fronts, s.Data)
+		puts[i], put.Size, put.Sums, put.Data = put, uint32(len(s.Data)), fronts[start+block.ShardNameBytes:], s.Data
 	}
-	puts[0].Format, puts[0].More, puts[0].MakesRoom = wireFormat, puts[1:], c.makesRoom
+	puts[0].Format, puts[0].More, puts[0].MakesRoom, puts[0].Lasting = wireFormat, puts[1:], c.makesRoom, c.lasting
 	c.net.Go(to, transport.Calls, kindPut, puts[0], timeout, func(response []byte, err error) {
 		if err == nil {
 			err = parseAnswer(response, &storepb.Receipt{})

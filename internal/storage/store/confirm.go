@@ -35,10 +35,17 @@ func takeSpan(asked *storepb.Lacks) (span *storepb.Span) {
 	return span
 }
 
-// corrupt reports whether a shard has been found unsound, or proves so in a span, which may be nil. A fault is remembered
-// for as long as no row names its shard, so this covers an upload that is still under way.
-func (s *Store) corrupt(name block.ShardName, span *storepb.Span) (bool, error) {
-	if known := s.disk.faults.has(name); known || span.GetLength() == 0 {
+// unsound reports whether a shard is lacking, has been found corrupt, or proves so in a span, which may be nil. A fault is
+// remembered for as long as no row names its shard, so this covers an upload that is still under way.
+func (s *Store) unsound(q *question, name block.ShardName, span *storepb.Span) (bool, error) {
+	end := int(span.GetOffset()) + int(span.GetLength())
+	if q.wantedBytes, q.checkedBytes = 0, 0; span.GetOffset() < 2*pieceBytes && end <= chunkBytes/2 {
+		q.wantedBytes = end
+	}
+	if lacking, err := s.lacks(q, name); lacking || err != nil {
+		return lacking, err
+	}
+	if known := s.disk.faults.has(name); known || span.GetLength() == 0 || end <= q.checkedBytes {
 		return known, nil
 	}
 	err := s.checkSpan(name, int(span.Offset), int(span.Length))

@@ -154,7 +154,7 @@ func collectThroughPowerLoss(t *testing.T, flushAfter int) []*faultFS {
 			func() { must(t, r.tidy()) },
 		} {
 			if stage(); i == flushAfter {
-				must(t, r.store.index.db.Flush())
+				must(t, r.store.index.flushAndForget())
 			}
 		}
 	})
@@ -171,7 +171,7 @@ func TestAnIndexRebuiltAfterRewritingFindsEveryLiveShard(t *testing.T) {
 	r := filledRig(t, fs)
 	r.erase(serialsTo(crashShards, notEveryThird)...)
 	must(t, r.tidy())
-	must(t, r.store.index.db.Flush())
+	must(t, r.store.index.flushAndForget())
 	must(t, r.store.Close())
 	must(t, fs.RemoveAll(r.store.disk.path(indexDir)))
 	recoverAndFinish(t, fs, rand.New(rand.NewPCG(0, 0)))

@@ -151,7 +151,7 @@ func flushed(t *testing.T, fs *faultFS) (*rig, string) {
 	for _, result := range results {
 		must(t, <-result)
 	}
-	must(t, r.store.index.db.Flush())
+	must(t, r.store.index.flushAndForget())
 	names := r.list(indexDir)
 	table := slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })
 	return r, r.store.disk.path(indexDir, names[table])
@@ -239,7 +239,7 @@ func TestALargeShardThatHasLostItsRecordIsStillListedAndScrubbed(t *testing.T) {
 			t.Run(how+", "+what, func(t *testing.T) {
 				r := newRig(t, newFaultFS())
 				must(t, r.put(0, small))
-				must(t, r.store.index.db.Flush())
+				must(t, r.store.index.flushAndForget())
 				r = r.restart()
 				must(t, r.put(1, large))
 				segments, err := r.store.disk.listSegments()

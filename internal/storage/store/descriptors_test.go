@@ -14,7 +14,7 @@ func TestAnIndexWithoutAFileDescriptorWaitsForOne(t *testing.T) {
 	r := newRig(t, disk)
 	must(t, r.put(0, small))
 	disk.Out.Store(true)
-	flushed, err := r.store.index.db.AsyncFlush()
+	flushed, err := r.store.index.flush()
 	must(t, err)
 	eventually(t, "the flush is refused a file", func() bool { return disk.Refused.Load() > 1 || r.store.Err() != nil })
 	if r.store.Pressed() {
@@ -31,9 +31,9 @@ func TestACopyWhoseRowCannotBeLookedUpForLackOfAFileDescriptorWaitsForOne(t *tes
 	t.Parallel()
 	disk := &disktest.FewFiles{FS: newFaultFS()}
 	r := newRig(t, disk)
-	must(t, r.put(0, small))
+	must(t, errors.Join(r.put(0, small), r.putLasting(2, small))) // The copy then needs no new segment.
 	p, _, err := r.store.lookUp(nameOf(0))
-	must(t, errors.Join(err, r.store.index.db.Flush())) // Its row is now in a table that has not been opened.
+	must(t, errors.Join(err, r.store.index.flushAndForget())) // Its row is now in a table that has not been opened.
 	disk.Out.Store(true)
 	done := make(chan error, 1)
 	body := content(0, small)

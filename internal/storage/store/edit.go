@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,40 +18,118 @@ import (
 // segments' counts of live bytes agree with the rows, also after a crash.
 type edit struct {
 	finder
-	batch   *pebble.Batch
-	changed map[block.ShardName]place // the zero place for a row that has gone
-	live    map[segmentID]int64       // how much each count changes
-	failure error
-	row     []byte
+	changes []change                // with the zero place for a row that has gone
+	latest  map[block.ShardName]int // the last of each name's, among the first `mapped`
+	mapped  int
+	live    map[segmentID]int64 // how much each count changes
+	lots    []lot               // one without names has gone
+	reached *checkpoint
 	// droppedNames were in the rows of lots that have gone. Each took about as much room as a shard's row.
 	droppedNames int
 }
 
-// edit runs change alone, and applies all that it did or nothing.
+// maxUnsavedRows are few enough for Pebble to take in about a millisecond, for which a receipt may wait.
+const maxUnsavedRows = 1024
+
+// edit runs change alone, and applies all that it did or nothing. Pebble gets the rows of shards only when there are many,
+// or a lot has changed.
 func (x *index) edit(change func(*edit) error) error {
 	x.editing.Lock()
 	defer x.editing.Unlock()
-	e := &edit{finder: x.finder(), batch: x.db.NewBatch(), changed: x.changed, live: map[segmentID]int64{}}
-	clear(e.changed)
+	e := &x.lent
+	clear(e.live)
+	*e = edit{finder: x.finder(), changes: e.changes[:0], live: e.live}
 	err := change(e)
-	e.close()
-	for id, bytes := range e.live {
-		e.count(id, x.disk.accounts.liveBytes(id)+bytes)
+	if e.close(); err != nil {
+		return err
 	}
-	if err = errors.Join(err, e.failure); err == nil {
-		if x.disk.starved.Load() > 0 {
-			x.backlogBytes.Add(int64(e.batch.Len()))
-		} else {
-			x.backlogBytes.Store(0)
-		}
-		err = e.batch.Commit(pebble.NoSync)
+	unsavedRows := x.recent.apply(e.changes)
+	x.disk.accounts.addLive(e.live) // only now, since a segment may be removed once its count is zero
+	for id := range e.live {
+		x.recounted[id] = struct{}{}
 	}
-	if err == nil {
-		// Counted after the commit, or a shrinking that began in between would strike off what it did not see.
-		x.editedRows.Add(int64(e.batch.Count()) + int64(e.droppedNames))
-		x.disk.accounts.addLive(e.live) // only now, since a segment may be removed once its count is zero
+	x.reached = cmp.Or(e.reached, x.reached)
+	x.editedRows.Add(int64(len(e.changes) + len(e.lots) + e.droppedNames))
+	if unsavedRows < maxUnsavedRows && len(e.lots) == 0 && x.disk.starved.Load() == 0 {
+		return nil
 	}
-	return errors.Join(err, e.batch.Close())
+	return x.saveLocked(e.lots)
+}
+
+// save gives Pebble every edit so far, as one batch. That is durable only with a flush.
+func (x *index) save() error {
+	x.editing.Lock()
+	defer x.editing.Unlock()
+	return x.saveLocked(nil)
+}
+
+func (x *index) saveLocked(lots []lot) error {
+	w := rowWriter{batch: x.db.NewBatch()}
+	if x.reached != nil {
+		w.write([]byte(checkpointKey), place{at: x.reached.newer}.append(nil))
+		w.write([]byte(olderTailKey), place{at: x.reached.older}.append(nil))
+	}
+	for _, id := range slices.Sorted(maps.Keys(x.recounted)) {
+		w.count(id, x.disk.accounts.liveBytes(id))
+	}
+	x.recent.takeUnsaved(w.shard)
+	for _, l := range lots {
+		w.write(trashKey(l.at), l.encode())
+	}
+	clear(x.recounted)
+	if x.reached = nil; x.disk.starved.Load() > 0 {
+		x.backlogBytes.Add(int64(w.batch.Len()))
+	} else {
+		x.backlogBytes.Store(0)
+	}
+	if w.failure == nil && !w.batch.Empty() {
+		w.failure = w.batch.Commit(pebble.NoSync)
+	}
+	if w.failure != nil {
+		x.disk.fail(w.failure) // a later checkpoint would pass these rows by
+	} else {
+		x.recent.trim(maxRecentRows)
+	}
+	return errors.Join(w.failure, w.batch.Close())
+}
+
+// flush begins to make every edit so far durable.
+func (x *index) flush() (flushed <-chan struct{}, err error) {
+	if err := x.save(); err != nil {
+		return nil, err
+	}
+	return x.db.AsyncFlush()
+}
+
+// rowWriter fills a batch. The first failure sticks.
+type rowWriter struct {
+	batch    *pebble.Batch
+	key, row []byte
+	failure  error
+}
+
+// write deletes the key if row is empty.
+func (w *rowWriter) write(key, row []byte) {
+	if len(row) == 0 {
+		w.failure = cmp.Or(w.failure, w.batch.Delete(key, nil))
+	} else {
+		w.failure = cmp.Or(w.failure, w.batch.Set(key, row, nil))
+	}
+}
+
+func (w *rowWriter) shard(name block.ShardName, p place) {
+	if w.key, w.row = name.Append(append(w.key[:0], shardKeys...)), w.row[:0]; p != (place{}) {
+		w.row = p.append(w.row)
+	}
+	w.write(w.key, w.row)
+}
+
+// count writes a segment's live bytes. A dead segment has no row, so removing its file needs no edit.
+func (w *rowWriter) count(id segmentID, liveBytes int64) {
+	if w.key, w.row = binary.BigEndian.AppendUint64(append(w.key[:0], liveKeys...), uint64(id)), w.row[:0]; liveBytes != 0 {
+		w.row = binary.LittleEndian.AppendUint64(append(w.row, rowFormat), uint64(liveBytes))
+	}
+	w.write(w.key, w.row)
 }
 
 // An index that cannot flush stops taking edits once its memory is full. Work that frees space may go
@@ -66,53 +146,32 @@ func (x *index) admit(maxBacklogBytes int64) error {
 	return x.disk.failure()
 }
 
+// find sees the edit's own changes. Most edits never ask for those, so they are mapped only here.
 func (e *edit) find(name block.ShardName) (place, bool, error) {
-	if p, changed := e.changed[name]; changed {
-		return p, p != place{}, nil
+	if e.latest == nil {
+		e.latest = map[block.ShardName]int{}
+	}
+	for ; e.mapped < len(e.changes); e.mapped++ {
+		e.latest[e.changes[e.mapped].name] = e.mapped
+	}
+	if i, changed := e.latest[name]; changed {
+		return e.changes[i].place, e.changes[i].place != place{}, nil
 	}
 	return e.finder.find(name)
 }
 
 // replace changes a shard's row. The zero place stands for no row.
 func (e *edit) replace(name block.ShardName, before, after place) {
-	e.changed[name] = after
+	e.changes = append(e.changes, change{name, after})
 	if before.at != after.at {
 		e.tally(before, -1)
 		e.tally(after, +1)
 	}
-	e.key = name.Append(append(e.key[:0], shardKeys...))
-	if after == (place{}) {
-		e.write(e.key, nil)
-		return
-	}
-	e.row = after.append(e.row[:0])
-	e.write(e.key, e.row)
 }
 
 func (e *edit) tally(p place, sign int64) {
 	if p.at.segment != 0 {
 		e.live[p.at.segment] += sign * int64(p.recordBytes())
-	}
-}
-
-// count writes a segment's live bytes. A dead segment has no row, so removing its file needs no edit.
-func (e *edit) count(id segmentID, liveBytes int64) {
-	var row []byte
-	if liveBytes != 0 {
-		row = binary.LittleEndian.AppendUint64([]byte{rowFormat}, uint64(liveBytes))
-	}
-	e.write(binary.BigEndian.AppendUint64([]byte(liveKeys), uint64(id)), row)
-}
-
-// reach records that the log holds no record before `end` that the index has not seen.
-func (e *edit) reach(end position) { e.write([]byte(checkpointKey), place{at: end}.append(nil)) }
-
-// write deletes the key if row is nil.
-func (e *edit) write(key, row []byte) {
-	if row == nil {
-		e.failure = errors.Join(e.failure, e.batch.Delete(key, nil))
-	} else {
-		e.failure = errors.Join(e.failure, e.batch.Set(key, row, nil))
 	}
 }
 
@@ -127,7 +186,9 @@ func (x *index) update(names []block.ShardName, maxBacklogBytes int64, change fu
 // inEdits goes through names in order, since a row is much cheaper to find and to write just after its neighbour.
 func (x *index) inEdits(names []block.ShardName, maxBacklogBytes int64, change func(*edit, []block.ShardName) error) error {
 	var slice background.Slice
-	for some := range slices.Chunk(slices.SortedFunc(slices.Values(names), block.ShardName.Compare), namesPerEdit) {
+	names = slices.Clone(names)
+	slices.SortFunc(names, block.ShardName.Compare)
+	for some := range slices.Chunk(slices.Compact(names), namesPerEdit) {
 		if err := x.admit(maxBacklogBytes); err != nil {
 			return err
 		}
@@ -139,9 +200,10 @@ func (x *index) inEdits(names []block.ShardName, maxBacklogBytes int64, change f
 	return nil
 }
 
+// update is for names that differ, and that the edit has not changed yet.
 func (e *edit) update(names []block.ShardName, change func(block.ShardName, place) place) error {
 	for _, name := range names {
-		before, found, err := e.find(name)
+		before, found, err := e.finder.find(name)
 		if err != nil {
 			return err
 		}

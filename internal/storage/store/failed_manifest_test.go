@@ -24,7 +24,7 @@ func TestAFailedManifestAtTheEndOfACompactionEndsTheStoreButNotTheProcess(t *tes
 					used += 1 + rng.IntN(200)
 					must(t, r.put(used, 1))
 				}
-				must(t, r.store.index.db.Flush())
+				must(t, r.store.index.flushAndForget())
 			}
 			var holding, broken atomic.Bool
 			gate := make(chan struct{})

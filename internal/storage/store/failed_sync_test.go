@@ -22,7 +22,7 @@ func TestReceiptsFromBeforeAndAfterAFailedSyncSurviveAReboot(t *testing.T) {
 		},
 		"the manifest": func(r *rig, disk *disktest.PageCache) {
 			disk.FailNextSync("MANIFEST")
-			_, _ = r.store.index.db.AsyncFlush()
+			_, _ = r.store.index.flush()
 		},
 	} {
 		t.Run(what, func(t *testing.T) {
@@ -32,7 +32,7 @@ func TestReceiptsFromBeforeAndAfterAFailedSyncSurviveAReboot(t *testing.T) {
 			fail(r, disk)
 			eventually(t, "the failure is noticed", func() bool { return r.store.Err() != nil })
 			r = r.restart()
-			must(t, errors.Join(r.put(3, small), r.tidy(), r.store.index.db.Flush(), r.store.Close(), disk.Reboot()))
+			must(t, errors.Join(r.put(3, small), r.tidy(), r.store.index.flushAndForget(), r.store.Close(), disk.Reboot()))
 			openRig(t, r.config).readAll([]int{0, 1, 3}, small)
 		})
 	}
@@ -43,7 +43,7 @@ func TestAStartDoesNotTakeACopyForLackOfAFileDescriptor(t *testing.T) {
 	t.Parallel()
 	fs := newFaultFS()
 	r := newRig(t, fs)
-	must(t, errors.Join(r.put(1, small), r.store.index.db.Flush()))
+	must(t, errors.Join(r.put(1, small), r.store.index.flushAndForget()))
 	original, _, _ := r.locate(1)
 	fs.before(failing("sync", "the log", syscall.EIO))
 	_ = r.tidy()
@@ -58,7 +58,7 @@ func TestAStartDoesNotTakeACopyForLackOfAFileDescriptor(t *testing.T) {
 		return nil
 	})
 	if s, err := Open(r.config); err == nil {
-		must(t, errors.Join(s.index.db.Flush(), s.Close()))
+		must(t, errors.Join(s.index.flushAndForget(), s.Close()))
 	}
 	fs.before(nil)
 	if path, _, _ := openRig(t, r.config).locate(1); path != original {

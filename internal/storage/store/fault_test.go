@@ -72,7 +72,7 @@ func losePowerUnderLoad(t *testing.T, r *rig, fs *faultFS, l *ledger, unsyncedPe
 					t.Error(err)
 				}
 				if sent.Add(1)%40 == 0 {
-					_, _ = r.store.index.db.AsyncFlush()
+					_, _ = r.store.index.flush()
 				}
 			}
 		})
@@ -162,7 +162,7 @@ func TestAFailureInTheIndexEndsWritesButNotTheProcess(t *testing.T) {
 		r := newRig(t, fs)
 		must(t, r.put(0, small))
 		fs.before(failing(o.verb, o.path, syscall.EIO))
-		_, err := r.store.index.db.AsyncFlush()
+		_, err := r.store.index.flush()
 		must(t, err)
 		eventually(t, "the failure is noticed", func() bool { return r.store.Err() != nil })
 		fs.before(nil)
@@ -237,7 +237,7 @@ func TestAnIndexWithoutRoomWaitsForIt(t *testing.T) {
 		r := newRig(t, fs)
 		must(t, r.put(0, small))
 		fs.before(failing(o.verb, o.path, syscall.ENOSPC))
-		flushed, err := r.store.index.db.AsyncFlush()
+		flushed, err := r.store.index.flush()
 		must(t, err)
 		eventually(t, "the store is full", func() bool { return r.store.FreeBytes() == 0 })
 		wantCode(t, r.put(1, small), errs.Full)
@@ -247,7 +247,7 @@ func TestAnIndexWithoutRoomWaitsForIt(t *testing.T) {
 		must(t, r.put(1, small))
 		r = r.restart()
 		must(t, errors.Join(r.read(0, small), r.read(1, small)))
-		if r.store.index.checkpoint == (position{}) {
+		if r.store.index.checkpoint == (checkpoint{}) {
 			t.Fatalf("the index that waited at %v was not kept", o)
 		}
 	}
@@ -259,7 +259,7 @@ func TestAStoreClosesWhileItsIndexWaitsForRoom(t *testing.T) {
 	r := newRig(t, fs)
 	must(t, r.put(0, small))
 	fs.before(failing("write", "MANIFEST", syscall.ENOSPC))
-	_, err := r.store.index.db.AsyncFlush()
+	_, err := r.store.index.flush()
 	must(t, err)
 	eventually(t, "the store is full", func() bool { return r.store.FreeBytes() == 0 })
 	must(t, r.store.Close())
@@ -302,7 +302,7 @@ func TestAFailedSyncOfANewManifestsNameEndsTheStoreButNotTheProcess(t *testing.T
 	// Flushes make the manifest grow until Pebble begins a new one.
 	stored := 0
 	for ; r.put(stored, 1) == nil; stored++ {
-		flushed, err := r.store.index.db.AsyncFlush()
+		flushed, err := r.store.index.flush()
 		must(t, err)
 		select {
 		case <-flushed:

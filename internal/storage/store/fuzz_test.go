@@ -40,7 +40,7 @@ func FuzzDamagedStore(f *testing.F) {
 		must(f, r.put(serial, size))
 	}
 	must(f, r.store.Trash([]block.ShardName{nameOf(3)}))
-	must(f, r.store.index.db.Flush())
+	must(f, r.store.index.flushAndForget())
 	r.store.disk.writeNote(scrubNote, binary.LittleEndian.AppendUint64(nameOf(2).Append(nil), 5))
 	must(f, r.store.Close())
 	image := fuzztest.TakeImage(f, r.config.FS, "/store")

@@ -23,6 +23,7 @@ import (
 const (
 	// A key begins with one of these.
 	checkpointKey = "c"
+	olderTailKey  = "d" // Format 4.10 had one tail, and lacks this.
 	liveKeys      = "l" // then a segment; its row is the bytes of the records that shards' rows point to
 	shardKeys     = "s" // then a name, so that the shards of a lease lie together
 	trashKeys     = "t" // then a stamp; its row is a lot
@@ -72,21 +73,30 @@ func parsePlace(row []byte) (place, error) {
 	return p, nil
 }
 
+// checkpoint is how far the index has seen the log. Records may follow either position, and fill later segments than the newer's.
+type checkpoint struct{ newer, older position }
+
 // index finds shards by name. Pebble's own log is off: each batch holds the position that it reaches in the
 // store's log, and a crash returns the index to some earlier batch, from which the log is read again.
 type index struct {
 	disk           *disk
 	fs             *indexFS
 	db             *pebble.DB
-	checkpoint     position // as it was when the index was opened
-	unflushedBytes int      // of the log
+	checkpoint     checkpoint // as it was when the index was opened
+	unflushedBytes int        // of the log
 	markDamaged    sync.Once
 	broken         chan struct{} // closed once it is marked
 
-	editing      sync.Mutex
-	changed      map[block.ShardName]place // lent to each edit
-	editedRows   atomic.Int64              // since it was last shrunk
-	backlogBytes atomic.Int64              // of edits since it began to wait for room
+	recent recentRows
+
+	// editing guards the edit that is lent to each, and what Pebble has yet to get beside the recent rows.
+	editing   sync.Mutex
+	lent      edit
+	recounted map[segmentID]struct{}
+	reached   *checkpoint
+
+	editedRows   atomic.Int64 // since it was last shrunk
+	backlogBytes atomic.Int64 // of edits since it began to wait for room
 }
 
 // openIndex starts from an empty index if the one on the disk is damaged.
@@ -133,7 +143,8 @@ func writeDamagedMark(d *disk) error {
 }
 
 func tryIndex(d *disk) (*index, error) {
-	x := &index{disk: d, fs: newIndexFS(d), broken: make(chan struct{}), changed: map[block.ShardName]place{}}
+	x := &index{disk: d, fs: newIndexFS(d), broken: make(chan struct{}), recounted: map[segmentID]struct{}{}}
+	x.recent.byName, x.lent.live = map[block.ShardName]*run{}, map[segmentID]int64{}
 	x.editedRows.Store(shrinkAfterRows) // nobody knows what the last run left
 	db, err := pebble.Open(d.path(indexDir), x.options())
 	if err != nil {
@@ -144,12 +155,13 @@ func tryIndex(d *disk) (*index, error) {
 		return nil, errors.Join(d.failure(), x.close())
 	}
 	f := x.finder()
-	checkpoint, _, err := f.row([]byte(checkpointKey))
+	newer, _, err := f.row([]byte(checkpointKey))
+	older, _, olderErr := f.row([]byte(olderTailKey))
 	f.close()
-	if err != nil {
+	if err := cmp.Or(err, olderErr); err != nil {
 		return nil, errors.Join(err, x.close())
 	}
-	x.checkpoint = checkpoint.at
+	x.checkpoint = checkpoint{newer.at, older.at}
 	return x, nil
 }
 
@@ -231,7 +243,7 @@ type entry struct {
 func (e entry) place() place { return place{at: e.at, kind: e.kind, size: e.size} }
 
 // add hands each entry to apply, and records that the log holds no others before `end`. It is for one goroutine.
-func (x *index) add(entries []entry, end position, apply func(*edit, entry) error) error {
+func (x *index) add(entries []entry, end checkpoint, apply func(*edit, entry) error) error {
 	err := x.edit(func(e *edit) error {
 		for _, entry := range entries {
 			if err := apply(e, entry); err != nil {
@@ -239,22 +251,23 @@ func (x *index) add(entries []entry, end position, apply func(*edit, entry) erro
 			}
 			x.unflushedBytes += entry.recordBytes()
 		}
-		e.reach(end)
+		e.reached = &end
 		return nil
 	})
 	if err == nil && x.unflushedBytes >= checkpointBytes {
 		x.unflushedBytes = 0
-		_, err = x.db.AsyncFlush()
+		_, err = x.flush()
 	}
 	return err
 }
 
-// finder looks names up in the index as it was at the first lookup.
+// finder looks names up in the index as it was at the first lookup, or later.
 type finder struct {
 	index *index
 	rows  *pebble.Iterator
 	err   error
 	key   []byte
+	drops uint64 // of the recent rows, before rows was opened
 }
 
 func (x *index) finder() finder { return finder{index: x} }
@@ -262,10 +275,19 @@ func (x *index) finder() finder { return finder{index: x} }
 func (f *finder) close() {
 	if f.rows != nil {
 		_ = f.rows.Close() // it only repeats what find has returned
+		f.rows = nil
 	}
 }
 
 func (f *finder) find(name block.ShardName) (p place, found bool, err error) {
+	p, known, drops := f.index.recent.find(name)
+	if known {
+		return p, p != place{}, nil
+	}
+	if drops != f.drops {
+		f.close()
+		f.drops = drops
+	}
 	f.key = name.Append(append(f.key[:0], shardKeys...))
 	if p, found, err = f.row(f.key); f.index.checked(err) != nil {
 		return p, false, lookupError{errs.New(errs.Unavailable, "the store cannot read its index: %v", err), err}

@@ -29,7 +29,7 @@ func TestACompactionThatCannotReadIsNotRepeatedAtOnce(t *testing.T) {
 	// Tables that overlap call for a compaction. No lookup is made, so only Pebble's own work reads them.
 	for range 8 {
 		must(t, r.store.index.db.Set([]byte("z"), nil, pebble.NoSync))
-		must(t, r.store.index.db.Flush())
+		must(t, r.store.index.flushAndForget())
 	}
 	mu.Lock()
 	failures = nil
@@ -68,7 +68,7 @@ func TestACompactionThatCannotReadIsNotRepeatedAtOnceWhileTheStoreCloses(t *test
 	})
 	for range 8 {
 		must(t, r.store.index.db.Set([]byte("z"), nil, pebble.NoSync))
-		must(t, r.store.index.db.Flush())
+		must(t, r.store.index.flushAndForget())
 	}
 	must(t, r.store.Close())
 	if took < 2*roomPoll { // One pause may have begun before Close.

@@ -21,26 +21,44 @@ const (
 	PromptShards = 64
 )
 
+// question looks at shards for one caller. It opens their files anew, so as to miss one that has just gone, but only once for
+// shards that lie together.
+type question struct {
+	finder
+	files openSegments
+	// wantedBytes of the next shard are to be checked, if its glance can take them in. checkedBytes then were.
+	wantedBytes, checkedBytes int
+}
+
+func (s *Store) question() *question {
+	return &question{finder: s.index.finder(), files: openSegments{disk: s.disk}}
+}
+
+func (q *question) close() {
+	q.finder.close()
+	q.files.close()
+}
+
 // lacks reports whether a shard is gone from the disk. One in the trash still reads, and so is not lacking.
-func (s *Store) lacks(f *finder, name block.ShardName) (bool, error) {
-	p, found, err := f.find(name)
+func (s *Store) lacks(q *question, name block.ShardName) (bool, error) {
+	p, found, err := q.find(name)
 	if err != nil {
 		return false, err
 	}
 	if !found {
 		p = place{kind: kindFile, size: unknownSize} // A large shard outlives the loss of its row.
 	}
-	present, err := s.sees(name, p)
+	present, err := s.sees(q, name, p)
 	return err == nil && !present, err
 }
 
 // sees is has for those who will count on the shard, and so goes by the disk and not by memory. What it misses is a fault.
-func (s *Store) sees(name block.ShardName, p place) (bool, error) {
+func (s *Store) sees(q *question, name block.ShardName, p place) (bool, error) {
 	for {
 		putting := s.claimed(name) // A large shard gets its row before its file.
 		present, err := s.disk.holds(name, p)
 		if present {
-			present, err = s.glance(name, p)
+			present, err = s.glance(q, name, p)
 		}
 		if present || err != nil {
 			return present, err
@@ -63,27 +81,21 @@ func (s *Store) sees(name block.ShardName, p place) (bool, error) {
 
 // glance reports whether a record has its whole length, its header and a sound first piece. That is one read, and finds
 // a file that is gone, cut, zeros or older than the index. Rot further on is for scrubbing to find.
-func (s *Store) glance(name block.ShardName, p place) (bool, error) {
-	err := s.readFront(name, p)
+func (s *Store) glance(q *question, name block.ShardName, p place) (bool, error) {
+	err := s.readFront(q, name, p)
 	if errors.Is(err, fs.ErrNotExist) || errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) {
 		return false, s.disk.checkMounted()
 	}
 	return err == nil, err
 }
 
-func (s *Store) readFront(name block.ShardName, p place) (err error) {
+func (s *Store) readFront(q *question, name block.ShardName, p place) (err error) {
 	if p.size == unknownSize {
 		if p.size, err = s.disk.sizeOfLarge(name); err != nil {
 			return err
 		}
 	}
-	files := openSegments{disk: s.disk}
-	defer files.close()
-	sh, err := files.open(name, p)
-	if err != nil {
-		return err
-	}
-	info, err := sh.file.Stat()
+	sh, err := q.files.open(name, p)
 	if err != nil {
 		return err
 	}
@@ -93,17 +105,25 @@ func (s *Store) readFront(name block.ShardName, p place) (err error) {
 	chunk, _ := s.chunks.Get().(*[chunkBytes]byte)
 	defer s.chunks.Put(chunk)
 	start := headerBytes + sumsBytes(p.size)
-	end := start + min(p.size, pieceBytes)
+	_, dataBytes := cover(0, max(q.wantedBytes, 1), p.size)
+	end := start + dataBytes
 	front := slices.Grow(chunk[:0], end)[:end]
 	if err := sh.read(front, 0); err != nil {
 		return err
 	}
 	h, _ := parseHeader(front)
 	c := newChecker(name, p.size, 0, front[headerBytes:start])
-	if info.Size() < sh.offset+int64(start+p.size) || !hasHeader(front, p.at) || h.size != p.size || !c.check(front[start:]) {
+	if !hasHeader(front, p.at) || h.size != p.size || !c.check(front[start:]) {
 		return errs.New(errs.Damaged, "shard %v is corrupt", name)
 	}
-	return nil
+	if q.checkedBytes = dataBytes; dataBytes == p.size {
+		return nil
+	}
+	info, err := sh.file.Stat()
+	if err == nil && info.Size() < sh.offset+int64(start+p.size) {
+		return errs.New(errs.Damaged, "the file of shard %v is cut short", name)
+	}
+	return err
 }
 
 // has is holds for a row that may be out of date, since its record may have moved after it was read.
@@ -129,19 +149,16 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 			return
 		}
 		defer s.leave()
-		f, slice := s.index.finder(), background.Slice{}
-		defer f.close()
+		q, slice := s.question(), background.Slice{}
+		defer q.close()
 		answer, lacks := &storepb.Lacking{Format: wireFormat}, s.lacksBySample
 		if asked.Sound {
-			lacks = s.lacks
+			lacks = func(q *question, name block.ShardName) (bool, error) { return s.unsound(q, name, takeSpan(&asked)) }
 		}
 		for encoded := range slices.Chunk(asked.Names, block.ShardNameBytes) {
 			name, _ := block.ParseShardName(encoded)
 			slice.GiveWay()
-			lacking, err := lacks(&f, name)
-			if span := takeSpan(&asked); err == nil && !lacking && asked.Sound {
-				lacking, err = s.corrupt(name, span)
-			}
+			lacking, err := lacks(q, name)
 			if err != nil {
 				reply(nil, coded(err))
 				return

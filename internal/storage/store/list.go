@@ -106,6 +106,11 @@ func (s *Store) Fresh() (shards map[block.ShardName]int) {
 func (s *Store) noteFresh(name block.ShardName) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.countFresh(name)
+}
+
+// countFresh needs the lock.
+func (s *Store) countFresh(name block.ShardName) {
 	if len(s.fresh) < maxFreshLeases {
 		s.fresh[block.ShardName{Namespace: name.Namespace, Lease: name.Lease}]++
 	}
@@ -120,7 +125,9 @@ func (s *Store) serveList(_ transport.Peer, request []byte, reply transport.Repl
 		}
 		var shards []Shard
 		if err == nil {
-			shards, err = s.list(from, int(list.Limit), s.sees)
+			q := s.question()
+			defer q.close()
+			shards, err = s.list(from, int(list.Limit), func(name block.ShardName, p place) (bool, error) { return s.sees(q, name, p) })
 		}
 		if err != nil {
 			reply(nil, err)

@@ -91,23 +91,23 @@ func (s *Store) serveGetMany(_ transport.Peer, request []byte, reply transport.R
 	})
 }
 
-// getMany shares one view of the index, and keeps a segment open from one range to the next. Shards that are asked for
-// together were mostly written together.
+// getMany leaves out what it cannot read.
 func (s *Store) getMany(gets []*storepb.Get, buffer []byte) *storepb.ManyPieces {
 	f := s.index.finder()
 	defer f.close()
-	segments := openSegments{disk: s.disk}
-	defer segments.close()
-	answer := &storepb.ManyPieces{Format: wireFormat, Pieces: make([]*storepb.Pieces, len(gets))}
+	answer, memory := &storepb.ManyPieces{Format: wireFormat, Pieces: make([]*storepb.Pieces, len(gets))}, make([]storepb.Pieces, len(gets))
 	for i, get := range gets {
-		answer.Pieces[i] = &storepb.Pieces{}
+		answer.Pieces[i] = &memory[i]
 		name, _ := block.ParseShardName(get.Name)
 		p, found, err := f.find(name)
 		if err != nil || !found || int(get.Offset)+int(get.Length) > p.size {
 			continue
 		}
-		if sh, err := segments.open(name, p); err == nil && sh.readData(buffer[:get.Length], int(get.Offset)) == nil {
-			answer.Pieces[i].Data, buffer = buffer[:get.Length], buffer[get.Length:]
+		if sh, err := s.disk.openAt(name, p); err == nil {
+			if sh.readData(buffer[:get.Length], int(get.Offset)) == nil {
+				answer.Pieces[i].Data, buffer = buffer[:get.Length], buffer[get.Length:]
+			}
+			sh.close()
 		}
 	}
 	return answer

@@ -56,6 +56,9 @@ func (n *novelty) forgetOlder() {
 
 // highestLease returns a lease at or above that of every row of a namespace.
 func (x *index) highestLease(namespace uint64) uint64 {
+	if x.save() != nil {
+		return math.MaxUint64
+	}
 	rows, err := x.rowsOf(shardKeys)
 	if err != nil {
 		return math.MaxUint64

@@ -48,15 +48,26 @@ func (s *Store) openShard(name block.ShardName) (*shard, error) {
 		case s.disk.accounts.account(p.at.segment).missing:
 			return nil, errNoShard(name)
 		}
-		segment, err := s.disk.openSegment(p.at.segment)
-		if err == nil {
-			return &shard{segment.file, name, int64(p.at.offset), p.size, s.disk, segment}, nil
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			return nil, s.disk.suspect(err)
+		if sh, err := s.disk.openAt(name, p); !errors.Is(err, fs.ErrNotExist) {
+			return &sh, err
 		}
 		tried = p.at
 	}
+}
+
+// openAt opens the record that a row points to.
+func (d *disk) openAt(name block.ShardName, p place) (shard, error) {
+	if p.kind == kindFile {
+		file, err := d.fs.Open(d.largePath(name))
+		return shard{file: file, name: name, size: p.size, disk: d}, d.suspect(err)
+	}
+	segment, err := d.openSegment(p.at.segment)
+	if errors.Is(err, fs.ErrNotExist) {
+		return shard{}, err
+	} else if err != nil {
+		return shard{}, d.suspect(err)
+	}
+	return shard{segment.file, name, int64(p.at.offset), p.size, d, segment}, nil
 }
 
 func errNoShard(name block.ShardName) error {

@@ -22,12 +22,9 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 	end := x.checkpoint
 	var data []byte
 	for _, id := range ids {
-		if id < x.checkpoint.segment {
+		from, unseen := x.checkpoint.unseenFrom(id)
+		if !unseen {
 			continue
-		}
-		from := position{segment: id}
-		if id == x.checkpoint.segment {
-			from = x.checkpoint
 		}
 		if data, err = d.readSegment(from, data); err != nil {
 			return 0, err
@@ -49,13 +46,27 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 			found(e.name)
 		}
 		apply := func(e *edit, next entry) error { return d.applyReplayed(e, next, data[next.at.offset-from.offset:]) }
-		end = position{id, from.offset + uint32(len(data))}
+		if end.older = (position{}); id >= end.newer.segment {
+			end.newer = position{id, from.offset + uint32(len(data))}
+		}
 		// Once the disk has failed the index cannot flush, and adding more would end in a wait for ever.
 		if err := errors.Join(x.add(entries, end, apply), d.failure()); err != nil {
 			return 0, err
 		}
 	}
-	return end.segment, adoptLarge(d, x, end)
+	return end.newer.segment, adoptLarge(d, x, end)
+}
+
+// unseenFrom reports whether a segment may have records that the index has not seen, and where they would begin.
+func (c checkpoint) unseenFrom(id segmentID) (position, bool) {
+	switch id {
+	case c.newer.segment:
+		return c.newer, true
+	case c.older.segment:
+		return c.older, true
+	default:
+		return position{segment: id}, id > c.newer.segment
+	}
 }
 
 // openAccounts gives each segment its account, and returns those that have files, oldest first.
@@ -133,7 +144,7 @@ func (d *disk) holdsSame(p place, body []byte) (bool, error) {
 
 // adoptLarge puts back into the index the large shards whose records the log has lost, which it may do without a trace.
 // It takes the damaged ones too, since a file with no row is never scrubbed, reported or erased.
-func adoptLarge(d *disk, x *index, end position) error {
+func adoptLarge(d *disk, x *index, end checkpoint) error {
 	files, err := d.fs.List(d.path(largeDir))
 	if err != nil {
 		return err
@@ -164,7 +175,7 @@ func adoptLarge(d *disk, x *index, end position) error {
 	if err := x.add(adopted, end, applyWritten); err != nil {
 		return err
 	}
-	_, err = x.db.AsyncFlush() // the damage that led here may be tidied away before the next start
+	_, err = x.flush() // the damage that led here may be tidied away before the next start
 	return err
 }
 

@@ -22,7 +22,7 @@ func (r *rig) killFirstSegments() (live []int) {
 func (r *rig) recycled() (count int) {
 	_, err := r.store.tidier.step(context.Background(), false)
 	must(r.t, err)
-	r.store.appender.inTurn(func(t *tail) { count = len(t.recycled) })
+	r.store.appender.inTurn(func(t *tails) { count = len(t.recycled) })
 	return count
 }
 

@@ -40,7 +40,7 @@ func (t *tidier) removeDead(recycle bool) error {
 		t.disk.readers.closeIdle()
 		recycled := false
 		if recycle && !a.missing {
-			t.appender.inTurn(func(tail *tail) { recycled = tail.recycle(a) })
+			t.appender.inTurn(func(ends *tails) { recycled = ends.recycle(a) })
 		}
 		if recycled {
 			t.disk.accounts.forget(a.id)
@@ -57,7 +57,7 @@ func (t *tidier) removeDead(recycle bool) error {
 
 // rewrite copies a segment's live records to the end of the log, which leaves it dead.
 func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
-	t.appender.inTurn(func(tail *tail) { tail.leave(id) })
+	t.appender.inTurn(func(ends *tails) { ends.leave(id) })
 	file, err := t.disk.fs.Open(t.disk.segmentPath(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := t.disk.checkMounted(); err != nil {

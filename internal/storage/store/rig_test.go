@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -199,7 +200,16 @@ func bothSizes(t *testing.T, test func(t *testing.T, size int)) {
 }
 
 func (r *rig) lacks(name block.ShardName) (bool, error) {
-	f := r.store.index.finder()
-	defer f.close()
-	return r.store.lacks(&f, name)
+	q := r.store.question()
+	defer q.close()
+	return r.store.lacks(q, name)
+}
+
+// flushAndForget leaves the index's rows in Pebble's files alone.
+func (x *index) flushAndForget() error {
+	x.editing.Lock()
+	err := x.saveLocked(nil)
+	x.recent.trim(0)
+	x.editing.Unlock()
+	return errors.Join(err, x.db.Flush())
 }

@@ -40,8 +40,8 @@ func (s *sample) distrust(now time.Time) {
 }
 
 // lacksBySample is lacks for an inventory check.
-func (s *Store) lacksBySample(f *finder, name block.ShardName) (bool, error) {
-	p, found, err := f.find(name)
+func (s *Store) lacksBySample(q *question, name block.ShardName) (bool, error) {
+	p, found, err := q.find(name)
 	if err != nil {
 		return false, err
 	}
@@ -49,7 +49,7 @@ func (s *Store) lacksBySample(f *finder, name block.ShardName) (bool, error) {
 	if listed && !s.sample.takes(time.Now()) {
 		return false, nil
 	}
-	lacking, err := s.lacks(f, name)
+	lacking, err := s.lacks(q, name)
 	if lacking && listed && p.trashed == 0 {
 		s.sample.distrust(time.Now())
 	}

@@ -201,7 +201,7 @@ func (s *Store) noteUnsound(name block.ShardName, p place) {
 	s.disk.faults.note(name)
 	if p.kind == kindBytes && s.disk.accounts.account(p.at.segment).open {
 		// If its file is gone, so would be whatever else was written to it.
-		s.appender.inTurn(func(t *tail) { t.leave(p.at.segment) })
+		s.appender.inTurn(func(t *tails) { t.leave(p.at.segment) })
 	}
 }
 

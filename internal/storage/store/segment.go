@@ -19,9 +19,9 @@ const (
 	segmentSuffix   = ".segment"
 	// The last record is followed by this many zeros, or the file's end. Whatever lies beyond is from the file's earlier use.
 	endBytes = headerBytes
-	// maxRecycled bounds the dead segments that wait to be used again.
-	maxRecycled = 2
-	bulkyBytes  = 64 << 10
+	// maxRecycled bounds the dead segments that wait to be used again. Under bulky writes several die each second.
+	maxRecycled, maxBulkyRecycled = 2, 8
+	bulkyBytes                    = 64 << 10
 )
 
 // segmentID is a serial number in its upper half, and in its lower half a random salt for the checksums of
@@ -81,9 +81,12 @@ func (d *disk) writeBlank(size int) blank {
 }
 
 // recycle takes a dead segment's file for a blank, and reports whether it has. That saves writing as many zeros as records.
-func (t *tail) recycle(a account) bool {
-	d := t.disk
-	if len(t.recycled) == maxRecycled || a.fileBytes < int64(max(minSegmentBytes, t.size/2)) || a.fileBytes > maxSegmentBytes {
+func (t *tails) recycle(a account) bool {
+	d, most := t.disk, maxRecycled
+	if t.young.bulky() {
+		most = maxBulkyRecycled
+	}
+	if len(t.recycled) >= most || a.fileBytes < int64(max(minSegmentBytes, t.young.size/2)) || a.fileBytes > maxSegmentBytes {
 		return false
 	}
 	path := d.path(tempDir, fmt.Sprintf("%016x", uint64(a.id)))
@@ -111,16 +114,38 @@ func (d *disk) writeBack(file vfs.File, bytes int) error {
 	})
 }
 
-// tail is the end of the log. A segment is written in one run of the process only, and never after an
+// tails are the two ends of the log. Most copies die within seconds, when they are re-coded, and a segment that has only
+// those dies whole. So stripes, and records that have outlived their segment, go to segments of their own and are seldom moved.
+type tails struct {
+	disk           *disk
+	young, lasting tail
+	newest         segmentID
+	recycled       []blank
+}
+
+func newTails(d *disk, newest segmentID) *tails {
+	t := &tails{disk: d, newest: newest}
+	t.young.tails, t.lasting.tails = t, t
+	return t
+}
+
+// checkpoint is true once the index has every record that has been written.
+func (t *tails) checkpoint() checkpoint {
+	if t.young.end.segment < t.lasting.end.segment {
+		return checkpoint{t.lasting.end, t.young.end}
+	}
+	return checkpoint{t.young.end, t.lasting.end}
+}
+
+// tail is an end of the log. A segment is written in one run of the process only, and never after an
 // error, so no record is ever written where a torn one may lie.
 type tail struct {
-	disk     *disk
-	file     vfs.File // nil until there is something to write
-	end      position
-	size     int
-	grows    bool       // it began empty
-	next     chan blank // nil unless a blank is ready or on its way
-	recycled []blank
+	*tails
+	file  vfs.File // nil until there is something to write
+	end   position
+	size  int
+	grows bool       // it began empty
+	next  chan blank // nil unless a blank is ready or on its way
 	// typicalBytes is a moving average of the writes.
 	typicalBytes int
 }
@@ -178,7 +203,8 @@ func (t *tail) prepare() {
 // prepared waits for the blank that is on its way, if any.
 func (t *tail) prepared() (blank, bool) {
 	if t.next == nil {
-		if len(t.recycled) == 0 {
+		// Commits wait for the young tail's syncs, so it has the first claim.
+		if len(t.recycled) == 0 || t == &t.lasting && len(t.recycled) <= maxRecycled {
 			return blank{}, false
 		}
 		b := t.recycled[0]
@@ -190,21 +216,22 @@ func (t *tail) prepared() (blank, bool) {
 	return b, b.err == nil
 }
 
-// advance begins a new segment. One that is begun for bulky writes has no zeros, and grows as it is written. So does one for
-// copies: nobody waits for its syncs, and an unused end would be the very waste that they are copied to be rid of.
-func (t *tail) advance(forCopies bool) error {
+// advance begins a new segment. One that is begun for bulky writes has no zeros, and grows as it is written. So does a
+// lasting one: few wait for its syncs, and an unused end would be the very waste that records are copied to be rid of.
+func (t *tail) advance() error {
 	t.closeSegment()
 	b, ready := t.prepared()
 	if !ready {
 		zeroBytes := minSegmentBytes
-		if forCopies || t.bulky() {
+		if t == &t.lasting || t.bulky() {
 			zeroBytes = 0
 		}
 		if b = t.disk.writeBlank(zeroBytes); b.err != nil {
 			return b.err
 		}
 	}
-	t.end = position{segment: t.end.segment.next()}
+	t.newest = t.newest.next()
+	t.end = position{segment: t.newest}
 	if err := t.disk.fs.Rename(b.file.path, t.disk.segmentPath(t.end.segment)); err != nil {
 		t.disk.discard(b.file)
 		return err
@@ -219,9 +246,11 @@ func (t *tail) advance(forCopies bool) error {
 }
 
 // leave sees to it that nothing more is written to a segment.
-func (t *tail) leave(id segmentID) {
-	if t.end.segment == id {
-		t.closeSegment()
+func (t *tails) leave(id segmentID) {
+	for _, each := range [...]*tail{&t.young, &t.lasting} {
+		if each.end.segment == id {
+			each.closeSegment()
+		}
 	}
 }
 
@@ -233,14 +262,15 @@ func (t *tail) closeSegment() {
 	}
 }
 
-func (t *tail) close() {
-	t.closeSegment()
+func (t *tails) close() {
+	t.young.closeSegment()
+	t.lasting.closeSegment()
 	t.dropBlank()
 }
 
-func (t *tail) dropBlank() {
-	for t.next != nil || len(t.recycled) > 0 {
-		if b, ready := t.prepared(); ready {
+func (t *tails) dropBlank() {
+	for t.young.next != nil || len(t.recycled) > 0 {
+		if b, ready := t.young.prepared(); ready {
 			t.disk.discard(b.file)
 		}
 	}

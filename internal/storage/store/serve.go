@@ -26,6 +26,7 @@ const wireFormat = 2
 
 // Serve answers the clients that reach this node.
 func (s *Store) Serve(net *transport.Net) {
+	s.appender.together.Store(new(net.Together))
 	net.Handle(kindPut, s.servePut)
 	net.Handle(kindGet, s.serveGet)
 	net.Handle(kindGetMany, s.serveGetMany)
@@ -85,18 +86,16 @@ func (s *Store) servePut(_ transport.Peer, request []byte, reply transport.Reply
 	s.pacing.noteSmall()
 	// The records of one message are finished by one goroutine.
 	left, failure := len(records), error(nil)
-	for _, p := range records {
-		p.done = func(err error) {
-			s.unclaim(p.name)
-			if failure = cmp.Or(failure, err); err == nil {
-				s.noteFresh(p.name)
-			}
-			if left--; left == 0 {
-				reply(&storepb.Receipt{Format: wireFormat}, failure)
-				recycle.Put(request)
-				s.leave()
-			}
+	done := func(err error) {
+		if failure, left = cmp.Or(failure, err), left-1; left == 0 {
+			s.unclaimAll(records)
+			reply(&storepb.Receipt{Format: wireFormat}, failure)
+			recycle.Put(request)
+			s.leave()
 		}
+	}
+	for _, p := range records {
+		p.done = done
 	}
 	s.appender.add(records...)
 }
@@ -108,8 +107,8 @@ func (s *Store) acceptPuts(request []byte) ([]*pending, error) {
 	if err = cmp.Or(err, s.refusal()); err != nil {
 		return nil, err
 	}
-	records := make([]*pending, 0, 1+len(first.More))
-	for _, put := range append([]*storepb.Put{&first}, first.More...) {
+	records, memory := make([]*pending, 1+len(first.More)), make([]pending, 1+len(first.More))
+	for i, put := range append([]*storepb.Put{&first}, first.More...) {
 		name, ok := block.ParseShardName(put.Name)
 		if !ok || len(put.Data) != int(put.Size) || put.Size > SmallBytes {
 			return nil, errs.New(errs.Invalid, "shard %v has %d bytes in a call, of %d announced", name, len(put.Data), put.Size)
@@ -117,19 +116,15 @@ func (s *Store) acceptPuts(request []byte) ([]*pending, error) {
 		if !sound(name, put.Sums, put.Data) {
 			return nil, errUnsound(name)
 		}
-		records = append(records, &pending{header: header{kindBytes, len(put.Data), name}, sums: put.Sums, data: put.Data, makesRoom: first.MakesRoom})
+		memory[i] = pending{header: header{kindBytes, len(put.Data), name}, sums: put.Sums, data: put.Data, makesRoom: first.MakesRoom, lasting: first.Lasting}
+		records[i] = &memory[i]
 	}
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
-	for i, p := range records {
-		if err := s.claim(p.name); err != nil {
-			for _, claimed := range records[:i] {
-				s.unclaim(claimed.name)
-			}
-			s.leave()
-			return nil, err
-		}
+	if err := s.claimAll(records); err != nil {
+		s.leave()
+		return nil, err
 	}
 	return records, nil
 }

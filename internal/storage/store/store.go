@@ -14,7 +14,7 @@
 //
 // On the disk:
 //
-//	segments/  the log: a record for every shard, which holds the bytes too if the shard is small; and the mark MADE
+//	segments/  the log, which has two ends: a record for every shard, which holds the bytes too if the shard is small; and the mark MADE
 //	large/     a file for each large shard
 //	index/     name → place, the trash, and each segment's live bytes; derived from the log, and rebuilt from it if damaged
 //	temp/      files that are not in place yet, and ballast; emptied at each start
@@ -242,13 +242,33 @@ func (s *Store) lookUp(name block.ShardName) (place, bool, error) {
 
 // claim keeps other puts away from a name. It is held until the index has the name, or the put has failed.
 func (s *Store) claim(name block.ShardName) error {
+	return s.claimAll([]*pending{{header: header{name: name}}})
+}
+
+// claimAll is claim for all of a message's names, or none.
+func (s *Store) claimAll(records []*pending) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, taken := s.putting[name]; taken {
-		return errTaken(name)
+	for i, p := range records {
+		if _, taken := s.putting[p.name]; taken {
+			for _, claimed := range records[:i] {
+				delete(s.putting, claimed.name)
+			}
+			return errTaken(p.name)
+		}
+		s.putting[p.name] = struct{}{}
 	}
-	s.putting[name] = struct{}{}
 	return nil
+}
+
+func (s *Store) unclaimAll(records []*pending) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range records {
+		if delete(s.putting, p.name); p.stored {
+			s.countFresh(p.name)
+		}
+	}
 }
 
 func (s *Store) claimed(name block.ShardName) bool {

@@ -303,7 +303,7 @@ func TestAShardBeyondTheEndOfItsSegmentIsLacking(t *testing.T) {
 	r := newRig(t, newFaultFS())
 	must(t, errors.Join(r.put(1, small), r.put(2, small)))
 	path, _, data := r.locate(2)
-	must(t, r.store.index.db.Flush())
+	must(t, r.store.index.flushAndForget())
 	must(t, r.store.Close())
 	r.edit(path, func(b []byte) []byte { return b[:data] })
 	r = openRig(t, r.config)

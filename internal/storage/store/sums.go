@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 )
@@ -27,15 +28,23 @@ func sumsBytes(size int) int { return pieceCount(size) * sumBytes }
 // or at the wrong place in the right one, do not pass even if their sum has moved with them.
 type seed uint32
 
+// nameBuffers spare each seed an allocation, since whatever is given to crc32 escapes.
+var nameBuffers = sync.Pool{New: func() any { return new([block.ShardNameBytes]byte) }}
+
 func seedOf(name block.ShardName) seed {
-	return seed(updateCRC(0, name.Append(make([]byte, 0, block.ShardNameBytes))))
+	buffer, _ := nameBuffers.Get().(*[block.ShardNameBytes]byte)
+	defer nameBuffers.Put(buffer)
+	return seed(updateCRC(0, name.Append(buffer[:0])))
 }
 
 func (s seed) start(piece int) uint32 { return uint32(s) + uint32(piece) }
 
 // sums returns the checksums of a whole shard.
 func (s seed) sums(data []byte) []byte {
-	sums := make([]byte, 0, sumsBytes(len(data)))
+	return s.appendSums(make([]byte, 0, sumsBytes(len(data))), data)
+}
+
+func (s seed) appendSums(sums, data []byte) []byte {
 	for piece := 0; len(data) > 0; piece++ {
 		n := min(pieceBytes, len(data))
 		sums = binary.LittleEndian.AppendUint32(sums, updateCRC(s.start(piece), data[:n]))

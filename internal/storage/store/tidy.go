@@ -131,7 +131,7 @@ func (t *tidier) step(ctx context.Context, quiet bool) (more bool, err error) {
 		t.disk.keepSpare(0)
 	}
 	if quiet || pressed {
-		t.appender.inTurn((*tail).dropBlank)
+		t.appender.inTurn((*tails).dropBlank)
 	}
 	if err := t.dropMissing(ctx); err != nil {
 		return false, err

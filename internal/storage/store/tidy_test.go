@@ -91,7 +91,7 @@ func TestAQuietIndexForgetsWhatWasPurged(t *testing.T) {
 	serials := serialsTo(10_000, nil)
 	r.putAll(serials, 1)
 	must(t, r.store.Trash(namesOf(serials...)))
-	must(t, r.store.index.db.Flush())
+	must(t, r.store.index.flushAndForget())
 	before := diskBytes(fs, r.store.disk.path(indexDir))
 	r.erase(serials...)
 	eventually(t, "the index is small", func() bool { return diskBytes(fs, r.store.disk.path(indexDir)) < before/8 })
@@ -264,7 +264,7 @@ func TestADiskWithoutOneFreeByteGivesSpaceBack(t *testing.T) {
 				t.Fatal("pressed, with most of the disk free")
 			}
 			disk.capacity.Store(diskBytes(disk, "/"))
-			_, err = r.store.index.db.AsyncFlush()
+			_, err = r.store.index.flush()
 			must(t, err)
 			eventually(t, "the index waits for room", func() bool { return r.store.disk.starved.Load() > 0 })
 			wantCode(t, r.put(count, small), errs.Full)

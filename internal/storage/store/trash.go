@@ -49,7 +49,11 @@ func trashKey(at stamp) []byte { return binary.BigEndian.AppendUint64([]byte(tra
 
 func stampOf(trashKey []byte) stamp { return stamp(binary.BigEndian.Uint64(trashKey[len(trashKeys):])) }
 
+// encode returns nil for a lot without names.
 func (l lot) encode() []byte {
+	if len(l.names) == 0 {
+		return nil
+	}
 	row := append(make([]byte, 0, 2+len(l.names)*block.ShardNameBytes), rowFormat, 0)
 	if l.confirmed {
 		row[1] = 1
@@ -96,7 +100,7 @@ func (s *Store) enqueue(names []block.ShardName, like lot, again bool) error {
 				return p
 			})
 			if len(l.names) > 0 {
-				e.write(trashKey(l.at), l.encode())
+				e.lots = append(e.lots, l)
 			}
 			return err
 		})
@@ -179,8 +183,7 @@ func (s *Store) dropLot(l lot) error {
 		return err
 	}
 	return s.index.edit(func(e *edit) error {
-		e.write(trashKey(l.at), nil)
-		e.droppedNames = len(l.names)
+		e.lots, e.droppedNames = append(e.lots, lot{at: l.at}), len(l.names)
 		return nil
 	})
 }

@@ -146,7 +146,7 @@ func TestTheTrashIsAQueueThatOutlivesARestart(t *testing.T) {
 	if r.store.Overdue(time.Hour) != 0 || r.store.Overdue(0) <= 0 {
 		t.Fatalf("overdue by %v and %v", r.store.Overdue(time.Hour), r.store.Overdue(0))
 	}
-	must(t, r.store.index.db.Flush())
+	must(t, r.store.index.flushAndForget())
 	r = r.restart()
 	must(t, r.store.Trash(namesOf(4)))
 	r.wantRested(0, 3, 2, 0, 1, 4)

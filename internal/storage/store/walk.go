@@ -32,6 +32,9 @@ func (x *index) scan(prefix string, from []byte, visit func(key, row []byte) (bo
 
 // walk visits shards in order of name, from `from`, until visit returns false.
 func (x *index) walk(from block.ShardName, visit func(block.ShardName, place) bool) error {
+	if err := x.save(); err != nil {
+		return err
+	}
 	var slice background.Slice
 	return x.scan(shardKeys, from.Append([]byte(shardKeys)), func(key, row []byte) (bool, error) {
 		slice.GiveWay()
@@ -64,7 +67,7 @@ func (x *index) shrinkIfQuiet(ctx context.Context) error {
 		return nil
 	}
 	x.editedRows.Store(0)
-	flushed, err := x.db.AsyncFlush()
+	flushed, err := x.flush()
 	if err != nil {
 		return err
 	}

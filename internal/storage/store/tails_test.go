@@ -1,0 +1,90 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func (r *rig) putLasting(serial, size int) error {
+	lasting := *r
+	lasting.client = r.client.Lasting()
+	return lasting.put(serial, size)
+}
+
+func (r *rig) segmentOf(serial int) segmentID {
+	p, _, err := r.store.lookUp(nameOf(serial))
+	must(r.t, err)
+	return p.at.segment
+}
+
+func TestCopiesThatDieGiveTheirSegmentBackWithoutMovingTheStripesBetweenThem(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newFaultFS())
+	var copies, stripes []int
+	for serial := 0; serial < 40; serial += 2 {
+		must(t, errors.Join(r.put(serial, small), r.putLasting(serial+1, small)))
+		copies, stripes = append(copies, serial), append(stripes, serial+1)
+	}
+	r.erase(copies...)
+	must(t, r.tidy())
+	if u := r.store.Usage(); u.RewrittenBytes != 0 || u.WasteBytes != 0 {
+		t.Fatalf("%+v", u)
+	}
+	r.readAll(stripes, small)
+}
+
+func TestACopyLiesInALaterSegmentThanItsOriginal(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newFaultFS())
+	must(t, errors.Join(r.putLasting(0, small), r.put(1, small)))
+	original := r.segmentOf(1)
+	if must(t, r.tidy()); r.segmentOf(1) <= original {
+		t.Fatalf("it was in segment %x, and is in %x", original, r.segmentOf(1))
+	}
+}
+
+func TestPowerLossKeepsWhatBothEndsOfTheLogHaveTakenSinceAnyCheckpoint(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			fs, rng := newFaultFS(), rand.New(rand.NewPCG(seed, 0))
+			r := newRig(t, fs)
+			var live []int
+			for serial := range 300 {
+				switch n := rng.IntN(20); {
+				case n == 0:
+					fs = fs.afterPowerLoss(50*rng.IntN(2), rng)
+					r = newRig(t, fs)
+					r.readAll(live, small)
+				case n < 3:
+					must(t, r.store.index.flushAndForget())
+				case n == 3 && len(live) > 0:
+					dead := rng.IntN(len(live))
+					r.erase(live[dead])
+					live = slices.Delete(live, dead, dead+1)
+					must(t, r.tidy())
+				default:
+					must(t, []func(int, int) error{r.put, r.putLasting}[n%2](serial, small))
+					live = append(live, serial)
+				}
+			}
+		})
+	}
+}
+
+func TestALongQuestionSeesRowsThatHaveLeftMemoryMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newFaultFS())
+	must(t, r.put(1, small))
+	f := r.store.index.finder()
+	defer f.close()
+	_, _, err := f.find(nameOf(2)) // It asks Pebble, which lacks the first row as yet.
+	must(t, errors.Join(err, r.store.index.flushAndForget()))
+	if _, found, err := f.find(nameOf(1)); !found {
+		t.Fatalf("the shard is not found (%v)", err)
+	}
+}
