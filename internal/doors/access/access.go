@@ -92,7 +92,7 @@ func (g *Guard) Secret(accessKey string) string {
 
 // keyIn returns the key that a caller means, even a revoked one, or nil.
 func keyIn(m *cluster.Map, accessKey string) *clusterpb.Key {
-	if strings.HasPrefix(accessKey, trust.FirstKeyPrefix) && accessKey == trust.FirstKeyOf(m.ClusterID()) {
+	if accessKey != trust.FirstAccessKey && strings.HasPrefix(accessKey, trust.FirstKeyPrefix) && accessKey == trust.FirstKeyOf(m.ClusterID()) {
 		accessKey = trust.FirstAccessKey
 	}
 	return m.Key(accessKey)

@@ -54,7 +54,10 @@ type door struct {
 func New(g *gateway.Gateway, f *admin.Fleet, s *salvage.Salvage, guard *access.Guard, log *slog.Logger) http.Handler {
 	d := &door{gateway: g, guard: guard, log: log, commitBytes: admission.NewShares("commits", commitBytesHeld), replies: patient.NewReplies()}
 	d.methods = d.listMethods(f, s)
-	d.bodies.New = func() any { return &parts{Reader: bufio.NewReaderSize(nil, readBufferBytes), arenas: &d.arenas} }
+	known := shapeOf(new(varvepb.PublishPart).ProtoReflect().Descriptor())
+	d.bodies.New = func() any {
+		return &parts{Reader: bufio.NewReaderSize(nil, readBufferBytes), arenas: &d.arenas, known: known}
+	}
 	d.arenas.New = func() any { return new(arena.Arena) }
 	return d
 }
@@ -118,9 +121,10 @@ func method[Req, Resp any, In message[Req], Out message[Resp]](serve func(contex
 }
 
 func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int64, serve func(context.Context, In) (Out, error), allowed rule[In]) endpoint {
+	known := shapeOf(In(nil).ProtoReflect().Descriptor())
 	return func(d *door, w http.ResponseWriter, r *http.Request, caller access.Caller) error {
 		request := In(new(Req))
-		if err := readRequest(w, r, request, maxBytes); err != nil {
+		if err := readRequest(w, r, request, known, maxBytes); err != nil {
 			return err
 		}
 		ctx := r.Context()
@@ -167,7 +171,7 @@ func (d *door) nameGateways(w http.ResponseWriter, namespace string) {
 	}
 }
 
-func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, maxBytes int64) error {
+func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, known *shape, maxBytes int64) error {
 	if r.Method != http.MethodPost {
 		return errs.New(errs.Invalid, "a method is called with POST")
 	}
@@ -186,7 +190,7 @@ func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, 
 	case countMessages(body, binary) > maxMessagesInRequest:
 		return errs.New(errs.Invalid, "the request has too many parts; split it")
 	case binary:
-		err = cmp.Or(proto.Unmarshal(body, request), checkKnown(body, request.ProtoReflect().Descriptor()))
+		err = cmp.Or(proto.Unmarshal(body, request), known.checkKnown(body))
 	case len(body) > 0:
 		err = protojson.Unmarshal(body, request)
 	}

@@ -25,6 +25,7 @@ const (
 // parts is a body made of PublishParts.
 type parts struct {
 	*bufio.Reader
+	known  *shape
 	arenas *sync.Pool
 	part   varvepb.PublishPart
 	file   fileParts
@@ -69,7 +70,7 @@ func (p *parts) decode(data []byte) error {
 		defer p.arenas.Put(a)
 	}
 	p.part = varvepb.PublishPart{}
-	return cmp.Or(a.Unmarshal(&p.part, data), checkKnown(data, p.part.ProtoReflect().Descriptor()))
+	return cmp.Or(a.Unmarshal(&p.part, data), p.known.checkKnown(data))
 }
 
 // fileParts reads one file out of a body. It reports the file's end only if the checksum matches.
