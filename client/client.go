@@ -66,6 +66,8 @@ type Config struct {
 	// OnRefusal, if set, is told of each attempt that a gateway refuses as Overloaded, and of how long the refusal took.
 	// The operation may yet succeed. It must not block.
 	OnRefusal func(took time.Duration) `json:"-"`
+	// OnAnswer, if set, is told the URL of each gateway that gives a final answer. It must not block.
+	OnAnswer func(gateway string) `json:"-"`
 
 	// MaxIdleConnections bounds those kept for small requests, and as many again for uploads. 0 means 512.
 	MaxIdleConnections int `json:"-"`

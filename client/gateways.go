@@ -39,6 +39,7 @@ type gateways struct {
 	avoided map[int]avoidance
 	// late is the last avoidance for lateness, which outlives the gateway's next answer.
 	late  avoidance
+	lags  map[int]*lag
 	homes map[string]*home
 	// scouting is set while a gateway that is not listed is being probed.
 	scouting bool
@@ -55,7 +56,7 @@ func newGateways(endpoints []string) (*gateways, error) {
 	if len(endpoints) == 0 {
 		return nil, errs.New(Invalid, "no endpoint was given")
 	}
-	g := &gateways{avoided: map[int]avoidance{}, homes: map[string]*home{}, salt: rand.Uint64()}
+	g := &gateways{avoided: map[int]avoidance{}, lags: map[int]*lag{}, homes: map[string]*home{}, salt: rand.Uint64()}
 	for _, endpoint := range endpoints {
 		if !strings.Contains(endpoint, "://") {
 			endpoint = "http://" + endpoint

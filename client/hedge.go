@@ -97,7 +97,9 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 	hedging := h.end(r.final(f))
 	switch {
 	case r.final(f) && !h.won:
-		c.pace.note(time.Since(r.started))
+		took := time.Since(r.started)
+		c.pace.note(took)
+		c.gateways.noteAnswer(r.gateway, took)
 		if hedging && h.failure == nil && drop != nil {
 			drop(h.value)
 		}

@@ -78,15 +78,23 @@ func (g *gateways) pickFor(namespace string, tried []int) int {
 		return g.pickListed(g.salt, 0, tried)
 	}
 	g.probeMute()
-	usable := func(i int) bool {
-		g.scout(i)
-		return i >= 0 && g.usable(i, tried)
-	}
 	if len(h.named) > 0 {
-		if own := h.named[rand.IntN(min(1+int(g.inFlight.Load())/inFlightPerGateway, len(h.named)))]; usable(own) {
-			return own
+		if own := h.named[rand.IntN(min(1+int(g.inFlight.Load())/inFlightPerGateway, len(h.named)))]; g.reachable(own, tried) {
+			return g.unlessSlow(own, h, tried)
 		}
 	}
+	return g.pickOther(h, tried)
+}
+
+// reachable is usable for a gateway that a reply has named, and has it probed if that is due.
+func (g *gateways) reachable(i int, tried []int) bool {
+	g.scout(i)
+	return i >= 0 && g.usable(i, tried)
+}
+
+// pickOther is for a client that cannot use its own gateway.
+func (g *gateways) pickOther(h *home, tried []int) int {
+	usable := func(i int) bool { return g.reachable(i, tried) }
 	if usable(h.standby) {
 		return h.standby
 	}

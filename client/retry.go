@@ -21,6 +21,7 @@ type retrier struct {
 	brief, reads bool
 	budget       time.Duration
 	onRefusal    func(time.Duration)
+	onAnswer     func(string)
 
 	deadline time.Time
 	failures int
@@ -51,7 +52,7 @@ func (c *Client) briefRead(namespace string) *retrier {
 func (c *Client) anywhere() *retrier { return c.newRetrier(rand.Uint64()) }
 
 func (c *Client) newRetrier(key uint64) *retrier {
-	r := &retrier{gateways: c.gateways, key: key, budget: c.config.RetryBudget, onRefusal: c.config.OnRefusal}
+	r := &retrier{gateways: c.gateways, key: key, budget: c.config.RetryBudget, onRefusal: c.config.OnRefusal, onAnswer: c.config.OnAnswer}
 	r.progressed()
 	return r
 }
@@ -112,6 +113,9 @@ func (r *retrier) record(ctx context.Context, f *failure) {
 		}
 		r.tried = r.tried[:0]
 		r.gateways.trust(r.gateway)
+		if r.onAnswer != nil {
+			r.onAnswer(r.gateways.url(r.gateway))
+		}
 	case f.local:
 	case f.working() || f.err.Code == Overloaded:
 		// Overload is waited out where it was met. To take it to other gateways would spread it to their namespaces.

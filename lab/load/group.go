@@ -29,6 +29,7 @@ type group struct {
 	number     int
 	jobs       []*job
 	rate       float64
+	judged     bool
 	namespaces *workload.Picker
 	paths      *workload.Picker
 	recorder   *report.Recorder
@@ -97,7 +98,7 @@ func (r *run) connectionsPerJob(load float64) (int, error) {
 }
 
 func (t *trial) newGroup(number int, w *workload.Group) *group {
-	g := &group{Group: w, number: number}
+	g := &group{Group: w, number: number, judged: w.Judged()}
 	mine := t.jobsOf(t.Part, number, w)
 	if len(mine) == 0 {
 		return g

@@ -55,13 +55,20 @@ func (o *operation) skip(ctx context.Context) { o.finish(ctx, time.Now(), 0, tar
 // finish records an operation that ended at that time.
 func (o *operation) finish(ctx context.Context, ended time.Time, bytes int64, err error) {
 	result := o.classify(err)
-	o.group.recorder.Record(o.due, ended, result, bytes)
+	o.group.recorder.RecordBy(o.way(), o.due, ended, result, bytes)
 	switch {
 	case result == report.Skipped && o.group.Rate == 0:
 		sleep(ctx, skipPause)
 	case result == report.Refused || result == report.Unknown || result == report.Error:
 		o.failed(o.group.Name, err)
 	}
+}
+
+func (o *operation) way() report.Way {
+	if conn, routed := o.conn.(target.Routed); routed && o.group.judged {
+		return report.Way{Gateway: conn.Gateway(), Home: o.homes[o.index]}
+	}
+	return report.Way{}
 }
 
 func (o *operation) classify(err error) report.Result {

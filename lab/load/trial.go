@@ -24,6 +24,8 @@ type trial struct {
 	*run
 	groups   []*group
 	limiters sync.Pool // of *limiter
+	// homes has that of each namespace, as the timed part starts.
+	homes []string
 
 	mu       sync.Mutex
 	failures map[[2]string]string
@@ -69,6 +71,9 @@ func (t *trial) measure(ctx context.Context, result *report.Report, duration tim
 		return err
 	}
 	if err := t.connect(ctx, result.Load); err != nil {
+		return err
+	}
+	if err := t.findHomes(ctx); err != nil {
 		return err
 	}
 	servers := meter.Connect(ctx, t.findServers(ctx, result))
@@ -127,6 +132,22 @@ func (t *trial) connect(ctx context.Context, load float64) error {
 		}
 	}
 	return warming.Wait()
+}
+
+func (t *trial) findHomes(ctx context.Context) error {
+	t.homes = make([]string, len(t.ledger.Namespaces))
+	indexes := func(yield func(int) bool) {
+		for i := 0; i < len(t.homes) && yield(i); i++ {
+		}
+	}
+	return share(ctx, t.run, t.SetUpJobs, indexes, func(ctx context.Context, conn target.Conn, i int) error {
+		return t.persist(ctx, 0, func(ctx context.Context) (err error) {
+			if conn, routed := conn.(target.Routed); routed {
+				t.homes[i], err = conn.Home(ctx, t.ledger.Namespaces[i].Name)
+			}
+			return err
+		})
+	})
 }
 
 func (t *trial) disconnect() {

@@ -66,7 +66,7 @@ func (r *Report) whole() bool {
 			}
 		}
 	}
-	return true
+	return r.Gateways.whole() && r.Homes.whole()
 }
 
 func (r *Report) add(part *Report) {
@@ -93,6 +93,8 @@ func (r *Report) add(part *Report) {
 	r.Notes = addNew(r.Notes, part.Notes, len(r.Notes)+len(part.Notes))
 	r.WrongExamples = addNew(r.WrongExamples, part.WrongExamples, MaxExamples)
 	r.FailedWith = addNew(r.FailedWith, part.FailedWith, max(len(r.FailedWith), len(part.FailedWith), MaxExamples))
+	r.Gateways.add(part.Gateways)
+	r.Homes.add(part.Homes)
 	for name, g := range part.Groups {
 		r.addGroup(name, g)
 	}

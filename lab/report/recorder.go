@@ -37,9 +37,10 @@ type Recorder struct {
 	start    time.Time
 	duration time.Duration
 
-	mu      sync.Mutex
-	total   Figures
-	seconds []Figures
+	mu              sync.Mutex
+	total           Figures
+	seconds         []Figures
+	gateways, homes Places
 }
 
 // NewRecorder returns a Recorder for a timed part.
@@ -49,6 +50,11 @@ func NewRecorder(start time.Time, duration time.Duration) *Recorder {
 
 // Record counts an operation that was due at one time and ended at another. A success moved that many bytes.
 func (r *Recorder) Record(due, ended time.Time, result Result, bytes int64) {
+	r.RecordBy(Way{}, due, ended, result, bytes)
+}
+
+// RecordBy also counts the operation for its gateway and its home.
+func (r *Recorder) RecordBy(way Way, due, ended time.Time, result Result, bytes int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	latency := ended.Sub(due)
@@ -56,10 +62,19 @@ func (r *Recorder) Record(due, ended time.Time, result Result, bytes int64) {
 		// A fast refusal must not improve the percentiles.
 		latency = max(latency, Deadline+time.Microsecond)
 	}
+	places := make([]*Figures, 0, 4)
+	if way.Gateway != "" {
+		places = append(places, r.gateways.at(way.Gateway))
+	}
+	if way.Home != "" {
+		places = append(places, r.homes.at(way.Home))
+	}
 	r.total.count(result, latency, runDigits)
-	r.second(due).count(result, latency, secondDigits)
+	for _, f := range append(places, r.second(due)) {
+		f.count(result, latency, secondDigits)
+	}
 	if result == OK && ended.Sub(r.start) <= r.duration {
-		for _, f := range [2]*Figures{&r.total, r.second(ended)} {
+		for _, f := range append(places, &r.total, r.second(ended)) {
 			f.Done++
 			f.Bytes += bytes
 		}
@@ -108,6 +123,8 @@ func (r *Report) AddGroup(name string, group Group, recorder *Recorder) {
 	defer recorder.mu.Unlock()
 	group.Figures = recorder.total
 	r.addGroup(name, &group)
+	r.Gateways.add(recorder.gateways)
+	r.Homes.add(recorder.homes)
 	for i := range recorder.seconds {
 		r.addSecond(i, name, &recorder.seconds[i])
 	}

@@ -64,6 +64,9 @@ type Report struct {
 	FailedWith    []string `json:"failed_with,omitempty"`
 	Trials        []Trial  `json:"trials,omitempty"`
 
+	Gateways Places `json:"gateways,omitempty"`
+	Homes    Places `json:"homes,omitempty"`
+
 	Groups  map[string]*Group `json:"groups"`
 	Seconds []Second          `json:"seconds"`
 }
@@ -168,6 +171,8 @@ func (r *Report) Derive() {
 			r.Holds = false
 		}
 	}
+	r.Gateways.derive(r.DurationS)
+	r.Homes.derive(r.DurationS)
 	r.CommitsPerS = round(r.CommitsPerS)
 	commits := r.CommitsPerS * r.DurationS
 	r.PerCommit = r.Counts.per(commits)

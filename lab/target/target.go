@@ -101,6 +101,14 @@ type Retrying interface {
 	OnRefusal(func(took time.Duration))
 }
 
+// Routed is a Conn that can say where its operations go.
+type Routed interface {
+	// Home names the servers that keep a namespace.
+	Home(ctx context.Context, namespace string) (string, error)
+	// Gateway names the server that answered the last Commit, or is empty if none did.
+	Gateway() string
+}
+
 // Settings are a namespace's own. The zero value leaves the store's defaults.
 type Settings struct {
 	BlockSize uint32

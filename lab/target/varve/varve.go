@@ -3,6 +3,9 @@ package varve
 
 import (
 	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -46,6 +49,7 @@ func (t Target) Metrics(ctx context.Context) (target.Metrics, error) {
 func (t Target) Connect(_ context.Context, maxIdle int) (target.Conn, error) {
 	c, config := &conn{refused: func(time.Duration) {}}, t.Config
 	config.OnRefusal = func(took time.Duration) { c.refused(took) }
+	config.OnAnswer = func(gateway string) { c.gateway.Store(&gateway) }
 	config.MaxIdleConnections = maxIdle
 	var err error
 	c.client, err = client.New(config)
@@ -55,6 +59,19 @@ func (t Target) Connect(_ context.Context, maxIdle int) (target.Conn, error) {
 type conn struct {
 	client  *client.Client
 	refused func(time.Duration)
+	gateway atomic.Pointer[string]
+}
+
+func (c *conn) Gateway() string {
+	if url := c.gateway.Load(); url != nil {
+		return *url
+	}
+	return ""
+}
+
+func (c *conn) Home(ctx context.Context, namespace string) (string, error) {
+	ns, err := c.client.GetNamespace(ctx, namespace)
+	return strings.Join(slices.Sorted(slices.Values(ns.Replicas)), "+"), err
 }
 
 func (c *conn) OnRefusal(report func(time.Duration)) { c.refused = report }
@@ -83,6 +100,7 @@ func (c *conn) Warm(ctx context.Context, namespace string) (err error) {
 
 func (c *conn) Commit(ctx context.Context, commit *target.Commit) (target.Outcome, error) {
 	options := client.PublishOptions{Key: commit.Key, IfHead: commit.IfHead, Protection: commit.Protection}
+	c.gateway.Store(nil)
 	t := translations.Get().(*translation)
 	outcome, err := c.client.Publish(ctx, commit.Namespace, t.changesOf(commit), options)
 	if err == nil { // An upload that has failed may still be reading.

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestASlowGatewayIsLeftWithinSecondsThoughNothingIsHedged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite("g1:1 +g5:1")
+		c := s.client(t, Config{})
+		s.change(func() { s.delays["g1:1"] = 35 * time.Millisecond })
+		for began := time.Now(); time.Since(began) < 4*time.Second; {
+			s.publish(t, c, 1)
+		}
+		if asked, _ := s.publish(t, c, 6000); asked["g1:1"] > 3*trialAnswers || len(s.bodies) != 6000 {
+			t.Fatalf("it asked %v", asked)
+		}
+		s.change(func() { clear(s.delays) })
+		time.Sleep(2 * maxAvoid)
+		if asked, _ := s.publish(t, c, 20); only(t, asked) != "g1:1" {
+			t.Fatalf("it is prompt again, and %v are asked", asked)
+		}
+	})
+}
+
+func TestAGatewayIsKeptIfOthersAreAsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite("g1:1 +g5:1")
+		c := s.client(t, Config{})
+		s.change(func() { s.delays["g1:1"], s.delays["g5:1"] = 35*time.Millisecond, 25*time.Millisecond })
+		if asked, _ := s.publish(t, c, 2000); asked["g5:1"] > 4*trialAnswers {
+			t.Fatalf("it asked %v", asked)
+		}
+	})
+}
+
+func TestABriefSlownessSendsNothingElsewhere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite("g1:1 +g5:1")
+		c := s.client(t, Config{})
+		s.change(func() { s.delays["g1:1"] = 35 * time.Millisecond })
+		during, _ := s.publish(t, c, 20)
+		s.change(func() { clear(s.delays) })
+		if after, _ := s.publish(t, c, 500); only(t, during) != only(t, after) {
+			t.Fatalf("it asked %v, and then %v", during, after)
+		}
+	})
+}
