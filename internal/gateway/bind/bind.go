@@ -28,6 +28,7 @@ type Namespaces struct {
 	holdLife time.Duration
 	// outages has an outage for the ID of each namespace that was last found without a leader.
 	outages sync.Map
+	shared  sharedQueries
 }
 
 // New finds namespaces by a node's map, and has `count` count their requests. What it holds outlives the node by holdLife.

@@ -16,11 +16,13 @@ func (n *Namespaces) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRe
 	if err != nil {
 		return nil, err
 	}
-	answer, leader, err := n.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+	q, _, err := n.shared.ask(ctx, topic{namespace: ns.Id, describes: true}, nil, func(ctx context.Context, q *sharedQuery) {
+		q.answer, q.leader, q.err = n.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+	})
 	if err != nil {
 		return nil, n.CheckSuccessor(ctx, ns, err)
 	}
-	description := answer.Description
+	description := q.answer.Description.CloneVT()
 	description.Notes = namespace.Notes(description.Settings)
 	if len(ns.Replicas) < 3 {
 		description.Notes = append(description.Notes, "the cluster was too small for 3 replicas of the namespace's metadata")
@@ -29,7 +31,7 @@ func (n *Namespaces) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRe
 		description.Notes = append(description.Notes, "its name still rests after a deletion, so S3 cannot write here yet")
 	}
 	description.Public = n.maps.Map().Public(ns.Name)
-	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, n.ReplicaNames(answer.Voters), n.NodeName(leader)
+	description.Name, description.Id, description.Replicas, description.Leader = ns.Name, ns.Id, n.ReplicaNames(q.answer.Voters), n.NodeName(q.leader)
 	return description, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -118,18 +119,25 @@ func (rd *Reader) ListSnapshots(ctx context.Context, r *varvepb.ListSnapshotsReq
 	return answer.GetSnapshots(), err
 }
 
-// askAdmitted is bind's Ask for the first question of a client's read, which is the only one that may be refused.
-func (rd *Reader) askAdmitted(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
-	flow := admit.FlowOf(ctx, ns)
+func (rd *Reader) askAdmitted(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (answer *pb.Answer, err error) {
+	err = rd.admitted(admit.FlowOf(ctx, ns), func() (err error) {
+		answer, err = rd.namespaces.Ask(ctx, ns, query)
+		return err
+	})
+	return answer, err
+}
+
+// admitted asks the first question of a client's read, which is the only one that may be refused.
+func (rd *Reader) admitted(flow admission.Flow, ask func() error) error {
 	if err := rd.limits.Reads.Check(flow); err != nil {
-		return nil, err
+		return err
 	}
 	began := time.Now()
 	work := rd.limits.Reads.Begin(flow)
-	answer, err := rd.namespaces.Ask(ctx, ns, query)
+	err := ask()
 	work.End(admit.Served(err))
 	rd.records.NoteRead(began, err)
-	return answer, err
+	return err
 }
 
 // ListTransactions returns those that are open.

@@ -91,14 +91,20 @@ func (rd *Reader) Peek(ctx context.Context, a Address) (*Download, error) {
 }
 
 func (d *Download) find(ctx context.Context, ref string) error {
-	query := locate(ref, d.address.Path, d.address.Etag, d.address.Range)
-	query.GetLocate().Detail = d.address.Detail
-	answer, err := d.rd.askAdmitted(ctx, d.ns, query)
-	if err != nil {
-		return err
+	a := &d.address
+	found, branch, err := d.locate(ctx, ref, &pb.Locate{Path: a.Path, Etag: a.Etag, Offset: a.Offset, Length: a.Length, FromEnd: a.FromEnd, Detail: a.Detail})
+	if err == nil {
+		d.take(found, branch)
 	}
-	d.take(answer.Located, answer.Branch)
-	return nil
+	return err
+}
+
+func (d *Download) locate(ctx context.Context, ref string, file *pb.Locate) (found *pb.Located, branch bool, err error) {
+	err = d.rd.admitted(d.flow, func() (err error) {
+		found, branch, err = d.rd.namespaces.Locate(ctx, d.ns, ref, file)
+		return err
+	})
+	return found, branch, err
 }
 
 func (d *Download) take(found *pb.Located, branch bool) {
