@@ -44,6 +44,8 @@ type Limits struct {
 	// MostFillingBytes is the most that one buffer counts for in Filling.
 	MostFillingBytes int64
 	Buffers          *block.Buffers
+	// CacheBytes is for the small files that a busy gateway keeps, beside the memory of its requests.
+	CacheBytes int
 
 	// Refused counts the refusals that none of those counts by itself.
 	Refused struct{ Buffers, Staging, Stalled atomic.Uint64 }
@@ -69,6 +71,7 @@ func NewLimits(memoryBytes int64, queueDelay time.Duration) *Limits {
 		Unheld:           semaphore.NewWeighted(2 * part),
 		MostFillingBytes: fillingBytes * 3 / 4,
 		Buffers:          block.NewBuffers(13 * part),
+		CacheBytes:       int(2 * part),
 	}
 }
 

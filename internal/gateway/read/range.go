@@ -15,6 +15,14 @@ type Range struct {
 	FromEnd bool
 }
 
+// clip returns the part of a file of that size which the range means.
+func (r Range) clip(size uint64) (offset, length uint64) {
+	if offset = min(r.Offset, size); r.FromEnd {
+		offset = size - min(r.Length, size)
+	}
+	return offset, min(r.Length, size-offset)
+}
+
 // ParseRange reads an HTTP header: "bytes=A-B", "bytes=A-" or "bytes=-N".
 func ParseRange(header string) (Range, error) {
 	if header == "" {

@@ -42,11 +42,12 @@ type Reader struct {
 	packs      *packs.Packs
 	limits     *admit.Limits
 	records    *admit.Records
+	cache      *cache
 }
 
 // New returns a gateway's reader.
 func New(namespaces *bind.Namespaces, meta *route.Client, stores *packs.Packs, limits *admit.Limits, records *admit.Records) *Reader {
-	return &Reader{namespaces: namespaces, meta: meta, packs: stores, limits: limits, records: records}
+	return &Reader{namespaces: namespaces, meta: meta, packs: stores, limits: limits, records: records, cache: &cache{limitBytes: limits.CacheBytes}}
 }
 
 // Address is a range of a file.
@@ -75,6 +76,9 @@ type Download struct {
 	branch bool
 	// atOnce is set if all of it may be fetched ahead of its reader.
 	atOnce bool
+	// mayCache is set on a busy gateway, and whole once all of a small file's bytes are at hand. Those and File may then be shared.
+	mayCache bool
+	whole    []byte
 	// unhold lets go of what keeps the file from being collected.
 	unhold func()
 	failed bool
@@ -82,12 +86,28 @@ type Download struct {
 
 // Peek finds a file, for a caller that will not read it.
 func (rd *Reader) Peek(ctx context.Context, a Address) (*Download, error) {
+	d, err := rd.begin(ctx, a)
+	if err != nil {
+		return nil, err
+	}
+	return d, d.find(ctx, a.Ref)
+}
+
+func (rd *Reader) begin(ctx context.Context, a Address) (*Download, error) {
 	ns, err := rd.namespaces.Lookup(ctx, a.Namespace)
 	if err != nil {
 		return nil, err
 	}
-	d := &Download{rd: rd, ns: ns, flow: admit.FlowOf(ctx, ns), address: a, unhold: func() {}}
-	return d, d.find(ctx, a.Ref)
+	return &Download{rd: rd, ns: ns, flow: admit.FlowOf(ctx, ns), address: a, unhold: func() {}}, nil
+}
+
+func (d *Download) findToSend(ctx context.Context) error {
+	busy := d.rd.cache.enter()
+	defer d.rd.cache.leave()
+	if busy {
+		return d.findCached(ctx)
+	}
+	return d.find(ctx, d.address.Ref)
 }
 
 func (d *Download) find(ctx context.Context, ref string) error {
@@ -115,7 +135,10 @@ func (d *Download) take(found *pb.Located, branch bool) {
 // Open finds a file. No byte of it is read until Send. If it is more than can be fetched at once, its
 // version is held for as long as the reader takes (rule 6).
 func (rd *Reader) Open(ctx context.Context, a Address) (*Download, error) {
-	d, err := rd.Peek(ctx, a)
+	d, err := rd.begin(ctx, a)
+	if err == nil {
+		err = d.findToSend(ctx)
+	}
 	if err != nil {
 		return d, err
 	}

@@ -22,13 +22,20 @@ const (
 
 // Send writes the range to w. It writes no byte before the piece that it lies in is verified.
 func (d *Download) Send(ctx context.Context, w io.Writer) (err error) {
-	if len(d.first.Places) <= 1 && d.Length <= block.SliceBytes {
-		err = d.eachPiece(ctx, func(p piece) error { return d.sendAlone(ctx, p, w) })
+	if d.fitsCache() {
+		err = d.sendCached(ctx, w)
 	} else {
-		err = d.sendAhead(ctx, w)
+		err = d.sendPieces(ctx, w)
 	}
 	d.failed = err != nil
 	return err
+}
+
+func (d *Download) sendPieces(ctx context.Context, w io.Writer) error {
+	if len(d.first.Places) <= 1 && d.Length <= block.SliceBytes {
+		return d.eachPiece(ctx, func(p piece) error { return d.sendAlone(ctx, p, w) })
+	}
+	return d.sendAhead(ctx, w)
 }
 
 // Wanted reports whether others are going without the memory that downloads hold. A door then drops a reader that has stalled.

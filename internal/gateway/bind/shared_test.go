@@ -1,0 +1,99 @@
+package bind
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const queryTime = 10 * time.Millisecond
+
+// readAll starts a read every 100 µs, each with a file of its own.
+func readAll(count int, read func(file *pb.Locate)) {
+	var readers sync.WaitGroup
+	for i := range count {
+		readers.Go(func() { read(&pb.Locate{Path: fmt.Sprint(i)}) })
+		time.Sleep(100 * time.Microsecond)
+	}
+	readers.Wait()
+}
+
+func TestReadsShareOnlyAQueryThatLeavesAfterTheyCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s sharedQueries
+		var sent atomic.Uint64
+		readAll(1000, func(file *pb.Locate) {
+			before, came := sent.Load(), time.Now()
+			q, place, err := s.ask(t.Context(), topic{}, file, func(_ context.Context, q *sharedQuery) {
+				q.answer = &pb.Answer{DatedVersion: sent.Add(1)}
+				time.Sleep(queryTime)
+			})
+			if took := time.Since(came); err != nil || q.files[place] != file || q.answer.DatedVersion <= before || took > queryTime+longestGathering {
+				t.Errorf("a read that came after query %d had %v after %v: %v", before, q.answer, took, err)
+			}
+		})
+		if sent.Load() > 60 || len(s.last) > 0 {
+			t.Errorf("%d queries were sent, and %d are remembered", sent.Load(), len(s.last))
+		}
+	})
+}
+
+func TestASharerThatLeavesOrLosesItsRightsDoesNotFailTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s sharedQueries
+		readAll(100, func(file *pb.Locate) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			want := errs.NotFound
+			if file.Path == "1" {
+				ctx, want = route.WithPermit(ctx, func() error { return errs.New(errs.Denied, "revoked") }), errs.Denied
+				cancel()
+			}
+			_, _, err := s.ask(ctx, topic{}, file, func(ctx context.Context, q *sharedQuery) {
+				time.Sleep(queryTime)
+				if q.err = errs.New(errs.NotFound, "deleted"); ctx.Err() != nil || route.Permitted(ctx) != nil {
+					q.err = errs.New(errs.Invalid, "it is one caller's query")
+				}
+			})
+			if errs.Code(err) != want {
+				t.Errorf("read %s gave %v", file.Path, err)
+			}
+		})
+	})
+}
+
+func TestAFileInDisputeFailsItsNeighboursOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s sharedQueries
+		failures := func() int32 {
+			var failed atomic.Int32
+			readAll(100, func(file *pb.Locate) {
+				_, _, err := s.ask(t.Context(), topic{}, file, func(_ context.Context, q *sharedQuery) {
+					time.Sleep(queryTime)
+					for _, file := range q.files {
+						if file.Path == "50" {
+							q.err = errs.New(errs.Unavailable, "the replicas differ")
+						}
+					}
+				})
+				if err != nil {
+					failed.Add(1)
+				}
+			})
+			return failed.Load()
+		}
+		first, second := failures(), failures()
+		time.Sleep(apartFor)
+		if later := failures(); first < 2 || second != 1 || later < 2 {
+			t.Errorf("%d reads failed, then %d, and much later %d", first, second, later)
+		}
+	})
+}

@@ -1,0 +1,57 @@
+package read
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOnlyAReadInCompanyOnABusyGatewayUsesTheCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cache{}
+		last := func(reads int) (busy bool) {
+			for range reads {
+				busy = c.enter()
+				c.leave()
+			}
+			return busy
+		}
+		if last(2 * busyReads) {
+			t.Error("a lone reader uses it")
+		}
+		c.enter()
+		if time.Sleep(time.Second); !last(1) {
+			t.Error("it is not used after a busy second")
+		}
+		if time.Sleep(time.Second); last(busyReads - 1) {
+			t.Error("it is used after a quiet second")
+		}
+	})
+}
+
+func TestTheCacheKeepsWhatIsUsedWithinItsRoomAndItsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 100
+		c, hot := &cache{limitBytes: room * entryBytes}, cacheKey{name: "hot"}
+		c.put(&cached{key: hot, readAt: time.Now()})
+		for i := range 10 * room {
+			c.put(&cached{key: cacheKey{name: fmt.Sprint(i)}, readAt: time.Now()})
+			if held := len(c.newer) + len(c.older); c.get(hot) == nil || held > room {
+				t.Fatalf("after %d others it holds %d, and of the hot one %v", i, held, c.get(hot))
+			}
+		}
+		if c.get(cacheKey{namespace: 1, name: "hot"}) != nil {
+			t.Error("another namespace has it too")
+		}
+		if time.Sleep(cacheLife + time.Second); c.get(hot) != nil {
+			t.Error("it is never fetched again")
+		}
+		time.Sleep(cacheLife)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if held := len(c.newer) + len(c.older); held > 0 {
+			t.Errorf("a quiet gateway holds %d", held)
+		}
+	})
+}
