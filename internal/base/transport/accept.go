@@ -189,8 +189,10 @@ func (a *acceptedLink) reply(id uint64, response Message, err error) {
 	if err != nil {
 		h.typ, response = frameError, errs.From(err, errs.Unavailable)
 	}
-	if a.outbox.put(h, response, last) != nil {
+	if due, err := a.outbox.put(h, response, last); err != nil {
 		a.signal(header{typ: frameDropped, id: id})
+	} else if due {
+		a.outbox.flush()
 	}
 }
 

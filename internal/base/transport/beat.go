@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,10 +35,10 @@ func (b *beat) length() time.Duration {
 	return min(time.Duration(b.open.Load()-freeCalls)*beatPerCall, longestBeat)
 }
 
-// schedule is called when an outbox has a new frame, under its lock.
-func (b *beat) schedule(o *outbox, mayWait bool) {
+// schedule is called when an outbox has a new frame, under its lock. It reports whether the caller is to flush it.
+func (b *beat) schedule(o *outbox, mayWait bool) (now bool) {
 	if o.due || mayWait && o.waiting.Load() && b.corks.Load() == 0 {
-		return
+		return false
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -50,11 +51,11 @@ func (b *beat) schedule(o *outbox, mayWait bool) {
 		}
 	default:
 		// A frame that comes after a quiet beat waits for nothing.
-		o.due = true
-		if o.wakeWriter(); mayWait {
+		if o.due, now = true, true; mayWait {
 			b.begin()
 		}
 	}
+	return now
 }
 
 // begin starts a beat, if the node is busy enough for one.
@@ -71,16 +72,22 @@ func (b *beat) begin() {
 
 func (b *beat) end() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	if b.running = false; len(b.waiting) > 0 {
 		b.begin()
 	}
 	for _, o := range b.waiting {
 		o.waiting.Store(false)
-		o.wakeWriter()
 	}
-	clear(b.waiting)
-	b.waiting = b.waiting[:0]
+	b.unlockAndFlush(&b.waiting)
+}
+
+func (b *beat) unlockAndFlush(list *[]*outbox) {
+	due := append(make([]*outbox, 0, 32), *list...)
+	*list = slices.Delete(*list, 0, len(due))
+	b.mu.Unlock()
+	for _, o := range due {
+		o.flush()
+	}
 }
 
 // Together has all that send sends and answers leave in one write for each link, as soon as it returns. It holds up the
@@ -100,13 +107,8 @@ func (b *beat) cork() {
 // uncork does not wait for other corks, which could overlap for ever.
 func (b *beat) uncork() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	b.corks.Add(-1)
-	for _, o := range b.corked {
-		o.wakeWriter()
-	}
-	clear(b.corked)
-	b.corked = b.corked[:0]
+	b.unlockAndFlush(&b.corked)
 }
 
 // Messages counts this node's writes to its links, each of any number of frames, and the two directions of its streams.

@@ -78,26 +78,30 @@ func (n *Net) queue(r route, h header, m Message, c call) (l *link, id uint64, e
 		if l, err = n.link(r); err != nil {
 			break
 		}
-		if id, err = l.add(h, m, c); !errors.Is(err, errLinkEnded) {
+		var due bool
+		if id, due, err = l.add(h, m, c); due {
+			l.outbox.flush()
+		}
+		if !errors.Is(err, errLinkEnded) {
 			break
 		}
 	}
 	return l, id, err
 }
 
-func (l *link) add(h header, m Message, c call) (id uint64, err error) {
+func (l *link) add(h header, m Message, c call) (id uint64, due bool, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if h.typ == frameCall {
 		if len(l.calls) >= maxCallsPerLink {
-			return 0, errQueueFull
+			return 0, false, errQueueFull
 		}
 		// IDs rise in the order of the queue, so one number tells the written calls from the rest.
 		l.lastID++
 		h.id = l.lastID
 	}
-	if err := l.outbox.add(h, m); err != nil {
-		return 0, err
+	if due, err = l.outbox.put(h, m, false); err != nil {
+		return 0, false, err
 	}
 	l.used = true
 	if h.typ == frameCall {
@@ -106,7 +110,7 @@ func (l *link) add(h header, m Message, c call) (id uint64, err error) {
 		l.outbox.noteOpen(1)
 		l.expireBy(c.deadline)
 	}
-	return h.id, nil
+	return h.id, due, nil
 }
 
 func (l *link) take(id uint64) (call, bool) {

@@ -1,7 +1,9 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/tls"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -25,6 +27,7 @@ type encrypted struct {
 	*tls.Conn
 	socket  *socket
 	writing sync.Mutex
+	behind  bool // the socket still holds part of an offer
 	// abrupt is set between nodes, whose messages show their own ends. A farewell could wait seconds on a dead link.
 	abrupt atomic.Bool
 }
@@ -36,6 +39,12 @@ func encrypt(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.
 func (c *encrypted) Write(data []byte) (written int, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	if c.behind {
+		c.behind = false
+		if err := c.socket.flush(); err != nil {
+			return 0, err
+		}
+	}
 	if len(data) <= recordBytes {
 		return c.Conn.Write(data)
 	}
@@ -57,6 +66,22 @@ func (c *encrypted) Write(data []byte) (written int, err error) {
 	return written, nil
 }
 
+// Offerer returns a write that never waits, or nil if the connection has none. It takes up to 128 KiB, after the handshake.
+// Unless all has left, the caller's next call must be a Write, if only of nothing, which sends the rest first.
+func (c *encrypted) Offerer() func(data []byte) (whole bool) {
+	if c.socket.descriptor == nil {
+		return nil
+	}
+	return func(data []byte) bool {
+		c.writing.Lock()
+		defer c.writing.Unlock()
+		c.socket.gather()
+		_, err := c.Conn.Write(data)
+		c.behind = !c.socket.offer(err)
+		return !c.behind
+	}
+}
+
 func (c *encrypted) Close() error {
 	if c.abrupt.Load() {
 		return c.socket.Close()
@@ -67,6 +92,8 @@ func (c *encrypted) Close() error {
 // socket lies beneath TLS. It has one reader at a time.
 type socket struct {
 	net.Conn
+	descriptor *descriptor // or nil
+	reader     io.Reader
 
 	// ahead has been read and not yet taken. It lies in `held`, if that is set.
 	ahead []byte
@@ -80,15 +107,23 @@ type socket struct {
 	broken error
 }
 
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn, descriptor: descriptorOf(conn), reader: conn}
+	if s.descriptor != nil {
+		s.reader = s.descriptor
+	}
+	return s
+}
+
 func (s *socket) Read(into []byte) (int, error) {
 	if len(s.ahead) == 0 && !s.streaming {
-		n, err := s.Conn.Read(into)
+		n, err := s.reader.Read(into)
 		s.streaming = n >= recordBytes
 		return n, err
 	}
 	if len(s.ahead) == 0 {
 		s.held = buffers.Get().(*buffer)
-		n, err := s.Conn.Read(s.held[:])
+		n, err := s.reader.Read(s.held[:])
 		if s.ahead, s.streaming = s.held[:n], n >= recordBytes; n == 0 {
 			s.release()
 			return 0, err
@@ -118,7 +153,17 @@ func (s *socket) Write(data []byte) (int, error) {
 		s.gathered = append(s.gathered, data...)
 		return len(data), nil
 	}
-	return s.Conn.Write(data)
+	return s.send(data)
+}
+
+// send waits only for what the socket does not take at once.
+func (s *socket) send(data []byte) (int, error) {
+	taken := s.descriptor.offer(data)
+	if taken == len(data) {
+		return taken, nil
+	}
+	n, err := s.Conn.Write(data[taken:])
+	return taken + n, err
 }
 
 func (s *socket) gather() {
@@ -131,9 +176,28 @@ func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.broken == nil {
-		_, s.broken = s.Conn.Write(s.gathered)
+		_, s.broken = s.send(s.gathered)
 	}
+	s.endGathering()
+	return s.broken
+}
+
+// offer is flush for a caller that cannot wait. What is left stays gathered, and an error is kept for the flush.
+func (s *socket) offer(err error) (whole bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.broken = cmp.Or(s.broken, err); s.broken != nil {
+		return false
+	}
+	if taken := s.descriptor.offer(s.gathered); taken < len(s.gathered) {
+		s.gathered = s.gathered[:copy(s.gathered, s.gathered[taken:])]
+		return false
+	}
+	s.endGathering()
+	return true
+}
+
+func (s *socket) endGathering() {
 	buffers.Put((*buffer)(s.gathered[:len(buffer{})]))
 	s.gathered = nil
-	return s.broken
 }

@@ -108,7 +108,7 @@ func (id *Identity) Dial(plain Dial) Dial {
 		if err != nil {
 			return nil, err
 		}
-		c := encrypt(&socket{Conn: raw}, tls.Client, id.peers)
+		c := encrypt(newSocket(raw), tls.Client, id.peers)
 		if err := c.HandshakeContext(ctx); err != nil {
 			_ = raw.Close()
 			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {

@@ -77,7 +77,8 @@ type Conn struct {
 }
 
 func (c *Conn) open() {
-	s := &socket{Conn: c.Conn, ahead: make([]byte, 1)}
+	s := newSocket(c.Conn)
+	s.ahead = make([]byte, 1)
 	if _, c.failure = io.ReadFull(c.Conn, s.ahead); c.failure != nil {
 		return
 	}
@@ -132,6 +133,14 @@ func (c *Conn) Write(data []byte) (int, error) {
 		c.port.strangers.serve(c)
 	}
 	return c.inner.Write(data)
+}
+
+// Offerer returns the connection's way to write without waiting, or nil. See encrypted.Offerer.
+func (c *Conn) Offerer() func(data []byte) (whole bool) {
+	if e := c.tls.Load(); e != nil {
+		return e.Offerer()
+	}
+	return nil
 }
 
 // Close never waits for the first read.

@@ -225,3 +225,27 @@ func BenchmarkSending(b *testing.B) {
 		}
 	}
 }
+
+func TestAnOfferNeverWaitsAndTheNextWriteSendsItsRest(t *testing.T) {
+	a := authorityOf(t, someToken)
+	conn, err := a.Identity().Dial(nil)(t.Context(), serve(t, a.Identity().Port(nil).Listener, echo))
+	must(t, err)
+	defer conn.Close()
+	// Nothing is read yet, so the buffers of both directions fill.
+	offer, sent := conn.(*encrypted).Offerer(), []byte{}
+	for whole := true; whole; {
+		piece := bytes.Repeat([]byte{byte(len(sent) >> 10)}, 50_000)
+		sent, whole = append(sent, piece...), offer(piece)
+	}
+	written := make(chan error)
+	go func() {
+		_, err := conn.Write(nil)
+		written <- err
+	}()
+	got := make([]byte, len(sent))
+	_, err = io.ReadFull(conn, got)
+	must(t, err)
+	if must(t, <-written); !bytes.Equal(got, sent) {
+		t.Error("other bytes came back")
+	}
+}
