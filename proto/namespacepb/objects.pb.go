@@ -87,6 +87,8 @@ const (
 	Detail_DETAIL_OBJECT Detail = 1
 	// Its parts and all its blocks as well.
 	Detail_DETAIL_BLOCKS Detail = 2
+	// The same for a file of a multipart upload, whose ref no other Locate takes.
+	Detail_DETAIL_PART Detail = 3
 )
 
 // Enum value maps for Detail.
@@ -95,11 +97,13 @@ var (
 		0: "DETAIL_FILE",
 		1: "DETAIL_OBJECT",
 		2: "DETAIL_BLOCKS",
+		3: "DETAIL_PART",
 	}
 	Detail_value = map[string]int32{
 		"DETAIL_FILE":   0,
 		"DETAIL_OBJECT": 1,
 		"DETAIL_BLOCKS": 2,
+		"DETAIL_PART":   3,
 	}
 )
 
@@ -144,7 +148,9 @@ type Object struct {
 	Parts  []*Part `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	Upload string  `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"`
 	// It did not come through the S3 door, and only holds the headers of a native put.
-	Native        bool `protobuf:"varint,557,opt,name=native,proto3" json:"native,omitempty"`
+	Native bool `protobuf:"varint,557,opt,name=native,proto3" json:"native,omitempty"`
+	// For a part that was copied: its file has the source's whole blocks, and it is only this much of them.
+	Slice         *PartSlice `protobuf:"bytes,100,opt,name=slice,proto3" json:"slice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +234,65 @@ func (x *Object) GetNative() bool {
 	return false
 }
 
+func (x *Object) GetSlice() *PartSlice {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+type PartSlice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartSlice) Reset() {
+	*x = PartSlice{}
+	mi := &file_namespacepb_objects_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartSlice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartSlice) ProtoMessage() {}
+
+func (x *PartSlice) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_objects_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartSlice.ProtoReflect.Descriptor instead.
+func (*PartSlice) Descriptor() ([]byte, []int) {
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PartSlice) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PartSlice) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -238,7 +303,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_namespacepb_objects_proto_msgTypes[1]
+	mi := &file_namespacepb_objects_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +315,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[1]
+	mi := &file_namespacepb_objects_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +328,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{1}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Part) GetSize() uint64 {
@@ -299,7 +364,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_namespacepb_objects_proto_msgTypes[2]
+	mi := &file_namespacepb_objects_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +376,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[2]
+	mi := &file_namespacepb_objects_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +389,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{2}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Upload) GetPath() string {
@@ -384,7 +449,7 @@ type Completion struct {
 
 func (x *Completion) Reset() {
 	*x = Completion{}
-	mi := &file_namespacepb_objects_proto_msgTypes[3]
+	mi := &file_namespacepb_objects_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +461,7 @@ func (x *Completion) String() string {
 func (*Completion) ProtoMessage() {}
 
 func (x *Completion) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[3]
+	mi := &file_namespacepb_objects_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +474,7 @@ func (x *Completion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Completion.ProtoReflect.Descriptor instead.
 func (*Completion) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{3}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Completion) GetUpload() *Upload {
@@ -453,7 +518,7 @@ type ListObjects struct {
 
 func (x *ListObjects) Reset() {
 	*x = ListObjects{}
-	mi := &file_namespacepb_objects_proto_msgTypes[4]
+	mi := &file_namespacepb_objects_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +530,7 @@ func (x *ListObjects) String() string {
 func (*ListObjects) ProtoMessage() {}
 
 func (x *ListObjects) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[4]
+	mi := &file_namespacepb_objects_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +543,7 @@ func (x *ListObjects) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjects.ProtoReflect.Descriptor instead.
 func (*ListObjects) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListObjects) GetPrefix() string {
@@ -543,7 +608,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_namespacepb_objects_proto_msgTypes[5]
+	mi := &file_namespacepb_objects_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +620,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[5]
+	mi := &file_namespacepb_objects_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +633,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListParts) GetAfter() string {
@@ -606,7 +671,7 @@ type ListUploads struct {
 
 func (x *ListUploads) Reset() {
 	*x = ListUploads{}
-	mi := &file_namespacepb_objects_proto_msgTypes[6]
+	mi := &file_namespacepb_objects_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +683,7 @@ func (x *ListUploads) String() string {
 func (*ListUploads) ProtoMessage() {}
 
 func (x *ListUploads) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[6]
+	mi := &file_namespacepb_objects_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +696,7 @@ func (x *ListUploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploads.ProtoReflect.Descriptor instead.
 func (*ListUploads) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListUploads) GetPrefix() string {
@@ -683,7 +748,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_namespacepb_objects_proto_msgTypes[7]
+	mi := &file_namespacepb_objects_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +760,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[7]
+	mi := &file_namespacepb_objects_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +773,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Listing) GetEntries() []*Listed {
@@ -785,7 +850,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_namespacepb_objects_proto_msgTypes[8]
+	mi := &file_namespacepb_objects_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +862,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_objects_proto_msgTypes[8]
+	mi := &file_namespacepb_objects_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +875,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_objects_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_objects_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Listed) GetFile() *varvepb.File {
@@ -859,7 +924,7 @@ var File_namespacepb_objects_proto protoreflect.FileDescriptor
 
 const file_namespacepb_objects_proto_rawDesc = "" +
 	"\n" +
-	"\x19namespacepb/objects.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\"\xdf\x01\n" +
+	"\x19namespacepb/objects.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x13varvepb/varve.proto\"\x91\x02\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04etag\x18\x01 \x01(\tR\x04etag\x12-\n" +
 	"\x12checksum_algorithm\x18\x02 \x01(\tR\x11checksumAlgorithm\x12\x1a\n" +
@@ -867,7 +932,11 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\aheaders\x18\x04 \x03(\tR\aheaders\x12+\n" +
 	"\x05parts\x18\x05 \x03(\v2\x15.varve.namespace.PartR\x05parts\x12\x16\n" +
 	"\x06upload\x18\x06 \x01(\tR\x06upload\x12\x17\n" +
-	"\x06native\x18\xad\x04 \x01(\bR\x06native\"6\n" +
+	"\x06native\x18\xad\x04 \x01(\bR\x06native\x120\n" +
+	"\x05slice\x18d \x01(\v2\x1a.varve.namespace.PartSliceR\x05slice\";\n" +
+	"\tPartSlice\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x02 \x01(\x04R\x06length\"6\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\tR\bchecksum\"\xcc\x01\n" +
@@ -920,11 +989,12 @@ const file_namespacepb_objects_proto_rawDesc = "" +
 	"\n" +
 	"REUSE_HINT\x10\x00\x12\x13\n" +
 	"\x0fREUSE_COMMITTED\x10\x01\x12\x10\n" +
-	"\fREUSE_STAGED\x10\x02*?\n" +
+	"\fREUSE_STAGED\x10\x02*P\n" +
 	"\x06Detail\x12\x0f\n" +
 	"\vDETAIL_FILE\x10\x00\x12\x11\n" +
 	"\rDETAIL_OBJECT\x10\x01\x12\x11\n" +
-	"\rDETAIL_BLOCKS\x10\x02B6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
+	"\rDETAIL_BLOCKS\x10\x02\x12\x0f\n" +
+	"\vDETAIL_PART\x10\x03B6Z4github.com/tidewater-imaging/varve/proto/namespacepbb\x06proto3"
 
 var (
 	file_namespacepb_objects_proto_rawDescOnce sync.Once
@@ -939,38 +1009,40 @@ func file_namespacepb_objects_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_objects_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_namespacepb_objects_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_namespacepb_objects_proto_goTypes = []any{
 	(Reuse)(0),            // 0: varve.namespace.Reuse
 	(Detail)(0),           // 1: varve.namespace.Detail
 	(*Object)(nil),        // 2: varve.namespace.Object
-	(*Part)(nil),          // 3: varve.namespace.Part
-	(*Upload)(nil),        // 4: varve.namespace.Upload
-	(*Completion)(nil),    // 5: varve.namespace.Completion
-	(*ListObjects)(nil),   // 6: varve.namespace.ListObjects
-	(*ListParts)(nil),     // 7: varve.namespace.ListParts
-	(*ListUploads)(nil),   // 8: varve.namespace.ListUploads
-	(*Listing)(nil),       // 9: varve.namespace.Listing
-	(*Listed)(nil),        // 10: varve.namespace.Listed
-	(*varvepb.File)(nil),  // 11: varve.v1.File
-	(*blockpb.Block)(nil), // 12: varve.block.Block
+	(*PartSlice)(nil),     // 3: varve.namespace.PartSlice
+	(*Part)(nil),          // 4: varve.namespace.Part
+	(*Upload)(nil),        // 5: varve.namespace.Upload
+	(*Completion)(nil),    // 6: varve.namespace.Completion
+	(*ListObjects)(nil),   // 7: varve.namespace.ListObjects
+	(*ListParts)(nil),     // 8: varve.namespace.ListParts
+	(*ListUploads)(nil),   // 9: varve.namespace.ListUploads
+	(*Listing)(nil),       // 10: varve.namespace.Listing
+	(*Listed)(nil),        // 11: varve.namespace.Listed
+	(*varvepb.File)(nil),  // 12: varve.v1.File
+	(*blockpb.Block)(nil), // 13: varve.block.Block
 }
 var file_namespacepb_objects_proto_depIdxs = []int32{
-	3,  // 0: varve.namespace.Object.parts:type_name -> varve.namespace.Part
-	2,  // 1: varve.namespace.Upload.object:type_name -> varve.namespace.Object
-	4,  // 2: varve.namespace.Completion.upload:type_name -> varve.namespace.Upload
-	2,  // 3: varve.namespace.Completion.object:type_name -> varve.namespace.Object
-	10, // 4: varve.namespace.Listing.entries:type_name -> varve.namespace.Listed
-	4,  // 5: varve.namespace.Listing.upload:type_name -> varve.namespace.Upload
-	5,  // 6: varve.namespace.Listing.completed:type_name -> varve.namespace.Completion
-	11, // 7: varve.namespace.Listed.file:type_name -> varve.v1.File
-	2,  // 8: varve.namespace.Listed.object:type_name -> varve.namespace.Object
-	12, // 9: varve.namespace.Listed.blocks:type_name -> varve.block.Block
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 0: varve.namespace.Object.parts:type_name -> varve.namespace.Part
+	3,  // 1: varve.namespace.Object.slice:type_name -> varve.namespace.PartSlice
+	2,  // 2: varve.namespace.Upload.object:type_name -> varve.namespace.Object
+	5,  // 3: varve.namespace.Completion.upload:type_name -> varve.namespace.Upload
+	2,  // 4: varve.namespace.Completion.object:type_name -> varve.namespace.Object
+	11, // 5: varve.namespace.Listing.entries:type_name -> varve.namespace.Listed
+	5,  // 6: varve.namespace.Listing.upload:type_name -> varve.namespace.Upload
+	6,  // 7: varve.namespace.Listing.completed:type_name -> varve.namespace.Completion
+	12, // 8: varve.namespace.Listed.file:type_name -> varve.v1.File
+	2,  // 9: varve.namespace.Listed.object:type_name -> varve.namespace.Object
+	13, // 10: varve.namespace.Listed.blocks:type_name -> varve.block.Block
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_objects_proto_init() }
@@ -984,7 +1056,7 @@ func file_namespacepb_objects_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_objects_proto_rawDesc), len(file_namespacepb_objects_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,7 @@ type namedPart struct {
 	Checksums  []element `xml:",any"`
 }
 
-// completeUpload writes one file of the parts' blocks, and so moves no bytes.
+// completeUpload writes one file of the parts' blocks. It moves no bytes but the remnants of copied parts (slices.go).
 func (r *request) completeUpload() error {
 	var named struct {
 		Parts []namedPart `xml:"Part"`
@@ -140,14 +140,14 @@ func (r *request) assemble(named []namedPart) (*pb.Change, error) {
 	change.Reuse, change.Completes = pb.Reuse_REUSE_STAGED, true
 	size := uint64(0)
 	for i, part := range parts {
-		if part.File.Size < minPartBytes && i < len(parts)-1 {
-			return nil, s3err.GetEntityTooSmallErr(int64(part.File.Size), minPartBytes)
+		kept := &pb.Part{Size: sliceOf(part).Length}
+		if kept.Size < minPartBytes && i < len(parts)-1 {
+			return nil, s3err.GetEntityTooSmallErr(int64(kept.Size), minPartBytes)
 		}
-		kept := &pb.Part{Size: part.File.Size}
 		if o.ChecksumAlgorithm != "" {
 			kept.Checksum = part.Object.Checksum
 		}
-		o.Parts, change.Blocks, size = append(o.Parts, kept), append(change.Blocks, part.Blocks...), size+part.File.Size
+		o.Parts, size = append(o.Parts, kept), size+kept.Size
 	}
 	o.Etag = etagOfParts(named)
 	if o.ChecksumAlgorithm != "" {
@@ -155,7 +155,10 @@ func (r *request) assemble(named []namedPart) (*pb.Change, error) {
 			return nil, err
 		}
 	}
-	return change, r.checkWhole(o, size)
+	if err = r.checkWhole(o, size); err == nil {
+		change.Blocks, err = r.blocksOf(parts)
+	}
+	return change, err
 }
 
 // checkWhole holds the object against the size and the checksum that the client expects.

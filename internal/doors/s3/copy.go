@@ -34,6 +34,13 @@ type source struct {
 	versionID string
 }
 
+func (s *source) reuse() pb.Reuse {
+	if s.File.Version == 0 {
+		return pb.Reuse_REUSE_STAGED
+	}
+	return pb.Reuse_REUSE_COMMITTED
+}
+
 // findSource also sees that the caller may read it, and that it meets the request's conditions on it.
 func (r *request) findSource(detail pb.Detail) (*source, error) {
 	escaped, versionID, versioned := strings.Cut(r.Header.Get(headerCopySource), "?versionId=")
@@ -71,6 +78,10 @@ func (r *request) stream(s *source, part read.Range, algorithm string, write fun
 		return overwritten(err)
 	}
 	defer d.Close()
+	return r.pipe(d, algorithm, write)
+}
+
+func (r *request) pipe(d *read.Download, algorithm string, write func(*body) error) error {
 	if d.Length > maxPutBytes {
 		return s3err.GetCopySourceObjectTooLargeErr(maxPutBytes)
 	}
@@ -145,9 +156,7 @@ func (r *request) copyObject() (*pb.Object, error) {
 	reuses := s.namespace == r.namespace && sameSums
 	if reuses {
 		o.Etag, o.ChecksumAlgorithm, o.Checksum, o.Parts = s.Object().Etag, algorithm, s.Object().Checksum, s.Object().Parts
-		if change.Blocks, change.Reuse = s.Blocks(), pb.Reuse_REUSE_COMMITTED; s.File.Version == 0 {
-			change.Reuse = pb.Reuse_REUSE_STAGED
-		}
+		change.Blocks, change.Reuse = s.Blocks(), s.reuse()
 		r.mayBeSlow()
 		err = r.writeObject(change, nil)
 	} else {
@@ -166,8 +175,8 @@ func (r *request) replyCopied(name string, o *pb.Object) error {
 
 func xmlTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339) }
 
-// copyPart reads the bytes, since a part's ETag is their MD5.
-func (r *request) copyPart(algorithm string, write func(*body) error) error {
+// copyPart reads the bytes, since a part's ETag is their MD5. Within a namespace it does not store them.
+func (r *request) copyPart(change *pb.Change, algorithm string, write func(*body) error) error {
 	s, err := r.findSource(pb.Detail_DETAIL_OBJECT)
 	if err != nil {
 		return err
@@ -180,6 +189,11 @@ func (r *request) copyPart(algorithm string, write func(*body) error) error {
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgCopySourceRange, asked)
 	case part.Offset+part.Length > s.File.Size:
 		return refusal(http.StatusBadRequest, "InvalidRange", "the source has %d bytes", s.File.Size)
+	}
+	if s.namespace == r.namespace {
+		if err := r.shareBlocks(change, s, part); err != nil {
+			return err
+		}
 	}
 	return r.stream(s, part, algorithm, write)
 }

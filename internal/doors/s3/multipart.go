@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -103,15 +104,16 @@ func (r *request) uploadPart() error {
 		return err
 	}
 	algorithm, o := page.Upload.Object.GetChecksumAlgorithm(), &pb.Object{}
+	part := newPut(partPath(number), &varvepb.Put{}, o)
 	write := func(b *body) error {
 		if algorithm != "" && b.algorithm != algorithm {
 			return s3err.GetChecksumTypeMismatchErr(types.ChecksumAlgorithm(algorithm), types.ChecksumAlgorithm(b.algorithm))
 		}
-		_, err := r.publish(r.uploadID(), b, newPut(partPath(number), &varvepb.Put{}, o))
+		_, err := r.publish(r.uploadID(), b, part)
 		return r.explainUpload(err)
 	}
 	if r.Header[headerCopySource] != nil {
-		return r.copyOnce("CopyPartResult", func() (*pb.Object, error) { return o, r.copyPart(algorithm, write) })
+		return r.copyOnce("CopyPartResult", func() (*pb.Object, error) { return o, r.copyPart(part, algorithm, write) })
 	}
 	b, err := r.openBody(algorithm)
 	if err == nil {
@@ -148,9 +150,13 @@ func (r *request) listParts() error {
 		return err
 	}
 	for _, part := range page.Entries {
+		if strings.HasPrefix(part.File.Path, remnantPrefix) {
+			page.More = false
+			break
+		}
 		number, _ := strconv.Atoi(part.File.Path)
 		parts.add(partAttribute{
-			PartNumber: number, Size: part.File.Size, LastModified: xmlTime(part.File.ModifiedUnixMs), ETag: quoted(part.Object.Etag),
+			PartNumber: number, Size: sliceOf(part).Length, LastModified: xmlTime(part.File.ModifiedUnixMs), ETag: quoted(part.Object.Etag),
 			Sum: checksumElement(part.Object.ChecksumAlgorithm, part.Object.Checksum),
 		})
 	}

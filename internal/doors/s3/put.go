@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"io"
 	"math"
 	"net/http"
 	"strings"
@@ -27,7 +28,7 @@ const (
 // The body, if there is one, is the only change's.
 func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (version uint64, err error) {
 	var size int64
-	if b != nil {
+	if b != nil && changes[0].Reuse == pb.Reuse_REUSE_HINT {
 		size = b.size
 	}
 	to := commit.Destination{Namespace: r.namespace, Transaction: transaction, Call: r.call(changes[0].Object), Attempt: r.attempt()}
@@ -46,7 +47,7 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 	for _, change := range changes {
 		if b == nil {
 			err = p.AddLogged(change, nil)
-		} else if err = b.verdict(p.AddLogged(change, b)); err == nil {
+		} else if err = b.verdict(addWithBody(p, change, b)); err == nil {
 			b.describe(change.Object)
 		}
 		if err != nil {
@@ -64,6 +65,17 @@ func (r *request) publish(transaction string, b *body, changes ...*pb.Change) (v
 		return r.checkStanding(changes)
 	}
 	return r.outcome.GetVersion(), err
+}
+
+// addWithBody reads the body of a put that reuses blocks only for its sums.
+func addWithBody(p *commit.Publish, change *pb.Change, b *body) error {
+	if change.Reuse == pb.Reuse_REUSE_HINT {
+		return p.AddLogged(change, b)
+	}
+	if _, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, b, make([]byte, readBytes)); err != nil {
+		return err
+	}
+	return p.AddLogged(change, nil)
 }
 
 func newPut(path string, put *varvepb.Put, o *pb.Object) *pb.Change {

@@ -15,6 +15,24 @@ func (d *Download) Object() *pb.Object { return d.first.Object }
 // Blocks are all of the file's, if the address's Detail asked for them.
 func (d *Download) Blocks() []*blockpb.Block { return d.first.Blocks }
 
+// Covering returns the blocks that the range lies in, and where in the first it begins.
+func (d *Download) Covering(ctx context.Context) (blocks []*blockpb.Block, offset uint64, err error) {
+	err = d.eachPiece(ctx, func(p piece) error {
+		blocks = append(blocks, p.place.Block)
+		return nil
+	})
+	return blocks, d.Offset - d.first.PlacesOffset, err
+}
+
+// findPart is find in a multipart upload, which shares its query with no other read.
+func (d *Download) findPart(ctx context.Context, part *pb.Locate) error {
+	answer, err := d.rd.namespaces.Ask(ctx, d.ns, &pb.Query{Ref: d.address.Ref, Op: &pb.Query_Locate{Locate: part}})
+	if err == nil {
+		d.take(answer.Located, false)
+	}
+	return err
+}
+
 // Again is the address of a range of the very file that was found.
 func (d *Download) Again(r Range) Address {
 	return Address{Namespace: d.ns.Name, Ref: d.again(r).Ref, Path: d.File.Path, Range: r, Etag: d.File.Etag, Detail: pb.Detail_DETAIL_OBJECT}

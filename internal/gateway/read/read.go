@@ -112,7 +112,11 @@ func (d *Download) findToSend(ctx context.Context) error {
 
 func (d *Download) find(ctx context.Context, ref string) error {
 	a := &d.address
-	found, branch, err := d.locate(ctx, ref, &pb.Locate{Path: a.Path, Etag: a.Etag, Offset: a.Offset, Length: a.Length, FromEnd: a.FromEnd, Detail: a.Detail})
+	file := &pb.Locate{Path: a.Path, Etag: a.Etag, Offset: a.Offset, Length: a.Length, FromEnd: a.FromEnd, Detail: a.Detail}
+	if a.Detail == pb.Detail_DETAIL_PART {
+		return d.findPart(ctx, file)
+	}
+	found, branch, err := d.locate(ctx, ref, file)
 	if err == nil {
 		d.take(found, branch)
 	}
@@ -205,7 +209,11 @@ func (d *Download) again(r Range) *pb.Query {
 	if !names.IsTransaction(ref) && !d.branch {
 		ref = names.VersionRef(d.At)
 	}
-	return locate(ref, d.File.Path, d.File.Etag, r)
+	query := locate(ref, d.File.Path, d.File.Etag, r)
+	if d.address.Detail == pb.Detail_DETAIL_PART {
+		query.GetLocate().Detail = pb.Detail_DETAIL_PART
+	}
+	return query
 }
 
 // overtaken explains a failure to find again what was found. To a reader of the head, that is no "not found".

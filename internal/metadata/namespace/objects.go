@@ -85,7 +85,7 @@ func (s step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
 func summary(file *pb.File) *pb.Object {
 	switch o := file.Object; {
 	case o.GetEtag() != "":
-		return &pb.Object{Etag: o.Etag, ChecksumAlgorithm: o.ChecksumAlgorithm, Checksum: o.Checksum, Upload: o.Upload}
+		return &pb.Object{Etag: o.Etag, ChecksumAlgorithm: o.ChecksumAlgorithm, Checksum: o.Checksum, Upload: o.Upload, Slice: o.Slice}
 	case file.Size == 0:
 		return &pb.Object{Etag: emptyMD5}
 	}
@@ -98,7 +98,7 @@ func addDetail(found *pb.Located, file *pb.File, detail pb.Detail) {
 	}
 	found.Object = summary(file)
 	found.Object.Headers = file.Object.GetHeaders()
-	if detail == pb.Detail_DETAIL_BLOCKS {
+	if detail != pb.Detail_DETAIL_OBJECT {
 		found.Object.Parts, found.Blocks = file.Object.GetParts(), file.Blocks
 	}
 }

@@ -77,6 +77,9 @@ func (q query) run(asked *pb.Query) error {
 	if parts := asked.GetListParts(); parts != nil {
 		return q.listParts(asked.Ref, parts)
 	}
+	if part := asked.GetLocate(); part.GetDetail() == pb.Detail_DETAIL_PART {
+		return q.locatePart(asked.Ref, part)
+	}
 	t, err := q.tree(asked.Ref)
 	if err != nil {
 		return err

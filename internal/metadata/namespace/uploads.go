@@ -111,6 +111,16 @@ func (q query) listParts(ref string, asked *pb.ListParts) error {
 	return nil
 }
 
+func (q query) locatePart(ref string, asked *pb.Locate) error {
+	lease, err := readTransaction(q.rows, q.header, ref)
+	if err == nil {
+		parts := treeAt(q.rows, q.header, q.header.Origin)
+		parts.layers = []layer{{lease: lease.Id, birth: unborn}}
+		q.answer.Located, err = parts.locate(asked)
+	}
+	return err
+}
+
 func listUploads(rows *tables.Reader, into string, asked *pb.ListUploads) *pb.Listing {
 	page := &pb.Listing{}
 	for _, lease := range OpenLeases(rows) {
