@@ -1865,9 +1865,7 @@ type Change struct {
 	IfEtag string `protobuf:"bytes,15,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
 	// The put is made of the parts of its object's upload. It is applied only if that is still open, and ends it.
 	Completes bool `protobuf:"varint,110,opt,name=completes,proto3" json:"completes,omitempty"`
-	// Only in ListReferences, for a copy from a numbered version: also what its source has in every later one, up to this.
-	ThroughVersion uint64 `protobuf:"varint,355,opt,name=through_version,json=throughVersion,proto3" json:"through_version,omitempty"`
-	// The source as it was asked for, if the gateway has put a version in place of its date. Fingerprints go by this.
+	// The source as it was asked for, if the gateway has put a version in place of its date or its ~N. Fingerprints go by this.
 	DatedRef      string `protobuf:"bytes,466,opt,name=dated_ref,json=datedRef,proto3" json:"dated_ref,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1950,13 +1948,6 @@ func (x *Change) GetCompletes() bool {
 		return x.Completes
 	}
 	return false
-}
-
-func (x *Change) GetThroughVersion() uint64 {
-	if x != nil {
-		return x.ThroughVersion
-	}
-	return 0
 }
 
 func (x *Change) GetDatedRef() string {
@@ -3685,8 +3676,8 @@ type ListReferences struct {
 	FallbacksOf *blockpb.PackId `protobuf:"bytes,485,opt,name=fallbacks_of,json=fallbacksOf,proto3" json:"fallbacks_of,omitempty"`
 	// Of intents, only those that this entry or a later one has written.
 	WrittenSince uint64 `protobuf:"varint,512,opt,name=written_since,json=writtenSince,proto3" json:"written_since,omitempty"`
-	// Of files, only those that this version or a later one has made.
-	BornSince     uint64 `protobuf:"varint,519,opt,name=born_since,json=bornSince,proto3" json:"born_since,omitempty"`
+	// Of a transaction's files, only those that must be read in full: what a client has brought, and what takes the place of bytes that nothing else keeps.
+	AtStake       bool `protobuf:"varint,60,opt,name=at_stake,json=atStake,proto3" json:"at_stake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3784,11 +3775,11 @@ func (x *ListReferences) GetWrittenSince() uint64 {
 	return 0
 }
 
-func (x *ListReferences) GetBornSince() uint64 {
+func (x *ListReferences) GetAtStake() bool {
 	if x != nil {
-		return x.BornSince
+		return x.AtStake
 	}
-	return 0
+	return false
 }
 
 type References struct {
@@ -3811,6 +3802,8 @@ type References struct {
 	Fallbacks []*blockpb.Pack `protobuf:"bytes,485,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	// The last entry that had made the transaction, or written a file there. It is 0 if there is none of that name.
 	Written uint64 `protobuf:"varint,520,opt,name=written,proto3" json:"written,omitempty"`
+	// Some of the changes may replace what their transaction has written, which no version keeps.
+	Overwrites bool `protobuf:"varint,60,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
 	// The newest version, in the rows that these come from.
 	Head uint64 `protobuf:"varint,10,opt,name=head,proto3" json:"head,omitempty"`
 	// If the packs are few: for each, where the first of its blocks that are named begins, and where the last ends.
@@ -3931,6 +3924,13 @@ func (x *References) GetWritten() uint64 {
 		return x.Written
 	}
 	return 0
+}
+
+func (x *References) GetOverwrites() bool {
+	if x != nil {
+		return x.Overwrites
+	}
+	return false
 }
 
 func (x *References) GetHead() uint64 {
@@ -5153,7 +5153,7 @@ type Answer struct {
 	References *References `protobuf:"bytes,65,opt,name=references,proto3" json:"references,omitempty"`
 	// Unset if the call has not succeeded.
 	Call *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
-	// The version that the moment of a CheckDate names, or 0 if its look-up cannot be misled.
+	// The version that the moment of a CheckDate names, or 0 if its look-up cannot be misled. For a Describe that has a ref, the version of that.
 	DatedVersion uint64 `protobuf:"varint,415,opt,name=dated_version,json=datedVersion,proto3" json:"dated_version,omitempty"`
 	// One for each of the first files of a LocateMany.
 	Many          []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
@@ -6006,7 +6006,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aRelieve\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"=\n" +
 	"\aChecked\x122\n" +
-	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xcc\x02\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xaa\x02\n" +
 	"\x06Change\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12*\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x0e\n" +
@@ -6014,9 +6014,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06object\x18\r \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12,\n" +
 	"\x05reuse\x18\x0e \x01(\x0e2\x16.varve.namespace.ReuseR\x05reuse\x12\x17\n" +
 	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\x12\x1c\n" +
-	"\tcompletes\x18n \x01(\bR\tcompletes\x12(\n" +
-	"\x0fthrough_version\x18\xe3\x02 \x01(\x04R\x0ethroughVersion\x12\x1c\n" +
-	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\b\n" +
+	"\tcompletes\x18n \x01(\bR\tcompletes\x12\x1c\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRefJ\x06\b\xe3\x02\x10\xe4\x02\"\b\n" +
 	"\x06Settle\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
@@ -6149,7 +6148,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x01 \x01(\tR\n" +
 	"protection\x12*\n" +
-	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x85\x04\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\x80\x04\n" +
 	"\x0eListReferences\x122\n" +
 	"\x02of\x18\x01 \x01(\x0e2\".varve.namespace.ListReferences.OfR\x02of\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -6160,9 +6159,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\arequest\x18\x06 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x120\n" +
 	"\tfrom_pack\x18\a \x01(\v2\x13.varve.block.PackIdR\bfromPack\x127\n" +
 	"\ffallbacks_of\x18\xe5\x03 \x01(\v2\x13.varve.block.PackIdR\vfallbacksOf\x12$\n" +
-	"\rwritten_since\x18\x80\x04 \x01(\x04R\fwrittenSince\x12\x1e\n" +
-	"\n" +
-	"born_since\x18\x87\x04 \x01(\x04R\tbornSince\"W\n" +
+	"\rwritten_since\x18\x80\x04 \x01(\x04R\fwrittenSince\x12\x19\n" +
+	"\bat_stake\x18< \x01(\bR\aatStake\"W\n" +
 	"\x02Of\x12\x0e\n" +
 	"\n" +
 	"OF_CHANGES\x10\x00\x12\x12\n" +
@@ -6171,7 +6169,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"OF_INTENTS\x10\x02\x12\x11\n" +
 	"\rOF_OVERRIDDEN\x10\x03\x12\n" +
 	"\n" +
-	"\x06OF_ALL\x10\x04\"\xd0\x03\n" +
+	"\x06OF_ALL\x10\x04\"\xf0\x03\n" +
 	"\n" +
 	"References\x12'\n" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x14\n" +
@@ -6189,7 +6187,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"unresolved\x18\xd9\x02 \x01(\bR\n" +
 	"unresolved\x120\n" +
 	"\tfallbacks\x18\xe5\x03 \x03(\v2\x11.varve.block.PackR\tfallbacks\x12\x19\n" +
-	"\awritten\x18\x88\x04 \x01(\x04R\awritten\x12\x12\n" +
+	"\awritten\x18\x88\x04 \x01(\x04R\awritten\x12\x1e\n" +
+	"\n" +
+	"overwrites\x18< \x01(\bR\n" +
+	"overwrites\x12\x12\n" +
 	"\x04head\x18\n" +
 	" \x01(\x04R\x04head\x12\x16\n" +
 	"\x06ranges\x18\v \x03(\rR\x06ranges\".\n" +

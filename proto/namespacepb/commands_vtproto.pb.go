@@ -809,7 +809,6 @@ func (m *Change) CloneVT() *Change {
 	r.Reuse = m.Reuse
 	r.IfEtag = m.IfEtag
 	r.Completes = m.Completes
-	r.ThroughVersion = m.ThroughVersion
 	r.DatedRef = m.DatedRef
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
@@ -1541,7 +1540,7 @@ func (m *ListReferences) CloneVT() *ListReferences {
 	r.From = m.From
 	r.FromBlock = m.FromBlock
 	r.WrittenSince = m.WrittenSince
-	r.BornSince = m.BornSince
+	r.AtStake = m.AtStake
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -1593,6 +1592,7 @@ func (m *References) CloneVT() *References {
 	r.PagesOfAll = m.PagesOfAll
 	r.Unresolved = m.Unresolved
 	r.Written = m.Written
+	r.Overwrites = m.Overwrites
 	r.Head = m.Head
 	if rhs := m.Packs; rhs != nil {
 		tmpContainer := make([]*blockpb.Pack, len(rhs))
@@ -4450,13 +4450,6 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.ThroughVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThroughVersion))
-		i--
-		dAtA[i] = 0x16
-		i--
-		dAtA[i] = 0x98
-	}
 	if m.Completes {
 		i--
 		if m.Completes {
@@ -6382,13 +6375,6 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.BornSince != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BornSince))
-		i--
-		dAtA[i] = 0x20
-		i--
-		dAtA[i] = 0xb8
-	}
 	if m.WrittenSince != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenSince))
 		i--
@@ -6419,6 +6405,18 @@ func (m *ListReferences) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0xaa
+	}
+	if m.AtStake {
+		i--
+		if m.AtStake {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.FromPack != nil {
 		if vtmsg, ok := interface{}(m.FromPack).(interface {
@@ -6577,6 +6575,18 @@ func (m *References) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.Overwrites {
+		i--
+		if m.Overwrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Ranges) > 0 {
 		var pksize2 int
@@ -9880,9 +9890,6 @@ func (m *Change) SizeVT() (n int) {
 	if m.Completes {
 		n += 3
 	}
-	if m.ThroughVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ThroughVersion))
-	}
 	l = len(m.DatedRef)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -10717,6 +10724,9 @@ func (m *ListReferences) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AtStake {
+		n += 3
+	}
 	if m.FallbacksOf != nil {
 		if size, ok := interface{}(m.FallbacksOf).(interface {
 			SizeVT() int
@@ -10729,9 +10739,6 @@ func (m *ListReferences) SizeVT() (n int) {
 	}
 	if m.WrittenSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenSince))
-	}
-	if m.BornSince != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BornSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10802,6 +10809,9 @@ func (m *References) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Overwrites {
+		n += 3
 	}
 	if m.Unresolved {
 		n += 3
@@ -16055,25 +16065,6 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Completes = bool(v != 0)
-		case 355:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ThroughVersion", wireType)
-			}
-			m.ThroughVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ThroughVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 466:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DatedRef", wireType)
@@ -20391,6 +20382,26 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtStake", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtStake = bool(v != 0)
 		case 485:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FallbacksOf", wireType)
@@ -20450,25 +20461,6 @@ func (m *ListReferences) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WrittenSince |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 519:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BornSince", wireType)
-			}
-			m.BornSince = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BornSince |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20880,6 +20872,26 @@ func (m *References) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ranges", wireType)
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overwrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overwrites = bool(v != 0)
 		case 345:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unresolved", wireType)

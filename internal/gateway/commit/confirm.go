@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -21,8 +22,9 @@ import (
 // Where that fails the gateway still proposes the commit, marked as unconfirmed, since only the log knows whether the request
 // or its key has an answer already.
 //
-// The stores read every byte for this. A commit that names more than they can read while its client waits goes to the log as
-// a transaction's, marked as unread, and the namespace's leader has them read.
+// The stores read every byte that a client brings, or that takes the place of bytes which nothing else keeps. Of what a write only
+// copies they read the first 64 MiB, and look for the rest. A commit that names more than they can read while its client waits
+// goes to the log as a transaction's, marked as unread, and the namespace's leader asks them.
 
 // An upload of more than readBackUploadBytes is spilled, since its client may not wait for the stores to read it back. They have just
 // written it, so it may be larger than what a copy has them read.
@@ -102,37 +104,34 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 		return false, err
 	}
 	asked := &pb.ListReferences{Transaction: p.to.Transaction, Changes: reusing}
-	head, many, err := p.confirmFew(asked)
-	if p.noteHead(reusing, head); err == nil && many && p.to.Transaction != "" {
-		many, err = false, p.confirmMany(r, asked, asked)
+	page, many, err := p.confirmFew(asked)
+	if p.to.Transaction == "" {
+		p.noteHead(reusing, page.GetHead())
+	} else if err == nil && many {
+		inFull := page.Overwrites || slices.ContainsFunc(reusing, func(c *pb.Change) bool { return len(c.Blocks) > 0 })
+		many, err = false, p.confirmMany(r, asked, inFull)
 	}
 	return unread || many, err
 }
 
 // confirm has the stores read some references. If they are many it waits for that only with `now`, and else leaves them to a commit's wait in the log.
 func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unread bool, err error) {
-	return p.confirmAs(r, asked, asked, now)
-}
-
-// confirmAs lets any reading that was begun under the same name serve.
-func (p *Publish) confirmAs(r *request, name, asked *pb.ListReferences, now bool) (unread bool, err error) {
 	if _, unread, err = p.confirmFew(asked); err == nil && unread && now {
-		return false, p.confirmMany(r, name, asked)
+		return false, p.confirmMany(r, asked, true)
 	}
 	return unread, err
 }
 
-// confirmFew confirms nothing if the references are many. It also returns the newest version of the moment when they were looked up.
-func (p *Publish) confirmFew(asked *pb.ListReferences) (head uint64, many bool, err error) {
-	var page *pb.References
+// confirmFew confirms nothing if the references are many. It also returns their first page.
+func (p *Publish) confirmFew(asked *pb.ListReferences) (page *pb.References, many bool, err error) {
 	if page, p.unconfirmed, many, err = p.pl.asker.Few(p.ctx, p.ns, asked); err == nil && !many {
 		p.grounds.add(asked)
 	}
-	return page.GetHead(), many, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
+	return page, many, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 }
 
-func (p *Publish) confirmMany(r *request, name, asked *pb.ListReferences) error {
-	return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, p.awaitReading(r, name, asked))
+func (p *Publish) confirmMany(r *request, asked *pb.ListReferences, inFull bool) error {
+	return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, p.awaitReading(r, asked, inFull))
 }
 
 // confirmTransaction asks about all that a transaction's commit would publish, however long ago it was staged, or leaves that to the log.

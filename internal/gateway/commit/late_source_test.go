@@ -42,34 +42,6 @@ func (r *rig) afterLateCommit(to string, change *varvepb.Change, data []byte, ro
 	return second()
 }
 
-// The file that comes late to the source was read for its own commit, but has rotted before this write was asked for.
-func TestAWriteToABranchFromTheNewestVersionReadsWhatHasComeThereSince(t *testing.T) {
-	t.Parallel()
-	for _, ref := range []string{"~0", "2999-01-01"} {
-		for name, change := range map[string]func(string) *varvepb.Change{
-			"rollback": func(ref string) *varvepb.Change { return restoreOf("d/", ref) },
-			"copy":     func(ref string) *varvepb.Change { return copyOfFolder("d/", ref, "d/") },
-		} {
-			for _, rots := range []bool{true, false} {
-				t.Run(fmt.Sprint(name, " ", ref, " ", rots), func(t *testing.T) {
-					t.Parallel()
-					r := newCopiesRig(t)
-					r.put(Destination{}, "d/z", random(100))
-					branch, data := r.beginRef("branch"), random(wholeBlock)
-					if err := r.afterLateCommit(branch, change(ref), data, rots); !rots {
-						must(t, err)
-						r.mustChange(branch, copyOf("d/z", "seen", false))
-						must(t, r.merge(branch, "ours"))
-						r.wantFile("seen", data)
-					} else if !errs.Is(err, errs.Damaged) && !errs.Is(err, errs.Unavailable) {
-						t.Fatalf("got %v, for a write that puts a rotten file in the place of a sound one", err)
-					}
-				})
-			}
-		}
-	}
-}
-
 func TestACopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]*varvepb.Change{
@@ -174,49 +146,53 @@ func (r *rig) fill(folder string) {
 	must(r.t, err)
 }
 
-func TestACopyFromARefThatMovesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+// The file that comes late to the source was read for its own commit, but has rotted before this write was asked for.
+func TestAWriteFromARefThatMovesTakesWhatThatNamedWhenItArrived(t *testing.T) {
 	t.Parallel()
-	for _, ref := range []string{"~0", "2999-01-01", "~1"} {
-		t.Run(ref, func(t *testing.T) {
-			t.Parallel()
-			lateFile(t, func(r *rig, _ []byte, rot func()) error {
+	for _, ref := range []string{"~0", "2999-01-01", "~1", "2999-01-01~1"} {
+		for name, c := range map[string]struct {
+			branch, want string
+			change       *varvepb.Change
+			large        bool
+		}{
+			"copy":            {"", "e/z", copyOfFolder("d/", ref, "e/"), false},
+			"large":           {"", "e/z", copyOfFolder("d/", ref, "e/"), ref == "~1"},
+			"rollback":        {"", "d/z", restoreOf("d/", ref), false},
+			"branch":          {"branch", "e/z", copyOfFolder("d/", ref, "e/"), ref == "~0"},
+			"branch rollback": {"branch", "d/z", restoreOf("d/", ref), false},
+		} {
+			t.Run(name+" "+ref, func(t *testing.T) {
+				t.Parallel()
+				r, named, late := newCopiesRig(t), random(100), random(wholeBlock)
+				if r.put(Destination{}, "old", late); c.branch != "" {
+					r.beginRef(c.branch)
+				}
+				if r.put(Destination{}, "d/z", named); c.large {
+					r.fill("d/")
+				}
 				r.put(Destination{}, "other", random(100))
 				first := r.vouched("", copyOf("old", "d/z", false))
-				rot()
-				second := r.vouched("", copyOfFolder("d/", ref, "e/"))
-				must(r.t, first())
+				r.rotCopies(late[wholeBlock-100:])
+				second := r.vouched(c.branch, c.change)
+				must(t, first())
 				r.put(Destination{}, "other", random(100))
-				return second()
+				must(t, r.merged(c.branch, second()))
+				r.wantFile(c.want, named)
 			})
-		})
+		}
 	}
 }
 
 // The file comes after the second attempt's question, too.
-func TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+func TestAWriteThatIsOvertakenTwiceIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		branch, ref string
-		large       bool
-	}{"~1": {"", "~1", false}, "branch ~0": {"branch", "~0", false}, "branch ~1": {"branch", "~1", false}, "branch large": {"branch", "~0", true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			lateFile(t, func(r *rig, _ []byte, rot func()) error {
-				if c.large {
-					r.fill("d/")
-				}
-				if c.branch != "" {
-					r.beginRef(c.branch)
-				}
-				other := func() { r.put(Destination{}, "other", random(100)) }
-				other()
-				first := r.vouched("", copyOf("old", "d/z", false))
-				rot()
-				r.askedAgain = sync.OnceFunc(func() { must(r.t, first()); other() })
-				return r.merged(c.branch, r.overtake(c.branch, copyOfFolder("d/", c.ref, "e/"), other))
-			})
-		})
-	}
+	lateFile(t, func(r *rig, _ []byte, rot func()) error {
+		first := r.vouched(r.beginRef("branch"), copyOf("old", "d/z", false))
+		rot()
+		r.askedAgain = sync.OnceFunc(func() { must(r.t, first()) })
+		other := func() { r.put(Destination{Transaction: "branch"}, "d/other", random(100)) }
+		return r.merged("branch", r.overtake("branch", copyOf("d/", "e/", false), other))
+	})
 }
 
 func TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *testing.T) {
@@ -238,11 +214,13 @@ func TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *test
 	}
 }
 
-// Its first files are all that a last question would have read.
-func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+// Its first files are all that a last question would have read, and no version keeps what it replaces.
+func TestALargeCopyOverTheOnlyBytesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
 	t.Parallel()
 	lateFile(t, func(r *rig, _ []byte, rot func()) error {
 		r.manyPacks("d/")
+		r.put(Destination{}, "e/z", random(100))
+		r.keepNoHistory()
 		first := r.vouched("", copyOf("old", "d/z", false))
 		rot()
 		p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)
@@ -294,24 +272,17 @@ func TestCopiesOfAHotFileFromARefOrWithinABranchEndAndItsWritersDoNotFail(t *tes
 	}
 }
 
-// Large commits wait for no freeze.
+// Each write outwaits the freeze before it.
 func TestAWriteThatIsOvertakenEveryTimeIsRefusedWithNothingApplied(t *testing.T) {
 	t.Parallel()
-	r, overtakings := newCopiesRig(t), 0
-	r.put(Destination{}, "d/z", random(100))
-	r.askedAgain = func() {
-		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
-		must(t, err)
-		defer p.Close()
-		must(t, p.Add(copyOf("d/z", "d/z", false), nil))
-		must(t, p.spillPiece())
-		must(t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(nil)}))
-		_, err = p.Commit(nil)
-		must(t, err)
-		overtakings++
+	r := newCopiesRig(t)
+	branch := r.beginRef("branch")
+	r.askedAgain = func() { r.put(Destination{Transaction: branch}, "d/z", random(100)) }
+	r.askedAgain()
+	if err := r.overtake(branch, copyOf("d/", "e/", false), r.askedAgain); !errs.Is(err, errs.Unavailable) || !errs.From(err, "").Settled {
+		t.Fatalf("got %v", err)
 	}
-	err := r.overtake("", copyOfFolder("d/", "~0", "e/"), r.askedAgain)
-	if !errs.Is(err, errs.Unavailable) || !errs.From(err, "").Settled || r.describe().Head != uint64(1+overtakings) {
-		t.Fatalf("got %v and version %d, after %d other commits", err, r.describe().Head, overtakings)
+	if must(t, r.merge(branch, "")); r.describe().Files != 1 {
+		t.Fatalf("there are %d files", r.describe().Files)
 	}
 }

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -15,9 +14,8 @@ import (
 )
 
 // What a rollback or a copy names depends on when it applies. So it tells the log when the stores were asked, and is turned away
-// if it may have come to name other files. A small copy then simply asks again, a few times, and any other commit is spilled.
-// A write to a transaction, or from a ref that moves, has the stores
-// read all that it could name. Only a file that is younger still can overtake that, and the log then has the source's writers wait.
+// if it may have come to name other files. A commit is then spilled. A write to a transaction has the stores asked about all that
+// it could name. Only a file that is younger still can overtake that, and the log then has the source's writers wait.
 
 const (
 	// A write is refused once it has asked again so many times, or after lateReadingPatience if it has much to read.
@@ -37,32 +35,17 @@ type moment struct {
 
 func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 
-func isCopy(c *pb.Change) bool { return c.Change.GetCopy() != nil }
-
-func slides(c *pb.Change) bool { return namespace.Slide(c) > 0 }
-
-// maySpill is false of a commit whose spill might never end, since that is refused whenever a ref that it reads moves to other files.
-func maySpill(changes []*pb.Change) bool {
-	return !slices.ContainsFunc(changes, slides) && (!slices.ContainsFunc(changes, namespace.MayMove) || !slices.ContainsFunc(changes, isCopy))
-}
-
 // triesAgain reports whether a publish that its batch has not decided is to verify its sources again, for another.
 func (p *Publish) triesAgain() bool {
 	return p.room.member.result.GetOvertaken() && p.upload == nil && p.overtaken < maxTriedAgain
 }
 
-// followsHead reports whether other commits can change what a change takes.
-func (p *Publish) followsHead(c *pb.Change) bool {
-	return namespace.MayMove(c) || p.to.Transaction == "" && namespace.CopiesInPlace(c)
-}
-
-// noteHead takes the version at which the sources of some changes were looked up, for the question about them.
+// noteHead takes the version at which the sources of a commit's changes were looked up, for the question about them.
 func (p *Publish) noteHead(changes []*pb.Change, head uint64) {
-	moves := p.to.Transaction != "" && slices.ContainsFunc(changes, namespace.MayMove)
-	if p.to.Transaction == "" && slices.ContainsFunc(changes, isRestore) || moves || slices.ContainsFunc(changes, slides) {
+	if slices.ContainsFunc(changes, isRestore) {
 		p.asked.head = &head
 	}
-	if slices.ContainsFunc(changes, p.followsHead) {
+	if slices.ContainsFunc(changes, namespace.CopiesInPlace) {
 		p.asked.copiesHead = &head
 	}
 }
@@ -84,28 +67,21 @@ func (p *Publish) noteWrites(changes []*pb.Change) error {
 	return err
 }
 
-func (p *Publish) readHead() (uint64, error) {
-	answer, err := p.pl.namespaces.Ask(p.ctx, p.ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
-	return answer.GetDescription().GetHead(), err
-}
-
 // readLease is nil for a transaction that has ended. That is left to the log, which may have the request's answer.
 func (p *Publish) readLease() (*pb.Lease, error) {
 	result, err := p.pl.meta.Propose(p.ctx, p.ns, &pb.Command{Op: &pb.Command_Renew{Renew: &pb.Renew{Transaction: p.to.Transaction}}}, new(route.Doubt))
 	return result.GetLease(), p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 }
 
-// sendOvertaken makes the further attempts at a write that is not to be spilled.
+// sendOvertaken makes the further attempts at a write to a transaction.
 func (p *Publish) sendOvertaken(piece *pb.Commit, r *request) (*pb.Result, error) {
-	var deadline time.Time
+	if err := p.askAboutRestored(piece, r); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(lateReadingPatience)
 	for again := 1; ; again++ {
 		if again > maxAskedAgain {
 			p.unconfirmed = errOutrun()
-		} else if err := p.askAboutSources(piece, r, deadline); err != nil {
-			return nil, err
-		}
-		if again == 1 {
-			deadline = time.Now().Add(lateReadingPatience)
 		}
 		if p.unconfirmed == nil && piece.CopiesWritten != nil {
 			if err := p.askAboutBranch(piece, deadline); err != nil {
@@ -131,53 +107,20 @@ func errOutrun() *errs.Error {
 	return errs.New(errs.Unavailable, "other writes change its source faster than the stores can check that; nothing was applied")
 }
 
-// askAboutSources has the stores read all that a write could take from versions, unless that is younger than the head. With no deadline
-// an earlier attempt's reading serves too, and is named by the sources alone: else each attempt would begin anew, at its own head.
-func (p *Publish) askAboutSources(piece *pb.Commit, r *request, deadline time.Time) error {
-	if piece.CopiesHead != nil {
-		head, err := p.readHead()
-		if err != nil {
-			return err
+// askAboutRestored has the stores read all that a write's rollbacks could put back, be it as it should be or not.
+func (p *Publish) askAboutRestored(piece *pb.Commit, r *request) error {
+	sources := &pb.ListReferences{}
+	for _, c := range piece.Changes {
+		if change := c.Change; isRestore(c) {
+			from := &varvepb.Copy{From: change.Path, FromRef: change.GetRestore().FromRef}
+			sources.Changes = append(sources.Changes, &pb.Change{Change: &varvepb.Change{Recursive: change.Recursive, Op: &varvepb.Change_Copy{Copy: from}}})
 		}
-		p.asked.copiesHead = &head
 	}
-	sources, asked := p.couldName(piece.Changes)
-	sources.Of, sources.Transaction = pb.ListReferences_OF_ALL, p.to.Transaction // No first question has this name.
-	var err error
-	switch {
-	case len(asked.Changes) == 0:
-	case deadline.IsZero():
-		_, err = p.confirmAs(r, sources, asked, true)
-	case piece.CopiesHead != nil:
-		late := &pb.ListReferences{Changes: asked.Changes, BornSince: *piece.CopiesHead + 1}
-		err = p.confirmBy(deadline, asked, late)
+	if len(sources.Changes) == 0 {
+		return nil
 	}
-	piece.CopiesHead = p.asked.copiesHead
+	_, err := p.confirm(r, sources, true)
 	return err
-}
-
-// couldName returns the whole sources of some changes, and those together with the versions that they may slide to.
-func (p *Publish) couldName(changes []*pb.Change) (sources, all *pb.ListReferences) {
-	sources, all = &pb.ListReferences{}, &pb.ListReferences{}
-	for _, c := range changes {
-		change := c.Change
-		read := func(ref string, through uint64) {
-			from := &varvepb.Copy{From: change.Path, FromRef: ref}
-			if !isRestore(c) {
-				from.From = change.GetCopy().From
-			}
-			copied := &varvepb.Change{Recursive: change.Recursive, Op: &varvepb.Change_Copy{Copy: from}}
-			all.Changes = append(all.Changes, &pb.Change{Change: copied, ThroughVersion: through})
-		}
-		if isRestore(c) || p.followsHead(c) {
-			read(cmp.Or(change.GetRestore().GetFromRef(), change.GetCopy().GetFromRef()), 0)
-			sources.Changes = append(sources.Changes, all.Changes[len(all.Changes)-1])
-		}
-		if head := p.asked.copiesHead; slides(c) && head != nil && *head > 0 {
-			read(names.VersionRef(*head-min(namespace.Slide(c), *head)+1), *head)
-		}
-	}
-	return sources, all
 }
 
 // askAboutBranch has the stores read what a write copies within its branch. If that is much, they read what its sources have been given since they last did.

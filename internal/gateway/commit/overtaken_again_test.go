@@ -1,17 +1,10 @@
 package commit
 
 import (
-	"bytes"
-	"fmt"
-	"math"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/gateway/read"
-	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -77,74 +70,41 @@ func TestAnOvertakenRollbackAppliesOnceUnderItsIDAndItsKey(t *testing.T) {
 	r.wantFile("d/z", later)
 }
 
-// Each version is read at once, but all that ~150 could come to mean are in too many packs for that.
-func TestAWriteToABranchFromASlidingSourceEndsWhileTheHeadMoves(t *testing.T) {
+func TestALargeWriteToABranchKeepsTheVersionOfItsFirstAttemptWhileTheHeadMoves(t *testing.T) {
 	t.Parallel()
-	const back, attempts = 150, 50
-	r := newCopiesRig(t)
-	commit := func() { r.put(Destination{}, "z", random(wholeBlock)) }
-	for range back + 1 {
-		commit()
-	}
-	var copies []*varvepb.Change
-	for i := range 2000/back + 1 {
-		copies = append(copies, copyOf("z", fmt.Sprint("copy", i), false))
-		copies[i].GetCopy().FromRef = fmt.Sprint("~", back)
-	}
-	branch := r.beginRef("branch")
+	r, named := newCopiesRig(t), random(100)
+	r.manyPacks("d/")
+	r.put(Destination{}, "d/z", named)
 	r.readingPatience = time.Nanosecond
-	write := func(changes ...*varvepb.Change) (err error) {
-		options := &varvepb.CommitOptions{RequestId: r.mintForAttempts()}
-		for range attempts {
-			if _, err = r.overtakeAttempt(branch, options, commit, changes...); !errs.Is(err, errs.Overloaded) && !errs.Is(err, errs.Unavailable) {
-				break
-			}
-			r.readings.mu.Lock()
-			for _, reading := range r.readings.open {
-				<-reading.done
-			}
-			r.readings.mu.Unlock()
+	to, options := Destination{Transaction: r.beginRef("branch")}, &varvepb.CommitOptions{RequestId: r.mintForAttempts()}
+	r.eventually("the copy is acknowledged", func() bool {
+		_, err := r.publish(to, options, &pb.Change{Change: copyOfFolder("d/", "~0", "e/")}, nil)
+		if r.put(Destination{}, "d/z", random(100)); err != nil && !errs.From(err, "").InProgress {
+			t.Fatal(err)
 		}
-		return err
-	}
-	must(t, write(copies[0]))
-	must(t, write(copies...))
+		return err == nil
+	})
+	must(t, r.merge(to.Transaction, ""))
+	r.wantFile("e/z", named)
 }
 
-func TestASmallCommitFromASlidingSourceCountsBackFromItsOwnVersion(t *testing.T) {
+func TestAllTheSourcesOfOneCommitCountBackFromOneVersionAndItsKeyGoesByTheRefs(t *testing.T) {
 	t.Parallel()
-	r := newCopiesRig(t)
-	var written sync.Map
-	write := func() {
-		data := random(100)
-		outcome, err := r.publish(Destination{}, nil, &pb.Change{Change: putOf("z")}, upload.Whole{Reader: bytes.NewReader(data)})
-		if err != nil {
-			t.Error(err)
-		}
-		written.Store(outcome.GetVersion(), data)
+	r, first, second := newCopiesRig(t), random(100), random(100)
+	for _, data := range [][]byte{first, second, random(100)} {
+		r.put(Destination{}, "d/z", data)
 	}
-	change := copyOf("z", "copy", false)
-	change.GetCopy().FromRef = "~1"
-	for range 10 {
-		write()
-		write()
-		var writing sync.WaitGroup
-		var done atomic.Bool
-		outcome, err := r.overtakeAttempt("", &varvepb.CommitOptions{}, func() {
-			write()
-			writing.Go(func() {
-				for !done.Load() {
-					write()
-				}
-			})
-		}, change)
-		done.Store(true)
-		writing.Wait()
+	for range 2 {
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
 		must(t, err)
-		got, err := r.read("copy", read.Range{Length: math.MaxUint64})
-		must(t, err)
-		if want, _ := written.Load(outcome.Version - 2); !bytes.Equal(got, want.([]byte)) {
-			t.Fatalf("version %d has copied from ~1, and not got the file of version %d", outcome.Version, outcome.Version-2)
+		t.Cleanup(p.Close)
+		must(t, p.Add(copyOfFolder("d/", "~1", "one/"), nil))
+		r.put(Destination{}, "d/z", random(100))
+		must(t, p.Add(copyOfFolder("d/", "~2", "two/"), nil))
+		if outcome, err := p.Commit(&varvepb.CommitOptions{IdempotencyKey: "key"}); outcome.GetVersion() != 5 {
+			t.Fatalf("got %v, %v", outcome, err)
 		}
+		r.wantFile("one/z", second)
+		r.wantFile("two/z", first)
 	}
 }

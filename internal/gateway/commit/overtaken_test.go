@@ -16,7 +16,7 @@ import (
 
 // A rollback leaves alone a file that is as it should be, so the stores do not read that. It comes to name the file
 // when another commit overwrites it.
-func TestALargeRollbackReadsTheFilesThatItComesToPutBackWhileItWaits(t *testing.T) {
+func TestALargeRollbackReadsTheFilesThatItComesToPutOverTheOnlyBytesWhileItWaits(t *testing.T) {
 	t.Parallel()
 	for name, rots := range map[string]bool{"rotten": true, "sound": false} {
 		t.Run(name, func(t *testing.T) {
@@ -34,6 +34,7 @@ func TestALargeRollbackReadsTheFilesThatItComesToPutBackWhileItWaits(t *testing.
 			defer p.Close()
 			must(t, p.Add(restoreOf("d/", "v3"), nil))
 			must(t, p.spillPiece())
+			r.keepNoHistory()
 			r.put(Destination{}, "d/z", later)
 			must(t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(nil)}))
 			_, err = p.Commit(nil)
@@ -181,33 +182,5 @@ func TestRollbacksEndUnderSteadyWriters(t *testing.T) {
 				r.mustChange(branch, restoreOf("d/", fmt.Sprint("v", files)))
 			}
 		})
-	}
-}
-
-// With one more commit, ~1 is version 2 in the place of version 1.
-func TestASourceThatSlidesWithTheHeadIsNotPublishedUnread(t *testing.T) {
-	t.Parallel()
-	for _, branch := range []string{"", "branch"} {
-		for _, rots := range []bool{true, false} {
-			t.Run(fmt.Sprint(branch, rots), func(t *testing.T) {
-				t.Parallel()
-				r, old := newCopiesRig(t), random(wholeBlock)
-				r.put(Destination{}, "z", random(100))
-				r.put(Destination{}, "z", old)
-				if rots {
-					r.rotCopies(old[wholeBlock-100:])
-				}
-				if branch != "" {
-					r.beginRef(branch)
-				}
-				change := copyOf("z", "copy", false)
-				change.GetCopy().FromRef = "~1"
-				if err := r.overtake(branch, change, func() { r.put(Destination{}, "other", random(100)) }); !rots {
-					must(t, err)
-				} else if !errs.Is(err, errs.Damaged) && !errs.Is(err, errs.Unavailable) {
-					t.Fatalf("got %v for a copy of a rotten file", err)
-				}
-			})
-		}
 	}
 }

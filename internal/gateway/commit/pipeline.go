@@ -115,6 +115,9 @@ type Publish struct {
 
 	// lastSource is the ref that a source last gave, and what the log is given for it.
 	lastSource struct{ given, logged string }
+	// sourceVersions has what each date has named, and under "" the head. unresolved is set if one named nothing.
+	sourceVersions map[string]uint64
+	unresolved     *errs.Error
 
 	upload *upload.Upload // nil until the first put
 	spill  *bind.Held     // nil until it is needed
@@ -236,7 +239,7 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	w := admit.Write{Began: time.Now(), Namespace: p.ns, ID: options.GetRequestId()}
 	work := p.pl.limits.Commits.Begin(p.flow)
 	outcome, err := p.commit(options, &w)
-	if work.End(admit.Served(err)); errs.Is(err, errs.Overloaded) && errs.From(err, "").InProgress {
+	if work.End(admit.Served(err)); err != nil && errs.From(err, "").InProgress {
 		p.readings = nil // They are left for the next attempt.
 	}
 	return outcome, p.pl.records.NoteWrite(p.ctx, w, outcome, err)
@@ -278,7 +281,8 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 
 // small reports whether the publish may join a batch: it is a commit of a few files, none of whose bytes has left yet.
 func (p *Publish) small() bool {
-	return p.to.Transaction == "" && p.spill == nil && p.asked.head == nil && len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
+	return p.to.Transaction == "" && p.spill == nil && p.asked.head == nil && p.unresolved == nil &&
+		len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
 		!slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.Recursive }) &&
 		(p.upload == nil || !p.upload.Began() && p.upload.GatheredBytes() <= maxMemberBytes)
 }
@@ -319,8 +323,9 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 	}
 	if !spills {
 		piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
+		piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved)
 		result, err := p.send(piece, r)
-		if result.GetOvertaken() && (p.to.Transaction != "" || !maySpill(piece.Changes)) {
+		if result.GetOvertaken() && p.to.Transaction != "" {
 			result, err = p.sendOvertaken(piece, r)
 		}
 		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {

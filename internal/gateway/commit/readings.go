@@ -40,16 +40,31 @@ type reading struct {
 	began  time.Time
 	cancel context.CancelFunc
 	expiry *time.Timer
-	// asked is the first attempt's. A later one's own would say that nothing had overtaken it.
-	asked moment
+	// These are the first attempt's. A later one's own would say that nothing had overtaken it.
+	asked      moment
+	references *pb.ListReferences
 	// done is closed once these are set.
 	done        chan struct{}
 	unconfirmed *errs.Error
 	err         error
 }
 
-// joinReading begins one if there is none.
-func (pl *Pipeline) joinReading(request *request, name, asked *pb.ListReferences, at moment) (*reading, error) {
+// sourceRef returns where a copy or a rollback has its ref.
+func sourceRef(c *pb.Change) *string {
+	if from := c.Change.GetCopy(); from != nil {
+		return &from.FromRef
+	}
+	return &c.Change.GetRestore().FromRef
+}
+
+// joinReading begins one if there is none. It goes by the refs as they were given, since each attempt finds another head.
+func (pl *Pipeline) joinReading(request *request, asked *pb.ListReferences, inFull bool, at moment) (*reading, error) {
+	name := asked.CloneVT()
+	for _, c := range name.Changes {
+		if c.DatedRef != "" {
+			*sourceRef(c) = c.DatedRef
+		}
+	}
 	encoded, err := name.MarshalVT()
 	if err != nil {
 		return nil, err
@@ -64,11 +79,15 @@ func (pl *Pipeline) joinReading(request *request, name, asked *pb.ListReferences
 		return nil, errs.New(errs.Overloaded, "too many large writes are being checked; nothing was applied")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &reading{key: key, began: time.Now(), cancel: cancel, asked: at, done: make(chan struct{})}
+	r := &reading{key: key, began: time.Now(), cancel: cancel, asked: at, references: asked.CloneVT(), done: make(chan struct{})}
 	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
+	ask := pl.asker.Awaiting().Present
+	if inFull {
+		ask = pl.asker.Sound
+	}
 	go func() {
 		defer close(r.done)
-		if r.unconfirmed, r.err = pl.asker.Sound(ctx, request.ns, asked); ctx.Err() != nil {
+		if r.unconfirmed, r.err = ask(ctx, request.ns, r.references); ctx.Err() != nil {
 			r.err = errGivenUp()
 		}
 	}()
@@ -87,13 +106,18 @@ func (all *readings) end(r *reading) {
 	}
 }
 
-// awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
-func (p *Publish) awaitReading(r *request, name, asked *pb.ListReferences) error {
-	reading, err := p.pl.joinReading(r, name, asked, p.asked)
+// awaitReading has the stores read all of some references, or only look for them. A client that has sent bytes, or cannot ask again, is kept waiting.
+func (p *Publish) awaitReading(r *request, asked *pb.ListReferences, inFull bool) error {
+	reading, err := p.pl.joinReading(r, asked, inFull, p.asked)
 	if err != nil {
 		return err
 	}
 	p.readings = append(p.readings, reading)
+	for i, c := range asked.Changes {
+		if c.DatedRef != "" {
+			*sourceRef(c) = *sourceRef(reading.references.Changes[i])
+		}
+	}
 	for {
 		for _, each := range p.readings {
 			each.expiry.Reset(readingLife)

@@ -1,15 +1,21 @@
 package commit
 
 import (
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// resolveSource spares many changes from one date a check each. An idempotency key compares the date itself, since
-// it may be doubtful for one attempt and not for another.
+// resolveSource spares many changes from one ref a query each. An idempotency key compares the ref as it was given, since
+// another attempt may find another version under it.
 func (p *Publish) resolveSource(added *pb.Change, ref *string) error {
 	if given := *ref; given != p.lastSource.given {
 		if err := p.pl.namespaces.Resolve(p.ctx, p.ns, ref); err != nil {
+			return err
+		}
+		if err := p.fixSource(ref); err != nil {
 			return err
 		}
 		p.lastSource.given, p.lastSource.logged = given, *ref
@@ -17,5 +23,31 @@ func (p *Publish) resolveSource(added *pb.Change, ref *string) error {
 	if *ref = p.lastSource.logged; *ref != p.lastSource.given && names.IsMoving(p.lastSource.given) {
 		added.DatedRef = p.lastSource.given
 	}
+	return nil
+}
+
+// fixSource makes ~N or a date mean the version that it names as the request arrives. That is what its sender saw, and
+// no other commit can then change what the request takes.
+func (p *Publish) fixSource(ref *string) error {
+	if _, err := names.ParseRef(*ref); *ref == "" || !names.IsMoving(*ref) || err != nil {
+		return nil //nolint:nilerr // The check of the change says what is wrong with it.
+	}
+	base, _, _ := strings.Cut(*ref, "~")
+	version, known := p.sourceVersions[base]
+	if !known {
+		answer, err := p.pl.namespaces.Ask(p.ctx, p.ns, &pb.Query{Ref: base + "~0", Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
+		if base != "" && errs.Is(err, errs.NotFound) {
+			// The log says so too, unless it has an earlier answer to the request or its idempotency key.
+			p.unresolved = errs.New(errs.Unavailable, "%s named no version when it was asked for; nothing was applied", base)
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if p.sourceVersions == nil {
+			p.sourceVersions = map[string]uint64{}
+		}
+		version, p.sourceVersions[base] = answer.DatedVersion, answer.DatedVersion
+	}
+	*ref = names.VersionRef(version) + strings.TrimPrefix(*ref, base)
 	return nil
 }

@@ -14,34 +14,6 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func TestNoLargeCommitIsPublishedOnRotInItsLastFile(t *testing.T) {
-	t.Parallel()
-	r, data := newRig(t, &varvepb.Settings{Protection: new(block.Replicated)}, 0), random(wholeBlock)
-	r.put(Destination{}, "old/a", random(block.MaxBytes))
-	r.put(Destination{}, "old/z", data)
-	must(t, r.change("", copyOf("old/", "sound/", true)))
-	r.wantFile("sound/z", data)
-	ref, branch := r.beginRef(""), r.beginRef("branch")
-	must(t, r.change(ref, copyOf("sound/", "staged/", false)))
-	must(t, r.change(branch, copyOf("sound/", "merged/", false)))
-	r.rotCopies(data[wholeBlock-100:])
-	// Whichever comes first finds the rot, so each run tries them in another order.
-	for name, commit := range map[string]func() error{
-		"a move":             func() error { return r.change("", copyOf("sound/", "moved/", true)) },
-		"a rollback":         func() error { return r.change("", restoreOf("old/", "v2")) },
-		"a transaction":      func() error { return r.merge(ref, "") },
-		"a copy on a branch": func() error { return r.change(branch, copyOf("sound/", "late/", false)) },
-		"a merge":            func() error { return r.merge(branch, "ours") },
-	} {
-		if err := commit(); !errs.Is(err, errs.Damaged) || r.describe().Head != 3 {
-			t.Fatalf("%s got %v, and the head is %d", name, err, r.describe().Head)
-		}
-	}
-	r.put(Destination{}, "again", data)
-	must(t, r.merge(ref, ""))
-	r.wantFile("staged/z", data)
-}
-
 func TestALargeCopyOnABranchGoesOnBeingReadBetweenItsClientsAttempts(t *testing.T) {
 	t.Parallel()
 	r, data := newRig(t, &varvepb.Settings{Protection: new(block.Replicated)}, 0), random(wholeBlock)

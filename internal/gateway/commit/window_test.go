@@ -54,17 +54,6 @@ func (r *rig) wantSoundOrDamaged(path string, data []byte) (damaged bool) {
 	return damaged
 }
 
-func TestALargeCopyIsRefusedIfItsLastFileHasRottedUnseen(t *testing.T) {
-	t.Parallel()
-	r, data := newRig(t, &varvepb.Settings{Protection: new(block.Replicated)}, 0), random(wholeBlock)
-	r.put(Destination{}, "old/a", random(block.MaxBytes))
-	r.put(Destination{}, "old/z", data)
-	r.rotCopies(data[wholeBlock-100:])
-	if err := r.change("", copyOf("old/", "new/", false)); !errs.Is(err, errs.Damaged) || r.describe().Head != 2 {
-		t.Fatalf("got %v and version %d", err, r.describe().Head)
-	}
-}
-
 // The test is the gateway, whose proposal is held up after all the stores have vouched for its pack.
 func TestAnUploadThatIsLostAfterTheStoresLastAnswerReadsAsDamaged(t *testing.T) {
 	t.Parallel()

@@ -113,6 +113,9 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListReferences:
 		q.answer.References = q.listReferences(op.ListReferences)
 	case *pb.Query_Describe:
+		if asked.Ref != "" {
+			q.answer.DatedVersion = t.at
+		}
 		if op.Describe.GetOnlySettings() {
 			q.answer.Description = &varvepb.Namespace{Settings: q.header.Settings}
 		} else {

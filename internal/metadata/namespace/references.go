@@ -2,15 +2,14 @@ package namespace
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // maxPagePacks keeps a page of references to about a megabyte, and to one question for each store.
@@ -27,7 +26,7 @@ type referencePage struct {
 	// from and fromBlock are where the page begins, until it has got past there.
 	from      string
 	fromBlock uint32
-	bornSince uint64
+	atStake   bool
 }
 
 func (q query) listReferences(asked *pb.ListReferences) *pb.References {
@@ -68,7 +67,7 @@ func (q query) allPacks(from *blockpb.PackId) *pb.References {
 // packsOfFiles has nothing to say of a transaction that has ended, since a request to commit it is then decided
 // without its bytes. But a branch's name can come to life before a write to it is decided.
 func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
-	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), bornSince: asked.GetBornSince()}
+	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), atStake: asked.GetAtStake()}
 	base := treeAt(q.rows, q.header, q.header.Head)
 	if asked.GetTransaction() == "" {
 		page.addChanges(base, asked.GetChanges())
@@ -87,6 +86,7 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 		page.addChanges(base, asked.Changes)
 	case asked.Of == pb.ListReferences_OF_CHANGES:
 		page.addChanges(treeOf(q.rows, q.header, lease), asked.Changes)
+		page.Overwrites = slices.ContainsFunc(asked.Changes, func(c *pb.Change) bool { return q.overwrites(lease.Id, c.GetChange()) })
 	case asked.Of == pb.ListReferences_OF_OVERRIDDEN:
 		page.addOverridden(base, lease)
 	case asked.Of == pb.ListReferences_OF_TRANSACTION && len(t.GetJobs()) > 0:
@@ -118,10 +118,6 @@ func (p *referencePage) addEach(changes []*pb.Change, add func(*pb.Change)) {
 
 // addChange reads what a plan would.
 func (p *referencePage) addChange(base tree, c *pb.Change) {
-	if c.GetThroughVersion() != 0 && c.Change.GetCopy() != nil {
-		p.addVersions(c)
-		return
-	}
 	change, source := c.GetChange(), base
 	if ref := sourceRef(change); ref != "" {
 		version, err := resolve(p.rows, p.header, ref)
@@ -153,43 +149,18 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 	}
 }
 
-// addVersions takes every file that a copy's source has had in a range of versions. It goes by the files, since the versions may be millions.
-// A page begins at a path and a birth, which stay the same if the file dies meanwhile.
-func (p *referencePage) addVersions(c *pb.Change) {
-	first, _ := names.ParseRef(sourceRef(c.Change))
-	since := treeAt(p.rows, p.header, p.header.Head)
-	// The gateway has counted back from the last, and knows of no gap.
-	counted := versionsBack(p.header, c.ThroughVersion, c.ThroughVersion-min(c.ThroughVersion, first.Version))
-	since.at, since.withTombstones = min(counted, since.at), true
-	fromPath, digits, _ := strings.Cut(p.from, "\x00")
-	fromBirth, _ := strconv.ParseUint(digits, 10, 64)
-	addPath := func(path string) (room bool) {
-		born := fromBirth
-		at := func(birth uint64) string { return fmt.Sprint(path, "\x00", birth) }
-		if path != fromPath {
-			if born = 0; !p.add(at(0), nil) {
-				return false
-			}
-		}
-		for file := range since.lives(path, born) {
-			if file.Birth > c.ThroughVersion {
-				break
-			}
-			if !p.add(at(file.Birth), file) {
-				return false
-			}
-		}
-		return true
-	}
-	if !c.Change.GetRecursive() {
-		addPath(sourcePath(c.Change))
-		return
-	}
-	w := since.walk(sourcePath(c.Change), fromPath)
-	defer w.close()
-	for path := w.peek(); path != "" && addPath(path); path = w.peek() {
-		w.take(path)
-	}
+// overwrites reports whether a transaction has written anything where a change is to write.
+func (q query) overwrites(lease uint64, change *varvepb.Change) bool {
+	intents := q.rows.ScanPrefix(numberTextKey(tableIntents, lease, change.GetPath()))
+	defer intents.Close()
+	return intents.Valid() && (change.GetRecursive() || pathOf(intents, numberedBytes, 0) == change.GetPath())
+}
+
+// mayPassOver reports whether a file that a commit only names need not be listed. To read it would make no byte safer, as long
+// as the version before keeps what it replaces.
+func (p *referencePage) mayPassOver(path string) bool {
+	keepsHistory := p.header.Settings.GetKeepVersions() != 1 || p.header.Settings.GetKeepForMs() > 0
+	return p.atStake && (keepsHistory || treeAt(p.rows, p.header, p.header.Head).file(path) == nil)
 }
 
 // addIntents takes those whose paths have a prefix, or with `exact` the one at that path.
@@ -201,7 +172,7 @@ func (p *referencePage) addIntents(lease, writtenSince uint64, prefix string, ex
 		if !strings.HasPrefix(path, prefix) || exact && path != prefix {
 			return
 		}
-		if intents.Read(intent); intent.Written < writtenSince {
+		if intents.Read(intent); intent.Written < writtenSince || !intent.Uploaded && p.mayPassOver(path) {
 			intent.File = nil
 		}
 		if !p.add(path, intent.File) {
@@ -217,7 +188,7 @@ func (p *referencePage) addOverridden(head tree, lease *pb.Lease) {
 	}
 	s := step{rows: p.rows}
 	compare(head, treeAt(p.rows, p.header, lease.Transaction.Base), "", p.from, func(path string, now, then *pb.File) bool {
-		if then.GetBirth() == now.GetBirth() || !s.claimed(lease.Id, path) || s.intentAt(lease.Id, path) != nil {
+		if then.GetBirth() == now.GetBirth() || !s.claimed(lease.Id, path) || s.intentAt(lease.Id, path) != nil || p.mayPassOver(path) {
 			then = nil
 		}
 		return p.add(path, then)
@@ -231,14 +202,13 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 		first = int(p.fromBlock)
 	}
 	for i := first; p.hasRoom(path, i); i++ {
-		if i >= len(file.GetBlocks()) || file.Birth < p.bornSince {
+		if i >= len(file.GetBlocks()) {
 			return true
 		}
 		row := p.known.get(p.rows, file.Blocks[i].Sha256)
 		if row != nil && !p.known.unreadPack(nameOf(row.Pack)).examined {
 			p.known.unreadPack(nameOf(row.Pack)).examined = true
-			name, _, _ := strings.Cut(path, "\x00") // See addVersions.
-			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, name)
+			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, path)
 		}
 		if row != nil {
 			p.addRange(row.Pack, row.Offset, row.Offset+row.Size)

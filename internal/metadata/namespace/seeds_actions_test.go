@@ -51,7 +51,7 @@ func (s *sim) act() {
 		actions = append(actions, s.overtakeSome, s.overtakeSome, s.overtakeSome, s.repeatSome)
 	}
 	if s.watches() {
-		actions = append(actions, s.slideSpill, s.slideSpill, s.slideSpill, s.askAboutRange, s.askAboutRange)
+		actions = append(actions, s.slideSpill, s.slideSpill, s.slideSpill, s.askAboutVersion, s.askAboutVersion)
 	}
 	for range 40 + s.IntN(160) {
 		oneOf(s, actions...)()

@@ -136,25 +136,22 @@ func (s *sim) slideSpill() {
 	}
 }
 
-// askAboutRange wants every pack that a source has in the retained versions of a range, whatever has expired or is being folded.
-func (s *sim) askAboutRange() {
+// askAboutVersion wants every pack that a source has in a retained version, whatever has expired or is being folded.
+func (s *sim) askAboutVersion() {
 	s.endBatch()
-	last := s.Uint64N(s.newest() + 1)
-	first, source := s.Uint64N(last+1), oneOf(s, s.drawFolder(), s.drawPath(s.history[last].files))
-	asked := &pb.ListReferences{Changes: []*pb.Change{copyAt(names.VersionRef(first), source, "")}}
-	asked.Changes[0].ThroughVersion = last
+	version := s.Uint64N(s.newest() + 1)
+	source := oneOf(s, s.drawFolder(), s.drawPath(s.history[version].files))
+	asked := &pb.ListReferences{Changes: []*pb.Change{copyAt(names.VersionRef(version), source, "")}}
 	var got []*blockpb.Pack
 	for more := true; more; {
 		page := Answer(&s.batch.Reader, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}, s.nowMs).References
 		got, more, asked.From, asked.FromBlock = append(got, page.Packs...), page.More, page.From, page.FromBlock
 	}
-	for version := first; version <= last; version++ {
-		for path, file := range s.history[version].files {
-			for i := 0; i < len(file.blocks) && s.retained(version) && covers(source, path); i++ {
-				want := s.packHolding(file.blocks[i])
-				if !slices.ContainsFunc(got, func(pack *blockpb.Pack) bool { return samePack(pack.Id, want.Id) }) {
-					breakf("%q of version %d is not among the references of %q in versions %d to %d", path, version, source, first, last)
-				}
+	for path, file := range s.history[version].files {
+		for i := 0; i < len(file.blocks) && s.retained(version) && covers(source, path); i++ {
+			want := s.packHolding(file.blocks[i])
+			if !slices.ContainsFunc(got, func(pack *blockpb.Pack) bool { return samePack(pack.Id, want.Id) }) {
+				breakf("%q of version %d is not among the references of %q", path, version, source)
 			}
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
-	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -292,50 +291,6 @@ func TestAFolderIsNotCalledEmptyIfItsRefSlidesBehindTheSearch(t *testing.T) {
 			commit.SeekFrom = result.SeekFrom
 		}
 		b.wantCode(result.Error, code)
-	}
-}
-
-// Each write has a pack of its own, so there are several pages. The files die, and are folded, between them.
-func TestTheReferencesOfARangeOfVersionsAreAllItsFilesAndNoOthers(t *testing.T) {
-	for _, source := range []string{"d/", "d/0"} {
-		b := newRig(t)
-		b.reserve(&pb.Reserve{Lease: b.lease, NeedBytes: 1 << 30})
-		b.commit(thousandPuts("big/", "first")[:300]...)
-		b.commit(put("d/gone", "early"), put("d/stays", "early"))
-		b.commit(del("d/gone"))
-		for i := range 3 * maxPagePacks {
-			b.commit(put(fmt.Sprint("d/", i%2), fmt.Sprint(i)))
-		}
-		b.machine.pieceWork = 60
-		s := b.spill(copyAt("", "big/", "d/"))
-		for b.apply(s.commit).Error.GetInProgress() {
-			b.apply(advancing())
-		}
-		const first = 100
-		last, want, got := b.machine.header.Head, map[uint64]bool{}, map[uint64]bool{}
-		for version := uint64(first); version <= last; version++ {
-			for _, path := range []string{"d/0", "d/1", "d/stays", "d/299"} {
-				if answer := b.locate(names.VersionRef(version), path); answer.Error == nil && strings.HasPrefix(path, source) {
-					want[answer.Located.Places[0].Pack.Id.Number] = true
-				}
-			}
-		}
-		asked := &pb.ListReferences{Changes: []*pb.Change{copyAt(names.VersionRef(first), source, "")}}
-		asked.Changes[0].ThroughVersion = last
-		for more := true; more; {
-			page := b.ask(&pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}).References
-			for i, pack := range page.Packs {
-				if got[pack.Id.Number] = true; CheckKey(page.Paths[i]) != nil {
-					t.Fatalf("%q is no path", page.Paths[i])
-				}
-			}
-			more, asked.From, asked.FromBlock = page.More, page.From, page.FromBlock
-			b.commit(put("d/0", fmt.Sprint("later", b.serial)), del("d/stays"))
-			b.commit(put("d/stays", fmt.Sprint("later", b.serial)))
-		}
-		if !maps.Equal(got, want) {
-			t.Errorf("%s: got %d packs, want %d", source, len(got), len(want))
-		}
 	}
 }
 

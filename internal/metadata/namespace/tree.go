@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"iter"
 	"math"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
@@ -155,26 +154,6 @@ func (t tree) lastChange(path string) (*pb.File, uint64) {
 		return nil, 0
 	}
 	return nil, deathOf(dead.Key())
-}
-
-// lives yields, oldest first, the files of a path that had not died by this version, and were born at another or later.
-func (t tree) lives(path string, born uint64) iter.Seq[*pb.File] {
-	return func(yield func(*pb.File) bool) {
-		dead := t.rows.Scan(deadFileKey(path, max(t.at, born)+1), afterDeadFiles(path))
-		defer dead.Close()
-		for ; dead.Valid(); dead.Next() {
-			file := &pb.File{}
-			if dead.Read(file); file.Birth != tombstoneBirth && !yield(file) {
-				return
-			}
-		}
-		if file := (&pb.File{}); t.rows.Get(textKey(tableFiles, path), file) && file.Birth >= born && !yield(file) {
-			return
-		}
-		if intent, l := t.intent(path); intent.GetFile() != nil {
-			yield(l.file(intent))
-		}
-	}
 }
 
 // changesTo returns how many paths the commits up to a retained version have changed.

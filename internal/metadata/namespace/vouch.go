@@ -11,7 +11,7 @@ import (
 // A commit that waits in the log may outlast its gateway and its client, and what the stores said before it began to wait
 // grows old. So the log puts up to two questions, which its leader takes to the stores and answers with a Vouch (rule 3).
 //
-// The first is for a commit that is unread: are all its bytes sound? That may take hours, so it comes before the commit's turn,
+// The first is for a commit that is unread: are its packs there, and the bytes that it brings sound? That may take hours, so it comes before the commit's turn,
 // and holds up nobody. The second follows the turn and the check: are they still there?
 
 const shortQuestionMs = 1000

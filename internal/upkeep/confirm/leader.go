@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
@@ -117,32 +118,36 @@ func (l *Leader) answer(ctx context.Context, q host.Question) {
 
 func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.Question) (vouch *pb.Vouch, err error) {
 	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
-	intents, began := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction}, time.Now()
-	if intents.WrittenSince = q.LateSince; q.LateSince != 0 {
-		vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, intents)
-		return vouch, err
+	all := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction, WrittenSince: q.LateSince}
+	atStake := all.CloneVT()
+	if atStake.AtStake = true; q.LateSince != 0 {
+		vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, atStake)
+	} else {
+		vouch.Unconfirmed, err = l.readBack(ctx, ns, q, atStake)
 	}
-	read := l.lastRead(q)
-	if q.Unread || read == nil {
-		read = map[packKey]bool{}
-		if vouch.Unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, read); q.Ours && vouch.Unconfirmed == nil && err == nil {
-			vouch.Unconfirmed, err = l.asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction}, read)
-		}
-		if vouch.Unconfirmed != nil || err != nil || ctx.Err() != nil {
-			return vouch, err
-		}
-		if l.noteRead(q, read, time.Since(began)); q.Unread || time.Since(began) < retryPause {
-			return vouch, nil
-		}
+	if vouch.Unconfirmed == nil && err == nil {
+		vouch.Unconfirmed, err = l.asker.Present(ctx, ns, all)
 	}
-	// A file that was as it should be has not been read, and must be now if another commit has overwritten it since.
-	if q.Restores {
-		if vouch.Unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, maps.Clone(read)); vouch.Unconfirmed != nil || err != nil {
-			return vouch, err
-		}
-	}
-	vouch.Unconfirmed, err = l.asker.Present(ctx, ns, intents)
 	return vouch, err
+}
+
+// readBack has the stores read all that is at stake in a commit, unless they have just done so.
+func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.Question, intents *pb.ListReferences) (unconfirmed *errs.Error, err error) {
+	if read := l.lastRead(q); read != nil && !q.Unread {
+		if !q.Restores {
+			return nil, nil
+		}
+		// A file that was as it should be has not been read, and must be now if another commit has overwritten it since.
+		return l.asker.soundBeyond(ctx, ns, intents, maps.Clone(read))
+	}
+	began, read := time.Now(), map[packKey]bool{}
+	if unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, read); q.Ours && unconfirmed == nil && err == nil {
+		unconfirmed, err = l.asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction, AtStake: true}, read)
+	}
+	if unconfirmed == nil && err == nil && ctx.Err() == nil {
+		l.noteRead(q, read, time.Since(began))
+	}
+	return unconfirmed, err
 }
 
 // noteRead lets a read-back hold for as long as it took. Another would leave its own first bytes unread for just as long.
