@@ -81,18 +81,6 @@ func (s step) expectRows(batch *pb.Batch) {
 	}
 }
 
-// EachKeyRead visits the keys of the files and blocks that an entry's commits are likely to read. Each is valid until the next.
-// It needs no state, so any goroutine may call it ahead of time.
-func EachKeyRead(entry []byte, visit func(key []byte)) {
-	memory := scratches.Get().(*scratch)
-	defer memory.giveBack()
-	command := &memory.decoded.read(&memory.arena, entry).command
-	memory.eachKeyRead(command.GetCommit(), visit)
-	for _, member := range command.GetBatch().GetCommands() {
-		memory.eachKeyRead(member.GetCommit(), visit)
-	}
-}
-
 func (s *scratch) eachKeyRead(commit *pb.Commit, visit func(key []byte)) {
 	for _, c := range commit.GetChanges() {
 		for _, path := range [...]string{c.GetChange().GetPath(), c.GetChange().GetCopy().GetFrom()} {

@@ -2,7 +2,6 @@ package tables
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -80,11 +79,7 @@ func TestFilterSparesPebbleAbsentKeysAndRowsThatDieYoung(t *testing.T) {
 }
 
 func TestRowsThatDieYoungAreDurableButNeverReachPebblesRows(t *testing.T) {
-	// Pebble pools channels, which may not pass into a bubble or out of it. Two collections empty a pool.
-	emptyPools := func() { runtime.GC(); runtime.GC() }
-	emptyPools()
-	defer emptyPools()
-	synctest.Test(t, func(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T) {
 		fs := disktest.New()
 		db := open(t, Options{FS: fs, MemoryBytes: 8 << 20})
 		const life, seconds = 20, 200

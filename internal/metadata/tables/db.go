@@ -57,6 +57,7 @@ type DB struct {
 	groups      sync.Map  // ID → *group
 	scratch     sync.Pool // of *scratch
 	memory      memory
+	ahead       readAhead
 	filterBytes atomic.Int64
 	warming     atomic.Bool // some group's tables are being loaded, or its filter built
 

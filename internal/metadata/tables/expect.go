@@ -14,11 +14,15 @@ type expected struct {
 }
 
 // Expect says that a batch is about to read a key, and changes nothing but how long that takes. A lookup is mostly a wait
-// for the processor's cache, and the next Get waits for all the expected keys at once.
+// for the processor's cache, or for the disk, and the batch then waits for all the expected keys at once.
 func (r *Reader) Expect(key []byte) {
-	if r.own != nil {
-		r.own.expected.add(r.forest, key)
+	if r.own == nil {
+		return
 	}
+	if r.forest.partial > 0 && r.db.ahead.worthwhile() {
+		r.readAhead(key)
+	}
+	r.own.expected.add(r.forest, key)
 }
 
 // fetchWritten does the same for the keys that a batch is about to commit, before it takes the lock.

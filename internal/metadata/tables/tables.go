@@ -204,18 +204,22 @@ func (r *Reader) Value(key []byte) (encoded []byte, found bool) {
 
 // inMemory reports whether memory settles what a key has, and if so returns its value, which is empty if it has none.
 func (r *Reader) inMemory(key []byte) (value []byte, settled bool) {
-	table := tableOf(key)
 	if own := r.own; own != nil {
 		if own.expected.count > 0 {
 			own.expected.fetch(r.forest)
 		}
-		if found := own.forest.tree(table).root.find(key); found != nil {
+		if found := own.forest.tree(tableOf(key)).root.find(key); found != nil {
 			return found.value(), true
 		} else if own.cleared.around(key) != nil {
 			return nil, true
 		}
 	}
-	t := r.forest.tree(table)
+	return r.inGroup(key)
+}
+
+// inGroup is inMemory without a batch's own writes.
+func (r *Reader) inGroup(key []byte) (value []byte, settled bool) {
+	t := r.forest.tree(tableOf(key))
 	if found := t.root.find(key); found != nil {
 		return found.value(), true
 	}
@@ -245,17 +249,15 @@ func (r *Reader) inPebble(key []byte) (value []byte, found bool) {
 	return value, err == nil
 }
 
-// latest is a batch's lookup in Pebble. It stops at the first level that has the key, where an iterator would open all of them.
+// latest is a batch's lookup in Pebble.
 func (r *Reader) latest(key []byte) (value []byte, found bool) {
-	r.reads++
-	value, held, err := r.db.pebble.Get(r.prefixed(key))
-	if errors.Is(err, pebble.ErrNotFound) {
+	var err error
+	r.own.read, found, err = r.db.lookUp(r.prefixed(key), r.own.read[:0])
+	r.Fail(err)
+	if r.reads++; !found {
 		r.misses++
-	} else if r.Fail(err); err == nil {
-		r.own.read = append(r.own.read[:0], value...)
-		r.Fail(held.Close())
 	}
-	return r.own.read, err == nil
+	return r.own.read, found
 }
 
 // maxCopyBytes leaves out rows that cost more to decode than to find, and maxCopiesBytes most of what an audit reads.
