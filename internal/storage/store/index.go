@@ -183,6 +183,9 @@ func (x *index) options() *pebble.Options {
 			BackgroundError: x.backgroundError,
 		},
 	}
+	// Each flush has rows all over the index, so each compaction rewrites all of it, and every file has many tombstones. Most
+	// lookups end in the recent rows, and do not feel a deeper level 0.
+	o.L0CompactionThreshold, o.Experimental.TombstoneDenseCompactionThreshold = 16, 0.7
 	// Every put looks for a name that is not there.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Compression would shrink the index, which is small beside the shards; neither gain nor cost was measured here (journal

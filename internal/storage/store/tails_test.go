@@ -88,3 +88,24 @@ func TestALongQuestionSeesRowsThatHaveLeftMemoryMeanwhile(t *testing.T) {
 		t.Fatalf("the shard is not found (%v)", err)
 	}
 }
+
+func TestABusyStoreUsesANearlyDeadSegmentAgainThoughItMayWasteMore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newFaultFS())
+	var first []int
+	for serial := 0; serial == 0 || r.segmentOf(serial-1) == r.segmentOf(0); serial++ {
+		must(t, r.put(serial, small))
+		first = append(first, serial)
+	}
+	r.erase(first[1 : len(first)-1]...)
+	for range 2 {
+		_, err := r.store.tidier.step(t.Context(), false)
+		must(t, err)
+	}
+	r.store.appender.inTurn(func(ends *tails) {
+		if len(ends.recycled) != 1 {
+			t.Errorf("%d segments wait to be used again", len(ends.recycled))
+		}
+	})
+	must(t, r.read(0, small))
+}

@@ -21,6 +21,9 @@ const (
 	// seconds of each other, and a segment that is rewritten in the middle of that is mostly copied in vain.
 	recentTicks    = 32
 	maxRecentBytes = 512 << 20
+	// A segment of which under one part in nearlyDeadParts is live waits for no allowance. To copy that little costs less than
+	// a new file does, which this one can then replace.
+	nearlyDeadParts = 8
 )
 
 // allowance is how much waste the log may hold: one part in `parts` of its live bytes, and some slack.
@@ -137,14 +140,14 @@ func (t *tidier) step(ctx context.Context, quiet bool) (more bool, err error) {
 		return false, err
 	}
 	worst, over := t.choose(t.allow(quiet, pressed), quiet || pressed)
-	if !over {
+	now := time.Now()
+	if over {
+		t.behindSince.CompareAndSwap(nil, &now)
+	} else {
 		t.behindSince.Store(nil)
 		t.disk.keepSpare(t.disk.spareWanted())
-		return false, nil
 	}
-	now := time.Now()
-	t.behindSince.CompareAndSwap(nil, &now)
-	if worst.id == 0 {
+	if worst.id == 0 || !over && (quiet || worst.fileBytes < minSegmentBytes || worst.liveBytes > worst.fileBytes/nearlyDeadParts) {
 		return false, nil
 	}
 	if worst.liveBytes > t.disk.availableBytes() {
