@@ -23,7 +23,7 @@ func (n *node) tuneRuntime() {
 	}
 	// The ballast comes first: memory that the heap has had before is cleared, and so touched.
 	n.ballast = make([]byte, ballastBytes)
-	tuneKernel()
+	tuneKernel(n.memoryLimitBytes())
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(n.memoryLimitBytes() + ballastBytes)
 	}

@@ -14,18 +14,22 @@ import (
 
 const (
 	timerSlack = 500 * time.Microsecond
-	// The heap has huge pages up to about the size of a busy node's. It is grown in steps that no kernel would refuse.
-	hugeHeapBytes, hugeStepBytes = 1536 << 20, 64 << 20
+	// The heap is grown for its huge pages in steps that no kernel would refuse.
+	hugeStepBytes = 64 << 20
 	// The table of open files has room for so many from the start. That takes 128 KiB.
 	expectedFiles = 16 << 10
 )
 
-// tuneKernel is for the process, in which a node may live several lives.
-var tuneKernel = sync.OnceFunc(func() {
-	slackenTimers()
-	preferHugePages()
-	growFileTable()
-})
+// kernelTuning is for the process, in which a node may live several lives.
+var kernelTuning sync.Once
+
+func tuneKernel(heapBytes int64) {
+	kernelTuning.Do(func() {
+		slackenTimers()
+		preferHugePages(heapBytes)
+		growFileTable()
+	})
+}
 
 // growFileTable doubles it while nothing waits. Each time that the kernel has to, all of the process's opens and accepts stop for 25 ms.
 func growFileTable() {
@@ -54,13 +58,13 @@ func slackenTimers() {
 // preferHugePages asks for them where the kernel gives them only on request, since rows and buffers are spread over far
 // more small pages than the processor can remember. Go never asks, and the advice holds only for addresses that the heap
 // has already, so the heap is grown once. None of that memory is touched.
-func preferHugePages() {
+func preferHugePages(heapBytes int64) {
 	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	if !strings.Contains(string(mode), "[madvise]") || strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	steps := make([][]byte, hugeHeapBytes/hugeStepBytes)
+	steps := make([][]byte, heapBytes/hugeStepBytes)
 	for i := range steps {
 		steps[i] = make([]byte, hugeStepBytes)
 		_ = syscall.Madvise(steps[i], syscall.MADV_HUGEPAGE) // Likewise.

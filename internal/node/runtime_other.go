@@ -2,7 +2,7 @@
 
 package node
 
-func tuneKernel() {}
+func tuneKernel(int64) {}
 
 // maxFiles is the least that Go leaves a process on the other systems.
 func maxFiles() uint64 { return 10240 }

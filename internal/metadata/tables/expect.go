@@ -1,7 +1,5 @@
 package tables
 
-import "sync/atomic"
-
 // The processor can wait for about fetchKeys misses of its cache at once.
 const fetchKeys, cacheLineBytes = 32, 64
 
@@ -9,8 +7,9 @@ const fetchKeys, cacheLineBytes = 32, 64
 type expected struct {
 	count int
 	keys  [fetchKeys][]byte
-	// sum has the compiler keep the loads of records.
-	sum byte
+	// These have the compiler keep loads whose only use is to fill the cache.
+	sum   uint64
+	child *node
 }
 
 // Expect says that a batch is about to read a key, and changes nothing but how long that takes. A lookup is mostly a wait
@@ -52,7 +51,7 @@ func (x *expected) fetch(f *forest) {
 	}
 	for len(nodes) > 0 {
 		for _, n := range nodes {
-			n.touchSlots()
+			x.sum += n.touch()
 		}
 		x.touchRecords(nodes)
 		// The keys that have not reached a leaf move to the front.
@@ -69,25 +68,29 @@ func (x *expected) fetch(f *forest) {
 	x.count = 0
 }
 
-// touchSlots begins to bring a node into the processor's cache. The loads are atomic only so that the compiler keeps them.
-func (n *node) touchSlots() {
-	atomic.LoadInt32(&n.rows)
-	for i := 0; i < fanout; i += slotsPerLine {
-		atomic.LoadUint64(&n.slots[i])
-	}
+// touch reads each line of a node.
+func (n *node) touch() uint64 {
+	s := &n.slots
+	return uint64(len(n.data)) + uint64(n.rows) + s[0] + s[8] + s[16] + s[24] + s[32] + s[40] + s[48] + s[56]
 }
 
-// touchRecords does so for the first records that each search will compare. The loads have a loop of their own, to overlap.
+// touchRecords reads what each search will need next. The loads have a loop of their own, in which they overlap.
 func (x *expected) touchRecords(nodes []*node) {
-	const mostEach = 7
-	records := make([]record, 0, 2*fetchKeys)
+	var lows, highs [fetchKeys]uint8
 	for i, n := range nodes {
 		low, high := n.candidates(x.keys[i])
-		for step, at := 1+(high-low)/(mostEach+1), low+(high-low)/(mostEach+1); at < high && len(records) < cap(records); at += step {
-			records = append(records, n.record(at))
+		lows[i], highs[i] = uint8(low), uint8(high)
+	}
+	sum := byte(0)
+	for i, n := range nodes {
+		if n.children != nil {
+			x.child = n.children[lows[i]%fanout]
+		}
+		for _, slot := range n.slots[lows[i]:highs[i]] {
+			if at := int(slot & placeMask); at < len(n.data) {
+				sum += n.data[at] + n.data[min(at+cacheLineBytes-1, len(n.data)-1)]
+			}
 		}
 	}
-	for _, r := range records {
-		x.sum += r[0] + r[min(len(r)-1, cacheLineBytes)]
-	}
+	x.sum, x.child = x.sum+uint64(sum), nil
 }
