@@ -16,6 +16,8 @@ const (
 	maxHedges  = 2
 	// processingPatience is for a gateway that has said that it is waiting for others. It may yet be cut off from them.
 	processingPatience = 250 * time.Millisecond
+	// busyPatience is for a gateway that has said, within as long, that it has a queue. Its admission holds nothing for longer.
+	busyPatience = 1500 * time.Millisecond
 )
 
 // pace is how long a client's brief attempts take, and whether it may hedge another.
@@ -23,15 +25,31 @@ type pace struct {
 	mu      sync.Mutex
 	typical time.Duration
 	debt    int
+	busyAt  time.Time
 }
 
 func (p *pace) delay(least time.Duration) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !p.busyAt.IsZero() && time.Since(p.busyAt) < busyPatience {
+		return max(least, busyPatience, 5*p.typical/2)
+	}
 	if p.typical == 0 {
 		return firstHedgeFactor * least
 	}
 	return max(least, 5*p.typical/2)
+}
+
+func (p *pace) hearBusy() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.busyAt = time.Now()
+}
+
+func (p *pace) busySince(t time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.busyAt.Before(t)
 }
 
 func (p *pace) note(took time.Duration) {
@@ -122,6 +140,9 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 // awaitHedge reports whether an attempt that is late by `delay` is to be hedged, and waits until then. A client that
 // has used up its hedges still goes round a gateway that says nothing at all.
 func (c *Client) awaitHedge(first *watchdog, delay time.Duration) bool {
+	if first.processing.Load() && c.pace.busySince(time.Now().Add(-delay)) {
+		return sleep(first.context(), busyPatience-delay) && c.pace.spend()
+	}
 	if !first.processing.Load() && c.pace.spend() {
 		return true
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"strings"
 	"sync"
@@ -29,9 +30,11 @@ type site struct {
 	unreachable []string
 	// processing has a late gateway say so, if it is asked to.
 	processing bool
-	asked      map[string]int
-	probed     map[string]int
-	bodies     [][]byte
+	// busy has it say so in every reply.
+	busy   bool
+	asked  map[string]int
+	probed map[string]int
+	bodies [][]byte
 }
 
 func newSite(named string) *site {
@@ -49,8 +52,11 @@ func (s *site) RoundTrip(r *http.Request) (*http.Response, error) {
 	host, w := r.URL.Host, httptest.NewRecorder()
 	delay, refusal, unreachable := 10*time.Millisecond+s.delays[host], s.refusals[host], slices.Contains(s.unreachable, host)
 	w.Header().Set(varvepb.HeaderGateways, s.named)
+	if s.busy {
+		w.Header().Set(varvepb.HeaderBusy, "1")
+	}
 	if s.processing && r.Header.Get("Prefer") == varvepb.PreferProcessing {
-		_ = httptrace.ContextClientTrace(r.Context()).Got1xxResponse(http.StatusProcessing, nil)
+		_ = httptrace.ContextClientTrace(r.Context()).Got1xxResponse(http.StatusProcessing, textproto.MIMEHeader(w.Header()))
 	}
 	if r.Method == http.MethodHead {
 		s.probed[host]++

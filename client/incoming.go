@@ -29,8 +29,8 @@ type head struct {
 	// length is negative if it is not known.
 	length int64
 
-	contentType, contentRange, etag, modified           string
-	at, version, metadata, gateways, namespace, cluster string
+	contentType, contentRange, etag, modified                 string
+	at, version, metadata, gateways, namespace, cluster, busy string
 	// namesGateways is set even if it names none.
 	namesGateways bool
 }
@@ -56,6 +56,8 @@ func (h *head) place(name string) *string {
 		return &h.gateways
 	case varvepb.HeaderNamespace:
 		return &h.namespace
+	case varvepb.HeaderBusy:
+		return &h.busy
 	case varvepb.HeaderCluster:
 		return &h.cluster
 	}

@@ -51,7 +51,18 @@ func (w *watchdog) ask(m *message) (*incoming, error) {
 	if m.fields.addUsual(w.parent, m.method); w.asksProcessing {
 		m.fields.add("Prefer", varvepb.PreferProcessing)
 	}
-	return w.send(m)
+	a, err := w.send(m)
+	if err == nil && a.busy != "" {
+		w.client.pace.hearBusy()
+	}
+	return a, err
+}
+
+func (w *watchdog) hearInterim(header http.Header) {
+	if header[varvepb.HeaderBusy] != nil {
+		w.client.pace.hearBusy()
+	}
+	w.processing.Store(true)
 }
 
 // send takes the client's own pool if that can carry the message, and else its transport.
@@ -79,7 +90,7 @@ func (w *watchdog) roundTrip(m *message) (*incoming, error) {
 	trace := &httptrace.ClientTrace{
 		GetConn:        func(string) { w.unsent.Store(true) },
 		GotConn:        func(httptrace.GotConnInfo) { w.unsent.Store(false) },
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { w.processing.Store(true); return nil },
+		Got1xxResponse: func(_ int, h textproto.MIMEHeader) error { w.hearInterim(http.Header(h)); return nil },
 	}
 	var body io.Reader
 	if m.method == http.MethodPost {

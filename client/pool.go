@@ -79,7 +79,7 @@ func (a *incoming) readHead(method string) error {
 			a.head, b.framed, b.ended, b.last = headOf(response), response.Body, response.Body == http.NoBody, response.Close
 			return nil
 		}
-		b.watchdog.processing.Store(true)
+		b.watchdog.hearInterim(response.Header)
 	}
 }
 

@@ -48,3 +48,21 @@ func TestABriefSlownessSendsNothingElsewhere(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayThatHasAQueueIsNotHedgedUntilItsAnswerIsLongOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite("g1:1 +g5:1")
+		c := s.client(t, Config{})
+		s.change(func() {
+			s.processing, s.busy, s.delays["g1:1"], s.delays["g5:1"] = true, true, time.Second, time.Second
+		})
+		if asked, _ := s.publish(t, c, 30); len(s.bodies) != 30 {
+			t.Fatalf("it asked %v", asked)
+		}
+		s.change(func() { s.delays["g1:1"], s.delays["g5:1"] = time.Hour, 0 })
+		c.pace.typical = 10 * time.Millisecond
+		if _, slowest := s.publish(t, c, 2); slowest != busyPatience+10*time.Millisecond {
+			t.Fatalf("a gateway that paused cost %v", slowest)
+		}
+	})
+}

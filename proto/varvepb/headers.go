@@ -34,5 +34,8 @@ const HeaderCluster = "Varve-Cluster"
 // that it read. A request may list some, with spaces between, and is not_found if it meets another under such a name.
 const HeaderNamespace = "Varve-Namespace"
 
+// HeaderBusy is in the replies of a gateway whose answers are late, and keep coming. A second attempt elsewhere would only add to the queue.
+const HeaderBusy = "Varve-Busy"
+
 // PreferProcessing, as a request's Prefer header, asks for an interim reply of status 102 if the answer is late.
 const PreferProcessing = "processing"

@@ -150,7 +150,7 @@ func (c *conn) announce() (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.announces {
-		if err = c.send(appendInterim(nil, http.StatusProcessing)); err != nil {
+		if err = c.send(c.server.interim(http.StatusProcessing)); err != nil {
 			_ = c.Close() // No reply may follow half a line.
 		}
 	}
@@ -215,8 +215,12 @@ func (c *conn) answer(r *request) (whole bool) {
 		r.body.release()
 	}
 	c.setAnnounces(wantsProcessing(&r.Request))
+	began := c.server.clock()
 	r.reply.conn = c
 	c.server.handler.ServeHTTP(&r.reply, &r.Request)
+	if now := c.server.clock(); now-began >= lateAfter && r.reply.status < http.StatusInternalServerError {
+		c.server.lateness.note(now)
+	}
 	whole = r.reply.finish()
 	r.body.release()
 	r.exchange.reset()

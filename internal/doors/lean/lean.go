@@ -30,6 +30,7 @@ type Server struct {
 	returns     *returns
 	started     time.Time
 	exchanges   sync.Pool // of *exchange
+	lateness    lateness
 	date        atomic.Pointer[date]
 
 	mu       sync.Mutex

@@ -24,6 +24,7 @@ const (
 type reply struct {
 	conn   *conn
 	header http.Header
+	status int
 	// held is nil until the header has been written.
 	held []byte
 	// leftBytes are still owed of the Content-Length. Without one it is negative, and the connection's end is the body's.
@@ -46,7 +47,9 @@ func (s *Server) dateLine() string {
 	return last.line
 }
 
-func appendInterim(to []byte, status int) []byte { return append(appendStatus(to, status), "\r\n"...) }
+func (s *Server) interim(status int) []byte {
+	return append(s.appendBusy(appendStatus(nil, status)), "\r\n"...)
+}
 
 // appendFields writes what Header.Write would, without its pool and its replacer.
 func appendFields(to []byte, header http.Header) []byte {
@@ -78,16 +81,17 @@ func (w *reply) WriteHeader(status int) {
 	case w.held != nil:
 		return
 	case status < http.StatusOK:
-		w.send(appendInterim(nil, status))
+		w.send(w.conn.server.interim(status))
 		return
 	}
 	var err error
+	w.status = status
 	if w.leftBytes, err = strconv.ParseInt(w.header.Get("Content-Length"), 10, 64); err != nil {
 		w.leftBytes = -1
 		w.header.Set("Connection", "close")
 	}
 	w.held = appendFields(appendStatus(recycle.Get(heldBytes)[:0], status), w.header)
-	w.held = append(append(w.held, w.conn.server.dateLine()...), endOfHead...)
+	w.held = append(append(w.conn.server.appendBusy(w.held), w.conn.server.dateLine()...), endOfHead...)
 }
 
 func (w *reply) Write(data []byte) (int, error) {
