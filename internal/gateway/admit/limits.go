@@ -30,7 +30,7 @@ const (
 
 // Limits are the queues and the memory that all of a gateway's requests share.
 type Limits struct {
-	Commits, Reads *admission.Limiter
+	commits, reads *admission.Limiter
 
 	// A request takes these in this order and never the reverse, so requests cannot deadlock.
 	Changes *admission.Shares
@@ -59,9 +59,9 @@ func NewLimits(memoryBytes int64, queueDelay time.Duration) *Limits {
 	fillingBytes := 9 * part
 	queueDelay = cmp.Or(queueDelay, DefaultQueueDelay)
 	return &Limits{
-		Commits: admission.NewLimiter("commits", queueDelay),
+		commits: admission.NewLimiter("commits", queueDelay),
 		// Reads wait longer than commits, so that where both queue it is the commits that give way.
-		Reads:            admission.NewLimiter("reads", queueDelay*3/2),
+		reads:            admission.NewLimiter("reads", queueDelay*3/2),
 		Changes:          admission.NewShares("changes", part),
 		SmallUploads:     admission.NewShares("small publishes", 2*part),
 		LargeUploads:     admission.NewShares("uploads", 2*part),
@@ -92,8 +92,8 @@ func (l *Limits) Borrow(ctx context.Context, from *block.Buffers, n int) ([]byte
 // Refusals counts the requests that this gateway has turned away, by reason.
 func (l *Limits) Refusals() map[string]uint64 {
 	return map[string]uint64{
-		"commit_queue": l.Commits.Refused(),
-		"read_queue":   l.Reads.Refused(),
+		"commit_queue": l.commits.Refused(),
+		"read_queue":   l.reads.Refused(),
 		"memory":       l.Changes.Refused() + l.SmallUploads.Refused() + l.LargeUploads.Refused() + l.Fetched.Refused() + l.Refused.Buffers.Load(),
 		"staging":      l.Refused.Staging.Load(),
 		"stalled":      l.Refused.Stalled.Load(),

@@ -32,7 +32,7 @@ func (p *Publish) makeRoom(bytes int64) error {
 			return err
 		}
 	}
-	if err := p.pl.limits.Changes.Take(p.ctx, p.flow, bytes, 0); err != nil {
+	if err := p.pl.limits.Changes.Take(p.ctx, p.ticket.Flow, bytes, 0); err != nil {
 		return err
 	}
 	p.changeBytes += bytes

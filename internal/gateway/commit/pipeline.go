@@ -47,7 +47,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -95,7 +94,7 @@ type Publish struct {
 	ctx       context.Context
 	uploading context.Context
 	ns        *clusterpb.Namespace
-	flow      admission.Flow
+	ticket    admit.Ticket
 	to        Destination
 	mostBytes int64
 
@@ -151,11 +150,11 @@ func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) 
 	if err != nil {
 		return nil, err
 	}
-	flow := admit.FlowOf(ctx, ns)
-	if err := pl.limits.Commits.Check(flow); err != nil {
+	ticket, err := pl.limits.Admit(admit.FlowOf(ctx, ns), admit.Commit)
+	if err != nil {
 		return nil, err
 	}
-	p := &Publish{pl: pl, ctx: ctx, uploading: ctx, ns: ns, flow: flow, to: to, mostBytes: mostBytes, leave: func() {}}
+	p := &Publish{pl: pl, ctx: ctx, uploading: ctx, ns: ns, ticket: ticket, to: to, mostBytes: mostBytes, leave: func() {}}
 	if p.changes = p.room.list[:0]; to.Transaction != "" {
 		// No more bytes are taken for a transaction that has ended.
 		uploading, refuse := context.WithCancelCause(ctx)
@@ -237,9 +236,9 @@ func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error
 // Commit has the namespace's log decide. It ends stage 2, by verifying what the publish reuses, and runs the other three.
 func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
 	w := admit.Write{Began: time.Now(), Namespace: p.ns, ID: options.GetRequestId()}
-	work := p.pl.limits.Commits.Begin(p.flow)
+	turn := p.ticket.Await()
 	outcome, err := p.commit(options, &w)
-	if work.End(admit.Served(err)); err != nil && errs.From(err, "").InProgress {
+	if turn.End(err); err != nil && errs.From(err, "").InProgress {
 		p.readings = nil // They are left for the next attempt.
 	}
 	return outcome, p.pl.records.NoteWrite(p.ctx, w, outcome, err)
@@ -256,7 +255,7 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != namespace.NonceBytes {
 		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", namespace.NonceBytes)
 	}
-	w.ID, options = r.id, logIn(&p.room.member.options, p.flow.Key, options)
+	w.ID, options = r.id, logIn(&p.room.member.options, p.ticket.Flow.Key, options)
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
 	for {
 		unread, err := p.confirmPiece(r, spills)
@@ -353,7 +352,7 @@ func (p *Publish) takePiece() (piece *pb.Commit, err error) {
 		piece.Packs, err = p.upload.Flush()
 		p.fresh = p.upload.Fresh()
 	}
-	p.pl.limits.Changes.Give(p.flow, p.changeBytes)
+	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
 	p.changes, p.blocks, p.changeBytes, p.unconfirmed = nil, 0, 0, nil
 	return piece, err
 }
@@ -432,5 +431,5 @@ func (p *Publish) Close() {
 		p.pl.readings.end(r)
 	}
 	p.leave()
-	p.pl.limits.Changes.Give(p.flow, p.changeBytes)
+	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
 }

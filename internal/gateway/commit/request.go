@@ -106,12 +106,13 @@ func (pl *Pipeline) decide(ctx context.Context, name string, command *pb.Command
 }
 
 func (pl *Pipeline) decideIn(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command) (*varvepb.Outcome, error) {
-	// What ends a doubt or a transaction is never refused, since it leaves less to do.
-	flow := admit.FlowOf(ctx, ns)
-	if command.GetSettle() == nil && command.GetCommitTransaction() == nil {
-		if err := pl.limits.Commits.Check(flow); err != nil {
-			return nil, err
-		}
+	kind := admit.Commit
+	if command.GetSettle() != nil || command.GetCommitTransaction() != nil {
+		kind = admit.Ending
+	}
+	ticket, err := pl.limits.Admit(admit.FlowOf(ctx, ns), kind)
+	if err != nil {
+		return nil, err
 	}
 	r, err := pl.newRequest(ctx, ns, command.Request)
 	if err != nil {
@@ -123,10 +124,10 @@ func (pl *Pipeline) decideIn(ctx context.Context, ns *clusterpb.Namespace, comma
 			return nil, pl.records.NoteWrite(ctx, w, nil, err)
 		}
 	}
-	work := pl.limits.Commits.Begin(flow)
+	turn := ticket.Await()
 	result, err := r.propose(ctx, command)
 	outcome, err := r.conclude(ctx, result, err)
-	work.End(admit.Served(err))
+	turn.End(err)
 	err = pl.records.NoteWrite(ctx, w, outcome, err)
 	if name := result.GetRemovedSnapshot(); w.Settle && name != "" {
 		if err := pl.namespaces.WithdrawSnapshot(ctx, ns, name, true); err != nil {

@@ -129,13 +129,14 @@ func (rd *Reader) askAdmitted(ctx context.Context, ns *clusterpb.Namespace, quer
 
 // admitted asks the first question of a client's read, which is the only one that may be refused.
 func (rd *Reader) admitted(flow admission.Flow, ask func() error) error {
-	if err := rd.limits.Reads.Check(flow); err != nil {
+	ticket, err := rd.limits.Admit(flow, admit.Read)
+	if err != nil {
 		return err
 	}
 	began := time.Now()
-	work := rd.limits.Reads.Begin(flow)
-	err := ask()
-	work.End(admit.Served(err))
+	turn := ticket.Await()
+	err = ask()
+	turn.End(err)
 	rd.records.NoteRead(began, err)
 	return err
 }
