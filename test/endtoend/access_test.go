@@ -105,6 +105,8 @@ func operations() []operation {
 		call("UpdateKey", `{"name": "other-lab", "grants": [{"namespace": "unheard-of", "right": "READ"}]`, operator),
 		call("RevokeKey", `{"name": "spare"`, operator),
 		call("ListKeys", "{", operator),
+		call("RecoverNamespace", `{"name": "tiles"`, operator),
+		call("RecoverRoot", "{", node),
 		call("Init", "{", node),
 	}
 }
