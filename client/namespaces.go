@@ -205,10 +205,10 @@ func (c *Client) deleteNamespace(ctx context.Context, name string, id uint64, if
 
 func (c *Client) namespaceID(ctx context.Context, name string) (uint64, error) {
 	ns, err := c.GetNamespace(ctx, name)
-	if Code(err) != NotFound {
+	if Code(err) != NotFound && Code(err) != Damaged {
 		return ns.ID, err
 	}
-	// A deletion that stopped half way leaves a namespace that is sealed, but still in the directory.
+	// A deletion that stopped half way leaves a namespace that is sealed, but still in the directory. So is one that has no replica left.
 	entries, listErr := c.ListNamespaces(ctx)
 	if listErr != nil {
 		return 0, listErr

@@ -7,12 +7,8 @@ Found by: an independent tester of operations.
 
 **Cause.** A namespace is removed by a seal in its own log, which needs a majority. A drain and `ok-to-stop` need each namespace's count of its packs, and a listing of snapshots is a fresh read.
 
-**Fix, in part.** The drain of a node that is no store needs no namespace's settings, and no longer waits for them.
+**Fix.** `varve ns recover` has it go on from its survivor, after which all of that works. With no survivor, `ns rm` needs no seal once the nodes are removed ([journal 170](170-eras.md)).
 
-**Still open, and not tried.** Each of the other refusals is right while the majority may return, and nothing tells the cluster that it will not. A store's drain that left the namespace out could destroy the shards that are being rescued.
-A listing from one replica could lack a snapshot, or show a removed one. What is missing is a command by which an operator gives a namespace up: the root would write its tombstone without a seal, and retire its name.
-Rule 5 has every tombstone cite a seal, so that needs a new rule for erasing, and its model. A listing that says that it may be stale is possible too.
-
-**Test.** `TestANamespaceThatHasLostItsMajorityForGoodStaysInTheWay` in `test/healing` drains a gateway, and expects `majority-gone-for-good` of the rest.
+**Test.** `TestTheDrillForANamespaceWhoseMajorityIsGone` and `TestTheDrillForANamespaceWithNoReplicaLeft` in `test/healing`.
 
 **Cost.** None.

@@ -78,6 +78,8 @@ type Config struct {
 	// shard rests in the trash. 0 means an hour.
 	TransactionLife time.Duration
 	TrashFor        time.Duration
+	// TrustFor is how long a node that is cut off goes by the keys and snapshots that it knows. 0 means an hour.
+	TrustFor time.Duration
 	// NameRest is that of host.Config.
 	NameRest time.Duration
 	// CompareEvery is how often replicas compare digests, and the log and tables are scrubbed. 0 means 6 hours.
@@ -113,6 +115,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.RepairAfter, c.ReplaceAfter = cmp.Or(c.RepairAfter, defaultRepairAfter), cmp.Or(c.ReplaceAfter, defaultReplaceAfter)
 	c.RecodeAfter, c.ScrubEvery = cmp.Or(c.RecodeAfter, collect.DefaultRecodeAfter), cmp.Or(c.ScrubEvery, collect.DefaultScrubEvery)
 	c.RepairBytesPerSecond = cmp.Or(c.RepairBytesPerSecond, defaultRepairBytesPerSecond)
+	c.TrustFor = cmp.Or(c.TrustFor, time.Hour)
 	c.HungAfter = cmp.Or(c.HungAfter, defaultHungAfter)
 	c.CompareEvery = cmp.Or(c.CompareEvery, defaultCompareEvery)
 	c.Beat = cmp.Or(c.Beat, commit.DefaultBeat)
@@ -127,6 +130,8 @@ func (c Config) withDefaults() (Config, error) {
 	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.TableMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
 		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadPatience) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
+	case c.TrustFor < time.Second:
+		return c, errs.New(errs.Invalid, "a node must trust what it knows for at least a second")
 	case c.DownAfter < minDownAfter:
 		return c, errs.New(errs.Invalid, "a node cannot be marked down after less than %v", minDownAfter)
 	}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -216,8 +217,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		n.onClose(func() error { confirming.Close(); return nil })
 	}
 	running.disks = []*watchedFS{n.storeFS, n.metaFS}
-	running.guard = access.New(n.authority, parts.Maps, parts.Meta)
-	running.guard.AfterRestart(n.witness.Informed)
+	running.guard = n.startGuard(parts)
 	n.startRepair(running)
 	if n.record.Gateway {
 		door := gateway.New(gateway.Config{
@@ -298,7 +298,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 			MemoryBytes: n.TableMemoryBytes,
 			Tick:        n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
-			MayBeOutgrown: n.wasMember && !n.SingleVoter,
+			MayBeOutgrown: n.wasMember && !n.SingleVoter, TrustFor: n.TrustFor,
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
 			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})
@@ -321,4 +321,17 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	}
 	identity.HasRun = true
 	return parts, membership.SaveIdentity(n.FS, n.Dir, identity)
+}
+
+func (n *node) startGuard(parts membership.Parts) *access.Guard {
+	guard := access.New(n.authority, parts.Maps, parts.Meta)
+	guard.AfterRestart(n.witness.Informed)
+	guard.TrustFor(n.TrustFor)
+	if n.record.Gateway {
+		ctx, stop := context.WithCancel(context.Background())
+		var asking sync.WaitGroup
+		asking.Go(func() { guard.KeepWord(ctx) })
+		n.onClose(func() error { stop(); asking.Wait(); return nil })
+	}
+	return guard
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 )
 
 const consensusFolder = "internal/metadata/consensus/"
@@ -26,8 +27,12 @@ func without(name, test, file, find, with string) clause {
 	return clause{mutant{name: name, edits: []edit{{consensusFolder + file, find, with}}}, test}
 }
 
-// clauses are those of going on without a silent voter (rule 8).
-func clauses() []clause {
+func clauses() []clause { return slices.Concat(notaryClauses(), eraClauses(), lapseClauses()) }
+
+func (c clause) folder() string { return "./" + filepath.Dir(c.edits[0].file) }
+
+// notaryClauses are those of going on without a silent voter (rule 8).
+func notaryClauses() []clause {
 	return []clause{
 		without("commit-without-a-note", "TestAnOldDiskWaitsForTheOnlyHolderOfWhatTheNotariesNoted",
 			"backing.go", "r.withholdsUpTo(m.GetIndex(), r.promiseOf(ReplicaID(m.GetFrom()), start))", "false"),
@@ -74,7 +79,7 @@ func (c clause) caught(ctx context.Context, dir string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	output, err := exec.CommandContext(ctx, "go", "test", "-count=1", "-overlay", overlay, "-run", "^"+c.test+"$", "./"+consensusFolder).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "go", "test", "-count=1", "-overlay", overlay, "-run", "^"+c.test+"$", c.folder()).CombinedOutput()
 	failed := bytes.Contains(output, []byte("--- FAIL: "+c.test))
 	if err != nil && !failed {
 		return false, fmt.Errorf("mutant %s: %w\n%s", c.name, err, output)

@@ -47,12 +47,16 @@ func TestEveryMutantStillAppliesAndCompiles(t *testing.T) {
 }
 
 func TestEveryClauseStillAppliesAndHasItsTest(t *testing.T) {
-	tests, err := exec.CommandContext(t.Context(), "go", "test", "-list", ".", "../../"+consensusFolder).Output()
-	if err != nil {
-		t.Fatal(err)
-	}
+	tests := map[string][]string{}
 	for _, c := range clauses() {
-		if _, err := c.apply("../.."); err != nil || !slices.Contains(strings.Fields(string(tests)), c.test) {
+		if tests[c.folder()] == nil {
+			list, err := exec.CommandContext(t.Context(), "go", "test", "-list", ".", "../../"+c.folder()).Output()
+			if err != nil {
+				t.Fatal(err)
+			}
+			tests[c.folder()] = strings.Fields(string(list))
+		}
+		if _, err := c.apply("../.."); err != nil || !slices.Contains(tests[c.folder()], c.test) {
 			t.Errorf("%s is out of date, or %s is gone: %v", c.name, c.test, err)
 		}
 	}

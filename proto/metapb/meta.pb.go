@@ -37,7 +37,9 @@ type Request struct {
 	// With `this_replica`: the answer is to have `vouched_among`, if it can.
 	Vouch bool `protobuf:"varint,140,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	// The answer goes to no client, and is wanted even if no second replica gives it too.
-	Unseconded    bool `protobuf:"varint,365,opt,name=unseconded,proto3" json:"unseconded,omitempty"`
+	Unseconded bool `protobuf:"varint,365,opt,name=unseconded,proto3" json:"unseconded,omitempty"`
+	// With `this_replica`: a client is to be served on this word alone, so the replica must have heard from its group lately.
+	Alone         bool `protobuf:"varint,80,opt,name=alone,proto3" json:"alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,13 @@ func (x *Request) GetUnseconded() bool {
 	return false
 }
 
+func (x *Request) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Body  []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
@@ -134,7 +143,9 @@ type Reply struct {
 	Origin   uint64 `protobuf:"fixed64,475,opt,name=origin,proto3" json:"origin,omitempty"`
 	Disputed bool   `protobuf:"varint,476,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// That replica is the root's only voter.
-	OnlyVoter     bool `protobuf:"varint,477,opt,name=only_voter,json=onlyVoter,proto3" json:"only_voter,omitempty"`
+	OnlyVoter bool `protobuf:"varint,477,opt,name=only_voter,json=onlyVoter,proto3" json:"only_voter,omitempty"`
+	// For a replica that asks its leader for word: no entry after this had been committed when it asked.
+	Committed     uint64 `protobuf:"varint,80,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +227,13 @@ func (x *Reply) GetOnlyVoter() bool {
 		return x.OnlyVoter
 	}
 	return false
+}
+
+func (x *Reply) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
 }
 
 // MapQuery asks the root for the changes to its map after an epoch.
@@ -518,7 +536,7 @@ var File_metapb_meta_proto protoreflect.FileDescriptor
 const file_metapb_meta_proto_rawDesc = "" +
 	"\n" +
 	"\x11metapb/meta.proto\x12\n" +
-	"varve.meta\"\xcd\x01\n" +
+	"varve.meta\"\xe3\x01\n" +
 	"\aRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1f\n" +
@@ -529,7 +547,8 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\x05vouch\x18\x8c\x01 \x01(\bR\x05vouch\x12\x1f\n" +
 	"\n" +
 	"unseconded\x18\xed\x02 \x01(\bR\n" +
-	"unseconded\"\xbf\x01\n" +
+	"unseconded\x12\x14\n" +
+	"\x05alone\x18P \x01(\bR\x05alone\"\xdd\x01\n" +
 	"\x05Reply\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x01(\bR\telsewhere\x12\x16\n" +
@@ -538,7 +557,8 @@ const file_metapb_meta_proto_rawDesc = "" +
 	"\x06origin\x18\xdb\x03 \x01(\x06R\x06origin\x12\x1b\n" +
 	"\bdisputed\x18\xdc\x03 \x01(\bR\bdisputed\x12\x1e\n" +
 	"\n" +
-	"only_voter\x18\xdd\x03 \x01(\bR\tonlyVoter\"\\\n" +
+	"only_voter\x18\xdd\x03 \x01(\bR\tonlyVoter\x12\x1c\n" +
+	"\tcommitted\x18P \x01(\x04R\tcommitted\"\\\n" +
 	"\bMapQuery\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x1a\n" +
 	"\barchived\x18d \x01(\x06R\barchived\x12\x1e\n" +

@@ -31,6 +31,7 @@ func (m *Request) CloneVT() *Request {
 	r.Refusable = m.Refusable
 	r.Vouch = m.Vouch
 	r.Unseconded = m.Unseconded
+	r.Alone = m.Alone
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -58,6 +59,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Origin = m.Origin
 	r.Disputed = m.Disputed
 	r.OnlyVoter = m.OnlyVoter
+	r.Committed = m.Committed
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -216,6 +218,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Alone {
+		i--
+		if m.Alone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Refusable {
 		i--
 		if m.Refusable {
@@ -323,6 +337,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1d
 		i--
 		dAtA[i] = 0xd9
+	}
+	if m.Committed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Committed))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Absent {
 		i--
@@ -630,6 +651,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.Refusable {
 		n += 2
 	}
+	if m.Alone {
+		n += 3
+	}
 	if m.Vouch {
 		n += 3
 	}
@@ -658,6 +682,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.Absent {
 		n += 2
+	}
+	if m.Committed != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Committed))
 	}
 	if m.Origin != 0 {
 		n += 10
@@ -898,6 +925,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refusable = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Alone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Alone = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Vouch", wireType)
@@ -1073,6 +1120,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Absent = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			m.Committed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Committed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 475:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)

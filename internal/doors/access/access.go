@@ -1,7 +1,7 @@
 // Package access owns the question that every door asks: who is calling, and may they do this there?
 //
 // It promises to answer a caller who may from memory, never to refuse a key because this node has not yet heard of it
-// or of its rights, and to refuse a revoked key within seconds if this node can reach the root group.
+// or of its rights, and to refuse a revoked key within seconds if this node can reach the root group, and within TrustFor if it cannot.
 package access
 
 import (
@@ -126,9 +126,8 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	}
 	g.news.keepUp(ctx)
 	key := keyIn(g.maps.Map(), accessKey)
-	// An admin may still ask a node that is alone what is wrong.
-	if key != nil && !key.Revoked && !key.Admin && accessKey != cluster.Anonymous && g.news.uninformed.Load() {
-		if err := g.news.awaitInformed(ctx); err != nil {
+	if key != nil && !key.Revoked && accessKey != cluster.Anonymous && g.news.lapsed() {
+		if err := g.news.checkWord(ctx, key.AccessKey); err != nil {
 			return Caller{}, err
 		}
 		key = keyIn(g.maps.Map(), accessKey)
@@ -211,6 +210,9 @@ func (g *Guard) Public(namespace string) bool { return g.maps.Map().Public(names
 // May returns nil if the caller has a right in a namespace. A refusal is the same whether or not that exists.
 // A door asks before it takes a body, and again at the end of a long one.
 func (c Caller) May(ctx context.Context, right Right, namespace string) error {
+	if err := c.guard.news.checkWord(ctx, c.accessKey); err != nil {
+		return err
+	}
 	if err := c.guard.news.awaitInformed(ctx); err != nil {
 		return err
 	}

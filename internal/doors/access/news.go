@@ -31,6 +31,9 @@ type news struct {
 	started time.Time
 	// askedAt is when the last question that has ended began, or nil.
 	askedAt atomic.Pointer[time.Time]
+	// heardAt is the same for the last that was answered. It lapses after trustFor, unless that is 0.
+	heardAt  atomic.Pointer[time.Time]
+	trustFor time.Duration
 	// uninformed is set from a start until the root has answered or `informed` has said yes.
 	uninformed atomic.Bool
 	informed   func() bool
@@ -107,6 +110,7 @@ func (n *news) begin(q *question) {
 		defer cancel()
 		_, err := n.root.Refresh(ctx)
 		if q.answered = err == nil; q.answered {
+			n.heardAt.Store(&q.began)
 			n.uninformed.Store(false)
 		}
 		n.askedAt.Store(&q.began)

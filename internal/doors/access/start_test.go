@@ -50,22 +50,23 @@ func TestAGatewayThatStartsAloneOpensNoNamespaceUntilItHasHeardFromAnotherNode(t
 		wantCode(t, err, "")
 		root := &farRoot{truth: cluster.NewCache(), gateway: cluster.NewCache()}
 		root.put(writerOf("tiles"))
-		root.put(&clusterpb.Key{AccessKey: "A", Name: "operator", Admin: true})
+		root.put(&clusterpb.Key{AccessKey: trust.FirstAccessKey, Name: "admin", Admin: true})
 		root.gateway.Merge(root.truth.Map().Since(0))
 		root.put(&clusterpb.Key{AccessKey: "K", Name: "lab", Revoked: true})
 		guard := New(authority, root.gateway, goneRoot{root})
+		guard.TrustFor(time.Hour)
 		guard.AfterRestart(func() bool { return root.gateway.Map().Epoch() == root.truth.Map().Epoch() })
 
 		_, err = guard.Caller(t.Context(), "K")
 		wantCode(t, err, errs.Unavailable)
-		admin, err := guard.Caller(t.Context(), "A")
+		admin, err := guard.Caller(t.Context(), trust.FirstAccessKey)
 		wantCode(t, err, "")
 		wantCode(t, admin.MayOperate(), "")
 		wantCode(t, admin.May(t.Context(), Read, "tiles"), errs.Unavailable)
 
 		time.AfterFunc(time.Second, func() { root.gateway.Merge(root.truth.Map().Since(0)) })
+		wantCode(t, admin.May(t.Context(), Read, "tiles"), "")
 		_, err = guard.Caller(t.Context(), "K")
 		wantCode(t, err, errs.Denied)
-		wantCode(t, admin.May(t.Context(), Read, "tiles"), "")
 	})
 }

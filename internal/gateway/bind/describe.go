@@ -1,11 +1,14 @@
 package bind
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -20,7 +23,7 @@ func (n *Namespaces) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRe
 		q.answer, q.leader, q.err = n.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
 	})
 	if err != nil {
-		return nil, n.CheckSuccessor(ctx, ns, err)
+		return nil, cmp.Or(n.checkHope(ns), n.CheckSuccessor(ctx, ns, err))
 	}
 	description := q.answer.Description.CloneVT()
 	description.Notes = namespace.Notes(description.Settings)
@@ -50,4 +53,11 @@ func (n *Namespaces) ReplicaNames(replicas []uint64) []string {
 		list[i] = n.NodeName(consensus.ReplicaID(id).Peer().Node)
 	}
 	return list
+}
+
+func (n *Namespaces) checkHope(ns *clusterpb.Namespace) error {
+	if !n.maps.Map().Hopeless(ns.Id) {
+		return nil
+	}
+	return errs.New(errs.Damaged, "every replica of namespace %[1]s is gone; `varve ns rm %[1]s --yes` removes it", ns.Name)
 }

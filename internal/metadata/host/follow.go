@@ -103,6 +103,7 @@ func isUnwanted(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
 
 func (s *Server) drop(group uint64) error {
 	defer s.replicas.Delete(group)
+	defer s.withdrawals.words.Delete(group)
 	defer s.room.keepForDeleting(group, 0)
 	if _, hosted := s.host.Status(group); hosted {
 		return s.host.Drop(group)

@@ -162,6 +162,9 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 		allowed = route.Timeout / 2 // Its caller asks once.
 	}
 	answer, err := s.answer(c.Group, query, allowed)
+	if err == nil && c.Alone && answer.Error == nil {
+		err = s.checkWord(c.Group)
+	}
 	if err == nil {
 		if answer.VouchedAmong = voters; c.ThisReplica {
 			status, _ := s.host.Status(c.Group)

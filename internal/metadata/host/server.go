@@ -52,6 +52,8 @@ type Config struct {
 	Directory   consensus.Directory
 	// NameRest is how long a deleted namespace's name rests. 0 means two hours.
 	NameRest time.Duration
+	// TrustFor is how long a replica serves snapshots alone without word from its group. 0 means for ever.
+	TrustFor time.Duration
 	// MayBeOutgrown keeps a group's only voter from serving clients (lone.go).
 	MayBeOutgrown bool
 	// Withdrawals are those of the process's earlier Servers, or nil.
@@ -83,8 +85,9 @@ type Server struct {
 	lateNode atomic.Uint32
 	// withdrawals are the removals that this node has been told of, beside its logs.
 	withdrawals *Withdrawals
-	// mayBeOutgrown is that of Config.
+	// mayBeOutgrown and trustFor are those of Config.
 	mayBeOutgrown bool
+	trustFor      time.Duration
 	// refounded has the groups whose new eras this Server has begun.
 	refounded sync.Map
 	// opened is set once host is. Replicas apply their logs before that.
@@ -97,7 +100,7 @@ type Server struct {
 // Open brings back the node's replicas and serves them.
 func Open(c Config) (*Server, error) {
 	s := &Server{
-		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown,
+		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown, trustFor: c.TrustFor,
 		queries: make(chan func(), maxWaitingQueries),
 		asked:   make(chan struct{}, 1),
 		looks:   make(chan struct{}, maxLooks),
@@ -128,6 +131,7 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(func() { s.countRest(ctx, cmp.Or(c.NameRest, defaultNameRest)) })
 	s.running.Go(func() { s.lead(ctx) })
 	s.running.Go(s.room.keepWatch)
+	s.running.Go(func() { s.keepWord(ctx) })
 	for range queryWorkers {
 		s.running.Go(func() { s.runQueries(ctx) })
 	}
@@ -138,6 +142,7 @@ func Open(c Config) (*Server, error) {
 	s.net.Handle(kindShort, s.handleShort)
 	s.net.Handle(route.KindMotion, s.handleMotion)
 	s.handle(route.KindLook, func(c call) { s.look(ctx, c) })
+	s.handle(kindWord, s.giveWord)
 	s.handle(route.KindWithdraw, func(c call) { s.withdraw(ctx, c) })
 	return s, nil
 }
@@ -161,6 +166,7 @@ func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machi
 	if err != nil {
 		return nil, err
 	}
+	s.withdrawals.beginWord(group)
 	s.replicas.Store(group, r)
 	s.noteOwed(group, r.machine.OwedBytes())
 	s.room.keepForDeleting(group, r.machine.DeletionBytes())

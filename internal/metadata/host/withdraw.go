@@ -29,6 +29,8 @@ type withdrawal struct {
 type Withdrawals struct {
 	mu   sync.Mutex
 	told map[withdrawal]bool
+	// words has a *word for each namespace's replica: until when it has missed none.
+	words sync.Map
 }
 
 func (w *Withdrawals) has(one withdrawal) bool {

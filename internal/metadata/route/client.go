@@ -98,7 +98,7 @@ func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *p
 
 // QueryReplica asks one replica, once, what its own rows say. They may be stale, and its group is not woken.
 func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query) (*pb.Answer, error) {
-	answer, err := c.queryReplica(ctx, ns, replica, query, false)
+	answer, err := c.queryReplica(ctx, ns, replica, query, &metapb.Request{})
 	if err != nil {
 		return nil, err
 	}
@@ -106,8 +106,9 @@ func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 }
 
 // queryReplica gives an answer that is an error as both.
-func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query, vouch bool) (*pb.Answer, error) {
-	s := c.search(KindQuery, &metapb.Request{Group: ns.Id, Body: Encode(query), ThisReplica: true, Vouch: vouch}, "namespace "+ns.Name, nil)
+func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query, request *metapb.Request) (*pb.Answer, error) {
+	request.Group, request.Body, request.ThisReplica = ns.Id, Encode(query), true
+	s := c.search(KindQuery, request, "namespace "+ns.Name, nil)
 	s.asked, s.question = consensus.ReplicaID(replica), query
 	defer s.dropLate()
 	reply, err := s.ask(ctx, c.Patience(ns, query, Timeout))

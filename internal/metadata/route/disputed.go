@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -68,7 +69,7 @@ func (c *Client) askAll(ctx context.Context, ns *clusterpb.Namespace, query *pb.
 	answers := make([]*pb.Answer, len(replicas))
 	var calls sync.WaitGroup
 	for i, replica := range replicas {
-		calls.Go(func() { answers[i], _ = c.queryReplica(ctx, ns, replica, query, false) }) // A replica that fails has no answer.
+		calls.Go(func() { answers[i], _ = c.queryReplica(ctx, ns, replica, query, &metapb.Request{}) }) // A replica that fails has no answer.
 	}
 	calls.Wait()
 	return slices.DeleteFunc(answers, func(answer *pb.Answer) bool { return answer == nil })

@@ -114,7 +114,7 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 	var forbidden atomic.Bool
 	for _, replica := range replicas {
 		go func() {
-			answer, _ := c.queryReplica(ctx, ns, replica, query, led) // A replica that fails has no answer.
+			answer, _ := c.queryReplica(ctx, ns, replica, query, &metapb.Request{Vouch: led, Alone: !led}) // A replica that fails has no answer.
 			if answer != nil && c.corroborate(ctx, ns, query, answer) != nil {
 				// A withdrawal that is in dispute is no answer, but it forbids that of a replica which may only be behind.
 				if answer.Withdrawn {

@@ -1,0 +1,22 @@
+# 171. A root from the nodes' maps
+
+**Problem.** With three of the root's five disks gone, no node could be marked down, removed or replaced, and one restart then stopped 6 of 8 namespaces for good.
+A namespace gets its era from the root (journal 170). The root has nobody to ask.
+
+## Options
+
+| question | taken | not taken |
+| --- | --- | --- |
+| Its state | The newest map of any node, over the survivor's committed rows if there are any. | The survivor's log: another node's map is often newer, and there may be no survivor. |
+| Who gives the era | Every node that answers promises it on its disk, at most once. Most of the nodes outside the root must. | A majority of all nodes: the last node of three could never recover. No quorum: both sides of a cut could. |
+| Too few nodes | `--force`, which is off. With it, two recoveries on two sides of a cut may take one era. | |
+| Replicas that the lost root had moved | Each namespace is unconfirmed until its leader has committed an entry and listed its voters. No replica is dropped before that. | Believing the map: it would erase voters that it does not list. |
+| Numbers that the lost root gave | Epochs, generations, incarnations and new namespaces' first versions all begin in the new era. | |
+
+A node takes a map of a later era only whole, since its own may have records that the new root never had.
+
+## Evidence
+
+`model/root_era.pml` holds in 1,166,154 states, and breaks without each of its 6 clauses. On 12 real nodes the command takes 4.7 s. Twelve simulated runs recovered the root 11 times, with old voters that were wiped, down or only paused.
+
+**Left.** A change of names or keys is acknowledged before any node outside the root has synced it. So one that is made in the last moments, or behind a cut, can be lost. The report names the nodes that alone could have known.

@@ -1,0 +1,42 @@
+package mutants
+
+func inFile(name, test, file, find, with string) clause {
+	return clause{mutant{name: name, edits: []edit{{"internal/" + file, find, with}}}, test}
+}
+
+// eraClauses are those of recovering a group whose majority is gone (rule 11).
+func eraClauses() []clause {
+	return []clause{
+		inFile("heed-a-fenced-notary", "TestAnOldMajorityDecidesNothingOnceItsNotariesAreFenced",
+			"metadata/consensus/refound_notaries.go", "Term: era.FirstTerm(next)", "Term: 0"),
+		inFile("keep-any-tail", "TestAnHeirDropsWhatALaterLeaderHasReplaced",
+			"metadata/consensus/refound_notaries.go", " && noted.term <= remains.LastTerm", ""),
+		inFile("obey-an-ended-era", "TestAStoreErasesNothingOnTheWordOfAnEraThatHasEnded",
+			"upkeep/collect/fence.go", "c.fence.eras[name.Namespace] > orderedIn", "false"),
+		inFile("keep-an-ended-eras-trash", "TestAStoreErasesNothingOnTheWordOfAnEraThatHasEnded",
+			"upkeep/collect/fence.go", "eras[namespace] > f.eras[namespace]", "false"),
+		inFile("let-leases-outlive-their-era", "TestARecoveryEndsLeasesAndTransactionsAndKeepsBranches",
+			"metadata/namespace/era.go", "\ts.endAllButBranches(gap)\n", ""),
+		inFile("trust-a-survivors-rows", "TestARecoveryHasTheStoresCheckedAndKeepsTheLostShardsForAWeek",
+			"metadata/namespace/era.go", "\ts.doubtStores()\n", ""),
+		inFile("give-a-lost-version-again", "TestRefsStepOverTheGapsOfRecoveries",
+			"metadata/namespace/era.go", "gap.ResumedTransaction, s.index-1", "gap.ResumedTransaction, h.Head"),
+		inFile("promise-an-era-twice", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",
+			"metadata/cluster/root_era.go", "next <= c.Era()", "next < c.Era()"),
+		inFile("take-a-fenced-roots-map", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",
+			"metadata/cluster/cache.go", "of < c.Era(), ", ""),
+		inFile("give-a-lost-namespaces-versions-again", "TestARecoveredRootGivesNoNumberThatTheLostOneMayHave",
+			"metadata/cluster/directory.go", "era.Start(m.state.Era())", "era.Start(0)"),
+	}
+}
+
+// lapseClauses bound what a node serves while it is cut off.
+func lapseClauses() []clause {
+	const keys = "TestAGatewayTakesOnlyTheTokensKeyAfterAnHourWithoutTheRootOrARestart"
+	return []clause{
+		inFile("trust-a-map-for-ever", keys, "doors/access/lapse.go", "trust.HasLapsed(*heard, n.trustFor)", "false"),
+		inFile("trust-a-map-after-a-restart", keys, "doors/access/lapse.go", "heard == nil || ", "heard != nil && "),
+		inFile("count-a-word-while-behind", "TestALeadersWordCountsOnlyOnceTheReplicaHasCaughtUpWithIt",
+			"metadata/host/word.go", " && applied >= w.index", ""),
+	}
+}
