@@ -71,6 +71,7 @@ func (f fetcher) downloadBatch(ctx context.Context, files []seenFile, done func(
 			return err
 		}
 	}
+	in.close() // While the request is out, the folder may be moved or replaced.
 	read, readErr := readBatch(ctx, f.client, wanted)
 	for i, file := range read {
 		if err := done(file, differences[i], in.save(ctx, file)); err != nil {

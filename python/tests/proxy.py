@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import threading
 from collections import defaultdict, deque
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -58,6 +59,8 @@ class Request(BaseHTTPRequestHandler):
 
     def answer(self, status, headers, body):
         self.server.file_bytes += len(body) if self.command == "GET" else 0
+        if self.path == "/v1/ReadFiles":
+            self.server.file_bytes += sum(len(data) * 3 // 4 for data in re.findall(rb'"data": *"([^"]*)"', body))
         self.send_response_only(status)
         for name, value in {"Content-Length": len(body), **headers}.items():
             self.send_header(name, value)

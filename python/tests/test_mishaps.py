@@ -264,7 +264,7 @@ def test_a_link_that_is_made_during_a_download_is_not_followed(client, behind, p
         (down / "d").symlink_to(outside)
         pass_on(request)
 
-    proxy.next["files"].append(make_link)
+    proxy.next["ReadFiles"].append(make_link)
     with pytest.raises(varve.Invalid, match="is a link"):
         if through == "client":
             behind.download(ns, down, workers=1)

@@ -14,10 +14,6 @@ from varve._downloads import _Saver
 from varve._trees import partial_name
 
 
-def partial_of(name):
-    return partial_name(Path(name))
-
-
 def contents(folder):
     return {file.name: file.read_bytes() for file in folder.iterdir()}
 
@@ -25,7 +21,7 @@ def contents(folder):
 def test_a_download_does_not_rename_another_s_partial_file(client, ns, tmp_path, monkeypatch):
     """Once a partial file has been deleted, another download begins under the same name."""
     client.put(f"{ns}/a", b"whole")
-    partial = tmp_path / partial_of("a")
+    partial = tmp_path / partial_name("a")
     after_first(monkeypatch, _Saver, "_fetch_whole", lambda: (partial.unlink(), partial.write_bytes(b"wh")))
     with pytest.raises(varve.Invalid):
         client.download(ns, tmp_path)
@@ -47,13 +43,13 @@ def test_a_cache_that_is_cleared_does_not_keep_the_next_download_s_beginning(cli
 
 
 def test_a_file_that_is_named_like_a_partial_one_is_downloaded_too(client, ns, tmp_path):
-    names = ["-a", "a", partial_of("-a"), partial_of("a"), partial_of(partial_of("a"))]
+    names = ["-a", "a", partial_name("-a"), partial_name("a"), partial_name(partial_name("a"))]
     files = {name: name.encode() for name in names}
     client.publish(ns, [Put(name, content) for name, content in files.items()])
     for _ in range(2):
         client.download(ns, tmp_path)
         assert contents(tmp_path) == files
-        for name in ("-a", "a", partial_of("a")):
+        for name in ("-a", "a", partial_name("a")):
             (tmp_path / name).unlink()
 
 
@@ -62,7 +58,7 @@ def test_a_download_does_not_go_on_in_a_file_that_has_another_name(client, ns, t
     client.put(f"{ns}/a", b"new")
     (tmp_path / "down").mkdir()
     (tmp_path / "finished").write_bytes(b"old")
-    os.link(tmp_path / "finished", tmp_path / "down" / partial_of("a"))
+    os.link(tmp_path / "finished", tmp_path / "down" / partial_name("a"))
     client.download(ns, tmp_path / "down")
     assert ((tmp_path / "finished").read_bytes(), (tmp_path / "down/a").read_bytes()) == (b"old", b"new")
 

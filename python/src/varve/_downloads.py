@@ -7,17 +7,19 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import accumulate
+from itertools import groupby
 from pathlib import Path
 
+from ._batches import SMALL_FILE_BYTES, Content, in_batches, read_files
 from ._lookalikes import check_apart
 from ._session import Session
 from ._sources import CHUNK_BYTES
-from ._trees import apply_attributes, entered, is_link, is_partial, partial_name
+from ._trees import LastFolder, apply_attributes, entered, is_link, is_partial, partial_name
+from ._turns import Turns
 from .address import Address
-from .errors import Conflict, Damaged, Invalid
+from .errors import Conflict, Damaged, Invalid, VarveError
 from .reader import Download, Found, look_up
-from .records import Stamp
+from .records import Blocks, Stamp
 from .transfers import SHARE_BYTES, Progress, Transfer
 
 #: A larger file is fetched by its blocks, and what there is of it is kept if that fails.
@@ -28,11 +30,13 @@ _LARGE_AT_ONCE = 32
 _MOST_LINK_BYTES = 4095
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Wanted:
     address: Address
     size: int
-    local: Path
+    #: Files of one folder should share this object, since it is then opened once for them all.
+    folder: Path
+    name: str
     #: Set if the file is to have its time and mode, or be a link.
     metadata: Mapping[str, str] | None = None
     #: The folder below which no link is followed.
@@ -43,40 +47,80 @@ class Wanted:
     changing: bool = False
     #: Set there if it is one of several, and so must be the one that was seen.
     stamp: Stamp | None = None
+    #: Set if its listing had them.
+    blocks: Blocks | None = None
 
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
-    check_apart((file.address, file.local, file.top) for file in files)
+    check_apart((file.address, file.folder, file.name, file.top) for file in files)
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
-    saver = _Saver(session, transfer.count)
+    saver = _Saver(session, transfer.count, transfer.turns)
     # One that is named like a partial file comes last, since the download of another would take it for its own.
     for last in (False, True):
-        _save_all(transfer, saver, [file for file in files if is_partial(file.local) == last])
+        _save_all(transfer, saver, [file for file in files if is_partial(file.name) == last])
 
 
 def _save_all(transfer: Transfer, saver: "_Saver", files: Sequence[Wanted]) -> None:
-    plain = [file for file in files if not is_link(file.metadata or {})]
-    transfer.run([partial(saver.save, file) for file in plain if file.size <= SHARE_BYTES])
+    links = [file for file in files if file.metadata and is_link(file.metadata)]
+    plain = [file for file in files if not is_link(file.metadata or {})] if links else files
+    small = groupby((file for file in plain if file.size <= SMALL_FILE_BYTES), lambda file: file.address.host)
+    batches = [batch for _, of_host in small for batch in in_batches(of_host, lambda file: file.size)]
+    batches += ([file] for file in plain if SMALL_FILE_BYTES < file.size <= SHARE_BYTES)
+    transfer.run([partial(saver.save_batch, batch) if len(batch) > 1 else partial(saver.save, *batch) for batch in batches])
     large = [file for file in plain if file.size > SHARE_BYTES]
     for first in range(0, len(large), _LARGE_AT_ONCE):
         with ExitStack() as drafts:
             transfer.run(
                 [task for file in large[first : first + _LARGE_AT_ONCE] for task in drafts.enter_context(saver.draft(file))]
             )
-    transfer.run([partial(saver.link, file) for file in files if is_link(file.metadata or {})])
+    transfer.run([partial(saver.link, file) for file in links])
 
 
 @dataclass(frozen=True)
 class _Saver:
     session: Session
     count: Callable[[int], None]
+    turns: Turns
 
     def _look_up(self, file: Wanted) -> tuple[Wanted, Found]:
-        """Gives the file the metadata that goes with the contents that are found."""
         now, found = look_up(self.session, file.address)
-        if file.stamp not in (None, now._stamp) or file.metadata is not None and is_link(now.metadata) != is_link(file.metadata):
-            raise Conflict(f"{file.address} has been replaced while it was being read")
-        return file if file.metadata is None else replace(file, metadata=now.metadata), found
+        return _as_found(file, now._stamp, now.metadata), found
+
+    def save_batch(self, files: Sequence[Wanted]) -> None:
+        """Saves small files of one version, with one request for those that are not there."""
+        with self.turns.take(), LastFolder() as last:
+            lacking = [file for file in files if not self._keep(last.enter(file.folder, file.top), file)]
+        contents = read_files(self.session, files[0].address, [file.address.path for file in lacking])
+        with self.turns.take(), LastFolder() as last:
+            for file, content in zip(lacking, contents, strict=True):
+                if isinstance(content, VarveError):
+                    self.save(file)  # It may have grown meanwhile. If not, this says what is wrong.
+                else:
+                    self._write(last.enter(file.folder, file.top), file, content)
+
+    def _keep(self, folder: int, file: Wanted) -> bool:
+        """Gives a local file that has the right hashes its attributes, and says whether there is one."""
+        if (fd := _open_if_sized(folder, file)) is None:
+            return False
+        try:
+            if (blocks := file.blocks) is None:
+                file, found = self._look_up(file)
+                blocks = found.blocks
+            if not _has_blocks(fd, blocks):
+                return False
+            _finish(fd, file)
+        finally:
+            os.close(fd)
+        self.count(file.size)
+        return True
+
+    def _write(self, folder: int, file: Wanted, content: Content) -> None:
+        file = _as_found(file, content.file._stamp, content.file.metadata)
+        with _replacing(folder, file) as fd:
+            _write_at(fd, content.data, 0)
+            if os.lseek(fd, 0, os.SEEK_END) > len(content.data):
+                os.ftruncate(fd, len(content.data))
+            self.count(len(content.data))
 
     def save(self, file: Wanted) -> None:
         with self.draft(file) as tasks:
@@ -87,11 +131,11 @@ class _Saver:
         if file.size > _MOST_LINK_BYTES:
             raise Invalid(f"{file.address} is marked as a link, but is too long for one")
         source = self._look_up(file)[1] if file.changing else file.address
-        target, temporary = b"".join(Download(self.session, source).chunks()), partial_name(file.local, os.urandom(8))
-        with entered(file.local.parent, file.top) as folder:
+        target, temporary = b"".join(Download(self.session, source).chunks()), partial_name(file.name, os.urandom(8))
+        with entered(file.folder, file.top) as folder:
             os.symlink(target, temporary, dir_fd=folder)
             try:
-                os.replace(temporary, file.local.name, src_dir_fd=folder, dst_dir_fd=folder)
+                os.replace(temporary, file.name, src_dir_fd=folder, dst_dir_fd=folder)
             finally:
                 with suppress(FileNotFoundError):
                     os.unlink(temporary, dir_fd=folder)
@@ -100,29 +144,20 @@ class _Saver:
     @contextmanager
     def draft(self, file: Wanted) -> Iterator[list[Callable[[], None]]]:
         """Gives the tasks that fill the file, which may run side by side, and afterwards gives it its name."""
-        with entered(file.local.parent, file.top) as folder, _open_if_sized(folder, file) as there:
+        with entered(file.folder, file.top) as folder, ExitStack() as opened:
+            opened.callback(_close, there := _open_if_sized(folder, file))
             looked_up = there is not None or file.size > KEPT_BYTES or file.changing or file.stamp
             file, found = self._look_up(file) if looked_up else (file, None)
-            if found and there is not None and _has_blocks(there, found):
+            if found and there is not None and _has_blocks(there, found.blocks):
                 self.count(file.size)
                 yield []
                 return _finish(there, file)
-            with _open_partial(folder, file.local, keep=file.size > KEPT_BYTES) as (name, fd):
+            with _replacing(folder, file) as fd:
                 if found is None:
                     yield [partial(self._fetch_whole, file, fd)]
                 else:
-                    yield [partial(self._fetch_block, found, fd, *block) for block in _blocks(found)]
+                    yield [partial(self._fetch_block, found, fd, *block) for block in _spans(found.blocks)]
                     os.ftruncate(fd, sum(size for _, size in found.blocks))
-                # Some file systems report a failed write only on closing. A second handle hears of it, and keeps the lock.
-                os.close(os.dup(fd))
-                _finish(fd, file)
-                if _has_lost_name(fd, folder, name, file.local):
-                    if file.place is None:  # A cache finds no copy, and reads again.
-                        raise Invalid(f"{file.local.parent / name} was removed while it was being written")
-                elif file.place is None:
-                    os.replace(name, file.local.name, src_dir_fd=folder, dst_dir_fd=folder)
-                else:
-                    file.place(str(file.local.parent / name))
 
     def _fetch_whole(self, file: Wanted, fd: int) -> None:
         with open(fd, "wb", closefd=False) as out:
@@ -138,13 +173,25 @@ class _Saver:
             for chunk in Download(self.session, found, at, end).chunks():
                 digest.update(chunk)
                 self.count(len(chunk))
-                while chunk:
-                    written = os.pwrite(fd, chunk, at)
-                    at, chunk = at + written, chunk[written:]
+                at = _write_at(fd, chunk, at)
             if digest.hexdigest() == sha256:
                 return
             self.count(start - end)
         raise Damaged(f"the bytes of {found.address} from {start} on do not have their hash")
+
+
+def _as_found(file: Wanted, stamp: Stamp, metadata: Mapping[str, str]) -> Wanted:
+    """Gives the file the metadata that goes with the contents that are found."""
+    if file.stamp not in (None, stamp) or file.metadata is not None and is_link(metadata) != is_link(file.metadata):
+        raise Conflict(f"{file.address} has been replaced while it was being read")
+    return file if file.metadata in (None, metadata) else replace(file, metadata=metadata)
+
+
+def _write_at(fd: int, data: bytes, at: int) -> int:
+    while data:
+        written = os.pwrite(fd, data, at)
+        at, data = at + written, data[written:]
+    return at
 
 
 def _finish(fd: int, file: Wanted) -> None:
@@ -152,27 +199,32 @@ def _finish(fd: int, file: Wanted) -> None:
         apply_attributes(fd, file.metadata)
 
 
-@contextmanager
-def _open_if_sized(folder: int, file: Wanted) -> Iterator[int | None]:
-    """Gives the local file, if there is a plain one of the right size."""
-    with ExitStack() as opened:
-        fd = None
-        with suppress(OSError):
-            if stat.S_ISREG((status := os.lstat(file.local.name, dir_fd=folder)).st_mode) and status.st_size == file.size:
-                fd = os.open(file.local.name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=folder)
-                opened.callback(os.close, fd)
-        yield fd
-
-
-def _blocks(found: Found) -> Iterator[tuple[int, int, str]]:
-    for end, (sha256, size) in zip(accumulate(size for _, size in found.blocks), found.blocks, strict=True):
-        yield end - size, end, sha256
-
-
-def _has_blocks(fd: int, found: Found) -> bool:
+def _open_if_sized(folder: int, file: Wanted) -> int | None:
+    """Opens the local file, if there is a plain one of the right size."""
     with suppress(OSError):
-        same = all(_digest(fd, start, end).hexdigest() == sha256 for start, end, sha256 in _blocks(found))
-        return same and os.fstat(fd).st_size == sum(size for _, size in found.blocks)
+        if stat.S_ISREG((status := os.lstat(file.name, dir_fd=folder)).st_mode) and status.st_size == file.size:
+            return os.open(file.name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=folder)
+    return None
+
+
+def _close(fd: int | None) -> None:
+    if fd is not None:
+        os.close(fd)
+
+
+def _spans(blocks: Blocks) -> Iterator[tuple[int, int, str]]:
+    end = 0
+    for sha256, size in blocks:
+        yield end, (end := end + size), sha256
+
+
+def _has_blocks(fd: int, blocks: Blocks) -> bool:
+    end = 0
+    with suppress(OSError):
+        for start, end, sha256 in _spans(blocks):
+            if _digest(fd, start, end).hexdigest() != sha256:
+                return False
+        return os.lseek(fd, 0, os.SEEK_END) == end
     return False
 
 
@@ -191,17 +243,31 @@ def _written_up_to(fd: int, start: int, end: int) -> int:
 
 
 @contextmanager
-def _open_partial(folder: int, local: Path, keep: bool) -> Iterator[tuple[str, int]]:
-    """Takes up what an earlier download left, unless another process is at work on that. With `keep` it outlasts a failure."""
-    name = partial_name(local)
+def _replacing(folder: int, file: Wanted) -> Iterator[int]:
+    """Gives the partial file, and afterwards gives that the file's name. A large one outlasts a failure.
+
+    It takes up what an earlier download left, unless another process is at work on that.
+    """
+    name, keep = partial_name(file.name), file.size > KEPT_BYTES
     # A file that is itself named like a partial one takes up nothing, which could be another such file.
-    if is_partial(local) or (fd := _lock(folder, name)) is None:
-        name, keep = partial_name(local, os.urandom(8)), False
-        fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=folder)
+    if is_partial(file.name) or (locked := _lock(folder, name)) is None:
+        name, keep = partial_name(file.name, os.urandom(8)), False
+        locked = (fd := os.open(name, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o666, dir_fd=folder)), os.fstat(fd)
+    fd, status = locked
     try:
-        yield name, fd
+        yield fd
+        # Some file systems report a failed write only on closing. A second handle hears of it, and keeps the lock.
+        os.close(os.dup(fd))
+        _finish(fd, file)
+        if not _has_name(status, folder, name):  # Another download may have begun under it since.
+            if file.place is None:  # A cache finds no copy, and reads again.
+                raise Invalid(f"{file.folder / name} was removed while it was being written")
+        elif file.place is None:
+            os.replace(name, file.name, src_dir_fd=folder, dst_dir_fd=folder)
+        else:
+            file.place(str(file.folder / name))
     except BaseException as error:
-        if (not keep or isinstance(error, Damaged) or not os.fstat(fd).st_size) and not _has_lost_name(fd, folder, name, local):
+        if (not keep or isinstance(error, Damaged) or not os.fstat(fd).st_size) and _has_name(status, folder, name):
             with suppress(FileNotFoundError):
                 os.unlink(name, dir_fd=folder)
         raise
@@ -209,28 +275,24 @@ def _open_partial(folder: int, local: Path, keep: bool) -> Iterator[tuple[str, i
         os.close(fd)
 
 
-def _lock(folder: int, name: str) -> int | None:
+def _lock(folder: int, name: str) -> tuple[int, os.stat_result] | None:
     import fcntl  # Only downloads need a POSIX system.
 
-    with suppress(OSError), ExitStack() as unless_kept:
+    fd = None
+    with suppress(OSError):
         fd = os.open(name, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666, dir_fd=folder)
-        unless_kept.callback(os.close, fd)
         fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
         # Its last writer may have renamed it just before letting go.
-        if _has_name(fd, folder, name):
-            if os.fstat(fd).st_nlink <= 1:
-                unless_kept.pop_all()
-                return fd
+        if _has_name(status := os.fstat(fd), folder, name):
+            if status.st_nlink <= 1:
+                return fd, status
             os.unlink(name, dir_fd=folder)  # It may be whole and in use elsewhere, as after `cp -al`.
+    _close(fd)
     return None
 
 
-def _has_lost_name(fd: int, folder: int, name: str, local: Path) -> bool:
-    """Another download may then have begun under the name that they share."""
-    return name == partial_name(local) and not _has_name(fd, folder, name)
-
-
-def _has_name(fd: int, folder: int, name: str) -> bool:
-    with suppress(FileNotFoundError):
-        return os.path.samestat(os.fstat(fd), os.lstat(name, dir_fd=folder))
-    return False
+def _has_name(opened: os.stat_result, folder: int, name: str) -> bool:
+    try:
+        return os.path.samestat(opened, os.lstat(name, dir_fd=folder))
+    except FileNotFoundError:
+        return False

@@ -1,12 +1,15 @@
 """The file system's entries, its files for reading, and its transaction."""
 
+import math
 import os
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from typing import Any
 
+import fsspec.caching
 import fsspec.spec
 import fsspec.transaction
 
@@ -29,6 +32,24 @@ def folder(name: str) -> dict[str, Any]:
     return {"name": name, "type": "directory", "size": 0}
 
 
+class _Extents(fsspec.caching.ReadAheadCache):
+    """Also keeps what it had read ahead before its last few jumps, since a reader's threads take a file's parts out of order."""
+
+    _KEPT = 4
+
+    def __init__(self, blocksize: int, fetcher: Callable[[int, int], bytes], size: int) -> None:
+        super().__init__(blocksize, fetcher, size)
+        self._earlier: deque[tuple[int, bytes]] = deque(maxlen=self._KEPT)
+
+    def _fetch(self, start: int, end: int) -> Any:
+        for begins, data in self._earlier:
+            if begins <= start and min(end, self.size) <= begins + len(data):
+                return data[start - begins : end - begins]
+        if not self.start <= start <= self.end and 0 < len(self.cache) <= 2 * self.blocksize:
+            self._earlier.append((self.start, self.cache))
+        return super()._fetch(start, end)
+
+
 class FileToRead(fsspec.spec.AbstractBufferedFile):
     """It keeps the contents that the file had when it was opened."""
 
@@ -38,7 +59,11 @@ class FileToRead(fsspec.spec.AbstractBufferedFile):
         self.closed = True  # If the file is not found, there is nothing to close.
         file, self._found = look_up(fs.client._session, address)
         super().__init__(fs, path, "rb", **{**options, "size": file.size})
+        if "cache_type" not in options:
+            self.cache = _Extents(self.blocksize, self._fetch_range, file.size)
         self.details = {**describe(address, file), "name": path}
+        #: What its address held when the file system last confirmed that.
+        self.file, self.confirmed = file, -math.inf
 
     def __reduce__(self) -> tuple[Any, ...]:
         # A worker must get the same contents, and not whatever is newest by then.

@@ -4,6 +4,7 @@ import os
 import unicodedata
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import cache
 from pathlib import Path
 
 from ._trees import entered
@@ -11,19 +12,20 @@ from .address import Address
 from .errors import Invalid
 
 
-def check_apart(places: Iterable[tuple[Address, Path, Path | None]]) -> None:
-    """Raises if two files would land on one local file. Each comes with its place, and the top of its download."""
-    suspects: defaultdict[tuple[str, ...], list[tuple[Address, Path]]] = defaultdict(list)
-    for address, local, top in places:
-        whole = Path(os.path.abspath(local))
-        earlier = suspects[tuple(map(_plainest, whole.parts))]
-        for other, its_place in earlier:
-            if other != address and _is_same_place(its_place, whole, top and Path(os.path.abspath(top))):
+def check_apart(places: Iterable[tuple[Address, Path, str, Path | None]]) -> None:
+    """Raises if two files would land on one local file. Each comes with its folder, its name, and the top of its download."""
+    suspects: defaultdict[str, list[tuple[Address, Path, str]]] = defaultdict(list)
+    whole = cache(lambda folder: Path(os.path.abspath(folder)))
+    plainest = cache(lambda folder: "\0".join(map(_plainest, whole(folder).parts)))
+    for address, folder, name, top in places:
+        earlier = suspects[f"{plainest(folder)}\0{_plainest(name)}"]
+        for other, its_folder, its_name in earlier:
+            if other != address and _is_same_place(whole(its_folder) / its_name, whole(folder) / name, top and whole(top)):
                 raise Invalid(
-                    f"{str(other)!a} and {str(address)!a} would both be the file {local}, so no file was saved; get each under "
-                    "a name of its own, or to a file system that tells such names apart"
+                    f"{str(other)!a} and {str(address)!a} would both be the file {folder / name}, so no file was saved; get "
+                    "each under a name of its own, or to a file system that tells such names apart"
                 )
-        earlier.append((address, whole))
+        earlier.append((address, folder, name))
 
 
 def _plainest(name: str) -> str:

@@ -1,18 +1,15 @@
 """A branch or a transaction cannot be pinned, so a call that reads several of its files checks that they belong together."""
 
-import json
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
+from ._batches import in_requests
 from .address import Address
 from .client import Client
 from .errors import Conflict, NoSuchFile
 from .reader import Found, look_up
 from .records import File, Stamp
-
-# What one request may hold.
-_MOST_PATHS, _MOST_BYTES = 1000, 60_000
 
 
 class Looks:
@@ -118,19 +115,8 @@ class Looks:
         """Returns the files among them, and the state of which that is true."""
         files: dict[str, File] = {}
         state, same = "", self._client._same(top)
-        for batch in _batches(paths):
+        for batch in in_requests(paths):
             reply = self._client._ask(top, "List", {"ref": top.ref, "paths": batch, "from": state}, same)
             files |= {file.path: file for file in map(File._decode, reply["files"])}
             state = reply["state"]
         return files, state
-
-
-def _batches(paths: Sequence[str]) -> Iterator[list[str]]:
-    batch: list[str] = []
-    size = 0
-    for path in paths:
-        if (size := size + (own := len(json.dumps(path)) + 2)) > _MOST_BYTES and batch or len(batch) == _MOST_PATHS:
-            yield batch
-            batch, size = [], own
-        batch.append(path)
-    yield batch

@@ -15,6 +15,7 @@ from ._same import same_for
 from ._session import Message, Session, Write
 from ._sources import CHUNK_BYTES, Item
 from ._transport import PROTOBUF, Exchange
+from ._turns import Turns
 from .address import Address
 from .changes import Copy, Put, Restore
 from .records import Outcome
@@ -35,10 +36,17 @@ class Publish:
     """`count` is told of the files' bytes as they go, and of minus that many when an attempt starts over."""
 
     def __init__(
-        self, session: Session, to: Address, items: Sequence[Item], options: Mapping[str, Any], count: Callable[[int], None]
+        self,
+        session: Session,
+        to: Address,
+        items: Sequence[Item],
+        options: Mapping[str, Any],
+        count: Callable[[int], None],
+        turns: Turns | None = None,
     ) -> None:
         self._session, self._to, self._options, self._count = session, to, options, count
         self._sent = self._furthest = 0
+        self._turns = turns or Turns()
         self._take(items)
 
     def _take(self, items: Sequence[Item]) -> None:
@@ -102,19 +110,25 @@ class Publish:
         with exchange.guard():
             if not exchange.connection.await_consent():
                 return
-        pending = bytearray()
-        for piece in self._changes():
-            pending += piece
-            if len(pending) >= CHUNK_BYTES:
-                if not _send_chunk(exchange, pending):
-                    return
-                pending.clear()
-                # Failing at the same place could go on for ever, so only getting much further is progress.
-                if self._sent > 2 * self._furthest:
-                    self._furthest = self._sent
-                    write.attempts.progressed()
+        pieces = self._changes()
+        while len(pending := self._next_chunk(pieces)) >= CHUNK_BYTES:
+            if not _send_chunk(exchange, pending):
+                return
+            # Failing at the same place could go on for ever, so only getting much further is progress.
+            if self._sent > 2 * self._furthest:
+                self._furthest = self._sent
+                write.attempts.progressed()
         pending += _wire.commit_part(write.mint(_CLOCK_SECONDS), self._options)
         exchange.cut_short = not _send_chunk(exchange, pending, end=b"0\r\n\r\n")
+
+    def _next_chunk(self, pieces: Iterator[bytes]) -> bytearray:
+        chunk = bytearray()
+        with self._turns.take(self._size // max(1, len(self._items))):
+            for piece in pieces:
+                chunk += piece
+                if len(chunk) >= CHUNK_BYTES:
+                    break
+        return chunk
 
     def _changes(self) -> Iterator[bytes]:
         for item in self._items:

@@ -9,10 +9,10 @@ import socket
 import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import replace
 from functools import partial
 from typing import TYPE_CHECKING
 
+from ._batches import in_batches
 from ._publish import Publish
 from ._sources import Item
 from .address import Address
@@ -48,7 +48,7 @@ def sent_ahead(client: "Client", to: Address, items: list[Item], protection: str
         if holder := client.join(to) if to.in_transaction else _earlier_holder(client, to, name):
             renewals.enter_context(holder._kept_alive())
         hashed = _hash(client, to, items, transfer)
-        missing = _find_missing(client, to, hashed, protection)
+        missing = _find_missing(client, to, hashed, protection, transfer)
         missing_bytes = sum(size for _, size in missing)
         transfer.count(sum(item.size for item in items) - missing_bytes)
         try:
@@ -81,36 +81,46 @@ def _earlier_holder(client: "Client", to: Address, name: str) -> Transaction | N
 
 def _hash(client: "Client", to: Address, items: Sequence[Item], transfer: Transfer) -> list[Item]:
     block_bytes = int(client._session.query(to.namespace, "GetNamespace", {"name": to.namespace})["settings"]["block_size"])
-    hashed = [replace(item, known=dict.fromkeys(range(0, item.size, block_bytes), ("", 0))) for item in items]
+    hashed = [Item(item.change, item.size, item.read, dict.fromkeys(range(0, item.size, block_bytes), ("", 0))) for item in items]
 
-    def hash_block(item: Item, start: int) -> None:
-        digest, end = hashlib.sha256(), min(start + block_bytes, item.size)
-        for chunk in item.chunks(start, end):
-            digest.update(chunk)
-        item.known[start] = digest.hexdigest(), end - start
+    def hash_blocks(blocks: list[tuple[Item, int, int]]) -> None:
+        with transfer.turns.take(sum(size for *_, size in blocks) // len(blocks)):
+            for item, start, size in blocks:
+                digest = hashlib.sha256()
+                for chunk in item.chunks(start, start + size):
+                    digest.update(chunk)
+                item.known[start] = digest.hexdigest(), size
 
-    transfer.run([partial(hash_block, item, start) for item in hashed for start in item.known])
+    blocks = ((item, start, min(block_bytes, item.size - start)) for item in hashed for start in item.known)
+    transfer.run([partial(hash_blocks, batch) for batch in in_batches(blocks, lambda block: block[2])])
     return hashed
 
 
-def _find_missing(client: "Client", to: Address, items: Sequence[Item], protection: str) -> dict[_Block, Item]:
+def _find_missing(
+    client: "Client", to: Address, items: Sequence[Item], protection: str, transfer: Transfer
+) -> dict[_Block, Item]:
     """Returns a put for each distinct block that the namespace lacks."""
     puts = {block: item.section(start, block[1]) for item in items for start, block in item.known.items()}
     blocks = list(puts)
     most = max(1, min(_MOST_FOUND, _MOST_FOUND_BYTES // max((size for _, size in blocks), default=1)))
-    for first in range(0, len(blocks), most):
-        asked = blocks[first : first + most]
+
+    def drop_found(asked: list[_Block]) -> None:
         request = {"protection": protection, "blocks": [{"sha256": sha256, "size": size} for sha256, size in asked]}
         for block, found in zip(asked, client._ask(to, "FindBlocks", request)["found"], strict=True):
             if found:
                 del puts[block]
+
+    questions = [partial(drop_found, blocks[first : first + most]) for first in range(0, len(blocks), most)]
+    transfer.run(questions, None if most == _MOST_FOUND else 1)
     return puts
 
 
 def _send(client: "Client", holder: Transaction, puts: Sequence[Item], protection: str, transfer: Transfer) -> None:
     window = sum(put.size for put in puts) // _IN_FLIGHT_FRACTION
     piece_bytes = max(min(window // _PIECES_IN_FLIGHT, SHARE_BYTES), *(put.size for put in puts))
-    pieces = [Publish(client._session, holder._address, piece, {}, transfer.count) for piece in split(puts, piece_bytes)]
+    pieces = [
+        Publish(client._session, holder._address, piece, {}, transfer.count, transfer.turns) for piece in split(puts, piece_bytes)
+    ]
     try:
         transfer.run([partial(piece.run, protection, hold=True) for piece in pieces], max(1, window // piece_bytes))
     except Unknown:

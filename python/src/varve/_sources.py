@@ -10,8 +10,9 @@ import threading
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass, field, replace
-from typing import IO, Any
+from dataclasses import dataclass, field
+from functools import partial
+from typing import IO, Any, NoReturn
 
 import google_crc32c
 
@@ -27,7 +28,7 @@ _RESIZED, _CHANGED = "its size changed while it was being read", "it changed whi
 _Opened = dict[int, tuple[Any, threading.Lock]]
 
 
-@dataclass(frozen=True)
+@dataclass(slots=True)
 class Item:
     change: Change
     size: int = 0
@@ -40,7 +41,7 @@ class Item:
 
     def chunks(self, start: int = 0, end: int | None = None) -> Iterator[bytes]:
         end = self.size if end is None else end
-        with _reading(self.change):
+        try:
             for chunk in self.read(start):
                 yield chunk[: end - start]
                 if (start := start + len(chunk)) >= end and (end < self.size or self.is_section):
@@ -49,12 +50,14 @@ class Item:
                     break
             if start != end:
                 raise OSError(_RESIZED)
+        except OSError as error:
+            _raise_unreadable(self.change, error)
 
     def section(self, start: int, size: int) -> "Item":
-        return Item(Put(self.change.path, b""), size, lambda at: self.read(start + at), is_section=True)
+        return Item(Put(self.change.path, b"", content_type=""), size, lambda at: self.read(start + at), is_section=True)
 
     def unsent_bytes(self) -> int:
-        return self.size - sum(size for _, size in self.known.values())
+        return self.size - sum([size for _, size in self.known.values()]) if self.known else self.size
 
 
 @contextmanager
@@ -63,19 +66,17 @@ def prepare(changes: Iterable[Change]) -> Iterator[list[Item]]:
         items = []
         opened: _Opened = {}
         for change in changes:
-            with _reading(change):
+            try:
                 items.append(_item(change, change.content, spools, opened) if isinstance(change, Put) else Item(change))
+            except OSError as error:
+                _raise_unreadable(change, error)
         yield items
 
 
-@contextmanager
-def _reading(change: Change) -> Iterator[None]:
-    try:
-        yield
-    except VarveError:
-        raise
-    except OSError as error:
-        raise Invalid(f"cannot read the source of {change.path!r}: {error}") from error
+def _raise_unreadable(change: Change, error: OSError) -> NoReturn:
+    if isinstance(error, VarveError):
+        raise  # By its name, this frame and the error would hold each other.
+    raise Invalid(f"cannot read the source of {change.path!r}: {error}") from error
 
 
 def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
@@ -84,7 +85,7 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
     if isinstance(content, os.PathLike):
         status = os.stat(content)
         if stat.S_ISREG(status.st_mode):
-            return _held(Item(put, status.st_size, lambda start: _path_chunks(content, start, status)))
+            return _held(Item(put, status.st_size, partial(_path_chunks, os.fspath(content), status)))
         content = spools.enter_context(open(content, "rb"))  # noqa: SIM115
     if not hasattr(content, "read"):
         view = memoryview(content)
@@ -140,30 +141,51 @@ def _held(item: Item) -> Item:
             yield chunk[skipped:]
             skipped = 0
 
-    return replace(item, read=read)
+    return Item(item.change, item.size, read)
 
 
 def _seekable(file: Any) -> bool:
     return bool(file.seekable()) if hasattr(file, "seekable") else isinstance(file, tempfile.SpooledTemporaryFile | mmap.mmap)
 
 
-def _path_chunks(path: os.PathLike[str], start: int, seen: os.stat_result) -> Iterator[bytes]:
-    with open(path, "rb") as file:
-        yield from _file_chunks(file, start, threading.Lock(), seen)
+def _path_chunks(path: str, seen: os.stat_result, start: int) -> Iterator[bytes]:
+    """It needs no buffer, and no read to find the end. For a small file those would cost more than all the rest."""
+    fd = os.open(path, os.O_RDONLY | getattr(os, "O_BINARY", 0))
+    try:
+        if start:
+            os.lseek(fd, start, os.SEEK_SET)
+        while True:
+            # One byte more than is due shows a file whose size says nothing, as in /proc.
+            due = min(CHUNK_BYTES, seen.st_size - start)
+            chunk = os.read(fd, min(CHUNK_BYTES, due + 1))
+            while len(chunk) < due and (more := os.read(fd, due - len(chunk))):
+                chunk += more
+            _check_unchanged(fd, seen)
+            if chunk:
+                yield chunk
+            if len(chunk) < CHUNK_BYTES:
+                return
+            start += CHUNK_BYTES
+    finally:
+        os.close(fd)
 
 
 def _file_chunks(file: IO[bytes], start: int, lock: threading.Lock, seen: os.stat_result | None) -> Iterator[bytes]:
-    """A file on a disk must stay as it was `seen`. That finds a writer which has paused, and so leaves two readings alike."""
     while True:
         with lock:
             file.seek(start)
             chunk = bytes(file.read(CHUNK_BYTES))
         if seen is not None and stat.S_ISREG(seen.st_mode):
-            if (now := os.fstat(file.fileno())).st_size != seen.st_size:
-                raise OSError(_RESIZED)
-            if now.st_mtime_ns != seen.st_mtime_ns:
-                raise OSError(_CHANGED)
+            _check_unchanged(file.fileno(), seen)
         if not chunk:
             return
         start += len(chunk)
         yield chunk
+
+
+def _check_unchanged(fd: int, seen: os.stat_result) -> None:
+    """A file on a disk must stay as it was seen. That finds a writer which has paused, and so leaves two readings alike."""
+    if (now := os.fstat(fd)).st_size != seen.st_size:
+        raise OSError(_RESIZED)
+    if now.st_mtime_ns != seen.st_mtime_ns:
+        raise OSError(_CHANGED)

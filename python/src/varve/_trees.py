@@ -5,7 +5,7 @@ import os
 import re
 import stat
 from collections.abc import Collection, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import count
 from pathlib import Path
 
@@ -33,13 +33,13 @@ def local_files(local: Path, path: str, follow_links: bool, keep_links: bool) ->
                     "the files that links point to, or keep_links=True to publish the links themselves"
                 )
             if not stat.S_ISDIR(status.st_mode):
-                puts.append(_put(entry, path, status, named=entry == local))
+                puts.append(_put(entry, path, status, named=entry is local))
             elif entry != local and entry.is_symlink():
                 raise OSError("it is a link to a folder, and only links to files can be followed")
             else:
-                for inner in sorted(entry.iterdir()):
-                    if not is_partial(inner):
-                        visit(inner, f"{path.rstrip('/')}/{inner.name}" if path else inner.name, follow_links)
+                for name in sorted(os.listdir(entry)):
+                    if not is_partial(name):
+                        visit(entry / name, f"{path.rstrip('/')}/{name}" if path else name, follow_links)
         except OSError as error:
             unusable.append(f"\n  {entry}: {error.strerror or error}")
 
@@ -88,7 +88,7 @@ def _put(entry: Path, path: str, status: os.stat_result, named: bool) -> Put:
 def _mode(metadata: Mapping[str, str]) -> int:
     """A value that cannot be read is ignored, since another tool may have meant something else by it."""
     mode = metadata.get("mode", "")
-    return int(mode, 8) if re.fullmatch("[0-7]{1,6}", mode) else 0
+    return int(mode, 8) if mode and re.fullmatch("[0-7]{1,6}", mode) else 0
 
 
 def is_link(metadata: Mapping[str, str]) -> bool:
@@ -101,16 +101,18 @@ def apply_attributes(fd: int, metadata: Mapping[str, str]) -> None:
     if (executable := stat.S_ISREG(mode) and bool(mode & stat.S_IXUSR)) != bool(status.st_mode & stat.S_IXUSR):
         os.fchmod(fd, status.st_mode & 0o666 | ((status.st_mode & 0o444) >> 2 if executable else 0))
     if time := _TIME.fullmatch(metadata.get("mtime", "")):
-        os.utime(fd, ns=(status.st_atime_ns, int(time[1]) * 10**9 + int((time[2] or "").ljust(9, "0")[:9])))
+        modified_ns = int(time[1]) * 10**9 + int((time[2] or "").ljust(9, "0")[:9])
+        if modified_ns != status.st_mtime_ns:
+            os.utime(fd, ns=(status.st_atime_ns, modified_ns))
 
 
-def partial_name(local: Path, salt: bytes = b"") -> str:
+def partial_name(name: str, salt: bytes = b"") -> str:
     """Where a file grows until it is whole. Without salt it is the same each time, so that a repeat finds it."""
-    return f".varve-{hashlib.sha256(os.fsencode(local.name) + salt).hexdigest()[:24]}.partial"
+    return f".varve-{hashlib.sha256(os.fsencode(name) + salt).hexdigest()[:24]}.partial"
 
 
-def is_partial(local: Path) -> bool:
-    return bool(_PARTIAL.fullmatch(local.name))
+def is_partial(name: str) -> bool:
+    return bool(_PARTIAL.fullmatch(name))
 
 
 def check_folder(folder: Path, top: Path) -> None:
@@ -144,12 +146,30 @@ def entered(folder: Path, top: Path | None) -> Iterator[int]:
         os.close(fd)
 
 
-def lay_out(paths: Collection[str], top: Path) -> Iterator[tuple[str, Path]]:
-    """Gives each path a place in the folder. A version may have both `a` and `a/b`, and the file then becomes `a~1`, or if
-    that is taken `a~2`, and so on."""
-    folders = {path[:end] for path in paths for end, letter in enumerate(path) if letter == "/"}
-    for folder in folders:
-        check_folder(top / f"{folder}/", top)
+class LastFolder(ExitStack):
+    """Keeps the folder of one file `entered` for the next, which as a rule lies in it too."""
+
+    _folder: Path | None = None
+
+    def enter(self, folder: Path, top: Path | None) -> int:
+        if folder is not self._folder:
+            self.close()
+            self._fd, self._folder = self.enter_context(entered(folder, top)), folder
+        return self._fd
+
+
+def lay_out(paths: Collection[str], top: Path) -> Iterator[tuple[str, Path, str]]:
+    """Gives each path a folder under `top`, and a name there. A version may have both `a` and `a/b`, and the file then
+    becomes `a~1`, or if that is taken `a~2`, and so on."""
+    folders = {"": top}
     for path in paths:
-        free = (name for n in count(1) if (name := f"{path}~{n}") not in paths and name not in folders)
-        yield path, top / (next(free) if path in folders else path)
+        while (path := path.rpartition("/")[0]) not in folders:
+            folders[path] = top / f"{path}/"
+            check_folder(folders[path], top)
+    for path in paths:
+        folder, _, name = path.rpartition("/")
+        if name in ("", ".", "..") or path.startswith("/"):
+            raise Invalid(f"{path!r} leads outside {top}, or to no file; no file was written")
+        if path in folders:
+            name += next(f"~{n}" for n in count(1) if f"{path}~{n}" not in paths and f"{path}~{n}" not in folders)
+        yield path, folders[folder], name

@@ -5,6 +5,7 @@ Nothing else needs that form, and the protobuf package would tie a job to a vers
 
 import base64
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Any
 
 from ._types import content_type_of
@@ -16,8 +17,7 @@ def change_part(change: Change, size: int) -> bytes:
     fields = _text(1, change.path)
     match change:
         case Put():
-            metadata = b"".join(_bytes(2, _text(1, name) + _text(2, value)) for name, value in (change.metadata or {}).items())
-            headers = b"".join(_bytes(601, _text(1, name) + _text(2, value)) for name, value in (change.s3_headers or {}).items())
+            metadata, headers = _pairs(2, change.metadata), _pairs(601, change.s3_headers)
             content_type = content_type_of(change.path) if change.content_type is None else change.content_type
             fields += _bytes(3, _text(1, content_type) + metadata + _number(4, size) + headers)
         case Delete():
@@ -76,6 +76,7 @@ def _read_varint(data: bytes, at: int) -> tuple[int, int]:
     return value | data[at] << shift, at + 1
 
 
+@lru_cache(maxsize=4096)  # Tags and lengths come again and again.
 def _varint(value: int) -> bytes:
     if not 0 <= value < 1 << 64:
         raise Invalid(f"{value} is neither a version nor a size")
@@ -100,7 +101,11 @@ def _fixed(field: int, value: int, width: int) -> bytes:
 
 
 def _bytes(field: int, value: bytes) -> bytes:
-    return _varint(field << 3 | 2) + _part(value)
+    return _varint(field << 3 | 2) + _varint(len(value)) + value
+
+
+def _pairs(field: int, pairs: Mapping[str, str] | None) -> bytes:
+    return b"".join([_bytes(field, _text(1, name) + _text(2, value)) for name, value in pairs.items()]) if pairs else b""
 
 
 def _text(field: int, value: str) -> bytes:

@@ -66,7 +66,9 @@ class Address:
         return bool(_MOVING.fullmatch(self.ref))
 
     def with_path(self, path: str) -> "Address":
-        return replace(self, path=path)
+        other = object.__new__(Address)  # Its host has been checked, and a folder may have very many files.
+        other.__dict__.update(namespace=self.namespace, ref=self.ref, path=path)
+        return other
 
     def as_folder(self) -> "Address":
         return self if not self.path or self.path.endswith("/") else self.with_path(self.path + "/")

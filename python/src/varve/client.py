@@ -25,12 +25,15 @@ from .changes import Change, Content, Delete, Put
 from .config import Config
 from .errors import Conflict, Invalid, NoSuchFile, Unavailable, VarveError
 from .reader import Download, Reader, look_up
-from .records import Branch, Difference, File, LogEntry, Namespace, Outcome, Snapshot, Usage
+from .records import Branch, Difference, File, LogEntry, Namespace, Outcome, Snapshot, Usage, blocks_of, stamp_of
 from .transactions import OnConflict, Transaction
 from .transfers import Progress, Transfer
 
 Where = str | Address
 Protection = Literal["", "auto", "replicated", "erasure"]
+
+#: For a listing that is read to its end.
+LONGEST_PAGE = 10_000
 
 
 class Client:
@@ -274,11 +277,14 @@ class Client:
         start: str = "",
     ) -> Iterator[File]:
         """Yields the paths that start with the address's."""
+        options = {"recursive": recursive, "metadata": metadata, "limit": page_size}
+        return map(File._decode, self._entries(at, options, same, start))
+
+    def _entries(self, at: Address, options: Message, same: Same | None = None, start: str = "") -> Iterator[Message]:
         same = same or self._same(at)
         while True:
-            request = {"ref": at.ref, "prefix": at.path, "recursive": recursive, "from": start, "limit": page_size}
-            page = self._ask(at, "List", {**request, "metadata": metadata}, same)
-            yield from map(File._decode, page["files"])
+            page = self._ask(at, "List", {"ref": at.ref, "prefix": at.path, "from": start, **options}, same)
+            yield from page["files"]
             at, start = at.pin(int(page["at"])), page["next"]
             if not start:
                 return
@@ -324,27 +330,31 @@ class Client:
 
     def _find(self, at: Address, local: Path, slash: bool) -> list[Wanted]:
         changing = self._may_change(at)
+        # Hashes are of use only if there may be files to compare them with.
+        compared = local.exists()
 
-        def want(file: File, to: Path, top: Path | None = None) -> Wanted:
-            stamp = file._stamp if changing and top is not None else None
-            return Wanted(at.with_path(file.path), file.size, to, file.metadata, top, changing=changing, stamp=stamp)
+        def want(file: Message, folder: Path, name: str, top: Path | None = None) -> Wanted:
+            stamp = stamp_of(file) if changing and top is not None else None
+            blocks = blocks_of(file) if compared and top is not None else None
+            address, size = at.with_path(file["path"]), int(file["size"])
+            return Wanted(address, size, folder, name, file["metadata"], top, changing=changing, stamp=stamp, blocks=blocks)
 
-        folder, files = self._files_at(at)
+        folder, files = self._files_at(at, blocks=compared)
         if folder is None:
             (file,) = files
             # If a link is coming, the one there may be of an earlier download, and is not meant to be followed.
-            into = local.is_dir() and (slash or not (is_link(file.metadata) and local.is_symlink()))
-            return [want(file, local / Path(at.path).name if into else local)]
-        found = {file.path[len(folder) :]: file for file in files}
-        return [want(found[path], to, local) for path, to in lay_out(found, local)]
+            into = local.is_dir() and (slash or not (is_link(file["metadata"]) and local.is_symlink()))
+            return [want(file, local, Path(at.path).name) if into else want(file, local.parent, local.name)]
+        found = {file["path"][len(folder) :]: file for file in files}
+        return [want(found[path], inner, name, local) for path, inner, name in lay_out(found, local)]
 
-    def _files_at(self, at: Address) -> tuple[str | None, Iterable[File]]:
+    def _files_at(self, at: Address, blocks: bool = False) -> tuple[str | None, Iterable[Message]]:
         """Returns None and the file that an address names; or else its folder, and all that is in it."""
         folder = at.as_folder()
         if at != folder:
             with suppress(NoSuchFile):
-                return None, [self.stat(at)]
-        files = self._list(folder, recursive=True, metadata=True)
+                return None, [self._ask(at, "Stat", {"ref": at.ref, "path": at.path})["file"]]
+        files = self._entries(folder, {"recursive": True, "metadata": True, "blocks": blocks, "limit": LONGEST_PAGE})
         if (first := next(files, None)) is not None:
             return folder.path, itertools.chain([first], files)
         if at.path:
@@ -358,7 +368,7 @@ class Client:
         with self.pinned(address) as pinned:
             at, is_folder = self._find_folder(at := Address.parse(pinned), self._same(at))
             folder, files = self._files_at(at.as_folder() if is_folder else at)
-            for file in files:
+            for file in map(File._decode, files):
                 inner = "" if folder is None else file.path[: file.path.find("/", len(folder)) + 1]
                 counts[inner] += 1
                 sizes[inner] += file.size

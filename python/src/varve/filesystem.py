@@ -1,12 +1,14 @@
-"""The fsspec file system for varve://NAMESPACE[@REF]/PATH. It caches no listing, so every answer is fresh."""
+"""The fsspec file system for varve://NAMESPACE[@REF]/PATH. It caches no listing, so it sees every write at once."""
 
 import errno
 import io
+import math
 import os
 import shutil
 import threading
+import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, fields, replace
 from datetime import datetime
@@ -14,6 +16,7 @@ from functools import partial
 from glob import has_magic
 from pathlib import Path
 from typing import Any
+from weakref import WeakValueDictionary
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -22,6 +25,7 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
 
 from . import _archives, _layers  # noqa: F401 (they adapt fsspec's own)
+from ._batches import ReadAhead, Refetched
 from ._caches import appended_to, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
@@ -33,14 +37,18 @@ from ._trees import check_folder, check_no_folder_left_out, entered
 from ._writers import raise_if_dropped
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
-from .client import Client
+from .client import LONGEST_PAGE, Client
 from .config import Config
 from .errors import Conflict, Denied, Invalid, NoSuchFile, NotFound, Unknown, VarveError
 from .reader import Download, Reader
-from .records import File
+from .records import Blocks, File, blocks_of
 from .transfers import Progress
 
 _READS = 4
+#: What a file that no listing has shown is taken to hold, until it is read.
+_GUESSED_BYTES = 16 << 10
+#: For so long an open file of a snapshot or a version answers for its own size and time.
+_OPEN_SECONDS = 1
 #: Metadata that an append makes false: the time, and the checksums of rclone and s3cmd.
 _OF_OLD_BYTES = ("mtime", "md5chksum", "s3cmd-attrs")
 
@@ -70,6 +78,13 @@ class _Call:
     seen: dict[str, dict[str, Any]] = field(default_factory=dict)
     #: Where a listing has found nothing.
     no_folder: set[Address] = field(default_factory=set)
+    #: The local folders that its downloads go to.
+    folders: dict[str, Path] = field(default_factory=dict)
+    #: By name, if it lists them, to compare with local files.
+    blocks: dict[str, Blocks] | None = None
+    #: The names that it is going to read, and by namespace and ref what fetches them in batches.
+    sources: list[str] = field(default_factory=list)
+    ahead: dict[str, ReadAhead] = field(default_factory=dict)
 
 
 class VarveFileSystem(AbstractFileSystem):
@@ -86,6 +101,9 @@ class VarveFileSystem(AbstractFileSystem):
         given = {field.name: options[field.name] for field in fields(Config) if field.name in options}
         self.client, self._workers = Client(replace(Config.load(config, given.get("endpoints", ())), **given)), workers
         self._local = threading.local()
+        self._reading: WeakValueDictionary[str, FileToRead] = WeakValueDictionary()
+        #: The snapshots and versions that those were found in. Such a name never comes to mean another.
+        self._fixed: set[str] = set()
 
     def to_dict(self, *, include_password: bool = True) -> dict[str, Any]:
         """fsspec's own would leave out only an option that is named `password`."""
@@ -133,6 +151,8 @@ class VarveFileSystem(AbstractFileSystem):
         for inner in list(found) if withdirs else ():
             while len(inner := inner.rpartition("/")[0]) >= len(name) and inner not in found:
                 found[inner] = folder(inner)
+                if self._call is not None and inner != name:  # The listing would have shown a file of that name.
+                    self._call.seen[inner] = found[inner]
         if not found:
             with suppress(NoSuchFile):
                 found[name] = self._unlisted(name)
@@ -146,10 +166,31 @@ class VarveFileSystem(AbstractFileSystem):
         return super().walk(path, maxdepth, topdown, on_error, **options)
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
-        return expand(self, path, recursive, maxdepth)
+        names = expand(self, path, recursive, maxdepth)
+        if self._call is not None:
+            self._call.sources = names
+        return names
+
+    def size(self, path: str) -> Any:
+        return file.size if (file := self._open_and_fixed(path)) else super().size(path)
 
     def modified(self, path: str) -> datetime | None:
-        return self.client.stat(self._locate(path)).modified
+        return (self._open_and_fixed(path) or self.client.stat(self._locate(path))).modified
+
+    def _open_and_fixed(self, path: str) -> File | None:
+        """DuckDB asks for the size of a file that it has open at each read. In a snapshot or a version that cannot change,
+        and the reads themselves find out if it has been removed."""
+        name = self._strip_protocol(path)
+        if (opened := self._reading.get(name)) is None or opened.closed:
+            return None
+        if (at := self._locate(name)).host not in self._fixed:
+            if self.client._may_change(at):
+                self._reading.pop(name, None)
+                return None
+            self._fixed.add(at.host)
+        if time.monotonic() - opened.confirmed > _OPEN_SECONDS:
+            opened.file, opened.confirmed = self.client.stat(at), time.monotonic()
+        return opened.file
 
     def ukey(self, path: str) -> str:
         return self.client.stat(self._locate(path)).etag
@@ -157,7 +198,8 @@ class VarveFileSystem(AbstractFileSystem):
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         at = self._locate(path)
         if self._call is None or not self._takes_changing(self._call, at):
-            return self.client.read(at, start or 0, end)
+            whole = self._call is not None and not start and end is None and self._read_ahead(self._call, path, at).take(at.path)
+            return whole.data if whole else self.client.read(at, start or 0, end)
         with self._call.looks.reading(at):
             file, found = self._call.looks.stat(at)
             return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
@@ -182,6 +224,7 @@ class VarveFileSystem(AbstractFileSystem):
     ) -> None:
         with self._bulk(callback) as call:
             call.top = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
+            call.blocks = {} if call.top is not None and call.top.exists() else None
             self._look_up_together(call, rpath)
             super().get(*pair(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth), **options)
 
@@ -190,16 +233,16 @@ class VarveFileSystem(AbstractFileSystem):
             with self.client.open(self._locate(rpath)) as file:
                 return shutil.copyfileobj(file, outfile)
         with self._bulk(callback) as call:
-            is_folder = (entry := self.info(rpath))["type"] == "directory"
-            if call.top is not None and call.top in Path(lpath).parents:
-                check_folder(Path(lpath) if is_folder else Path(lpath).parent, call.top)
-            if is_folder:
-                with entered(Path(lpath), call.top):
-                    pass
-            else:
-                at = self._locate(rpath)
-                stamp = (call.looks.stamps.get(at) or call.looks.stat(at)[0]._stamp) if self._takes_changing(call, at) else None
-                call.downloads.append(Wanted(at, entry["size"], Path(lpath), top=call.top, place=placing(lpath), stamp=stamp))
+            if (entry := self.info(rpath))["type"] == "directory":
+                with entered(_local_folder(call, os.fspath(lpath)), call.top):
+                    return
+            at, (parent, name) = self._locate(rpath), os.path.split(os.fspath(lpath).rstrip(os.sep))
+            wanted = Wanted(at, entry["size"], _local_folder(call, parent), name, top=call.top, place=placing(lpath))
+            if self._takes_changing(call, at):
+                wanted.stamp = call.looks.stamps.get(at) or call.looks.stat(at)[0]._stamp
+            elif call.blocks:
+                wanted.blocks = call.blocks.get(entry["name"])
+            call.downloads.append(wanted)
 
     # Writing
 
@@ -256,8 +299,10 @@ class VarveFileSystem(AbstractFileSystem):
         on_error: str | None = None,
         **options: Any,
     ) -> None:
-        with self._bulk():
-            super().copy(*pair(self, path1, self, path2, recursive, maxdepth), on_error=on_error or "raise", **options)
+        with self._bulk() as call:
+            sources, targets = pair(self, path1, self, path2, recursive, maxdepth)
+            call.sources = list(map(self._strip_protocol, sources))
+            super().copy(sources, targets, on_error=on_error or "raise", **options)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         # Only what was copied is deleted, so a file that arrives meanwhile stays.
@@ -294,8 +339,7 @@ class VarveFileSystem(AbstractFileSystem):
             # The copy commits first, so a failure between the two commits loses nothing.
             self._takes_changing(call, source)
             with call.looks.reading(source) if changing else nullcontext():
-                content: Any = call.exits.enter_context(self.client.open(self._locate(path1)))
-            file = content.raw.file  # One look, since a branch is not pinned.
+                file, content = self._open_source(call, path1, changing)
             if changing:
                 call.looks.saw(source, file._stamp)
             changes.append(
@@ -303,6 +347,14 @@ class VarveFileSystem(AbstractFileSystem):
             )
             if move:
                 call.moved[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
+
+    def _open_source(self, call: _Call, path: str, changing: bool) -> tuple[File, Any]:
+        at = self._locate(path)
+        take = partial(self._read_ahead(call, path, at).take, at.path)
+        if changing or (first := take()) is None:
+            content: Any = call.exits.enter_context(self.client.open(at))
+            return content.raw.file, content  # One look, since a branch is not pinned.
+        return first.file, Refetched(len(first.data), lambda: again.data if (again := take()) else self.client.read(at))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         if isinstance(path, str) and not recursive and not has_magic(path):
@@ -386,7 +438,12 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
-            return FileToRead(self, path, self._locate(path), **options)
+            at, name = self._locate(path), self._strip_protocol(path)
+            confirmed = time.monotonic() if at.host in self._fixed else -math.inf
+            opened = FileToRead(self, path, at, **options)
+            if not (at.moving or at.in_transaction) and name.startswith(f"{at.host}/"):
+                opened.confirmed, self._reading[name] = confirmed, opened
+            return opened
         if mode not in ("wb", "w+b", "xb", "ab"):
             raise NotImplementedError(f"a file cannot be opened with the mode {mode!r}")
         at = self._locate(path, write=True)
@@ -484,6 +541,15 @@ class VarveFileSystem(AbstractFileSystem):
                 if len(set(inner)) > 1 and self._may_change(call, top):
                     call.looks.stat_all(top, inner)
 
+    def _read_ahead(self, call: _Call, path: str, at: Address) -> ReadAhead:
+        """Returns that of the path's namespace and ref, which `at` has pinned."""
+        host = self._strip_protocol(path).partition("/")[0] + "/"
+        if host not in call.ahead:
+            entries = {name[len(host) :]: call.seen.get(name, {}) for name in call.sources if name.startswith(host)}
+            sizes = {path: e.get("size", _GUESSED_BYTES) for path, e in entries.items() if e.get("type") != "directory"}
+            call.ahead[host] = ReadAhead(self.client._session, at, sizes)
+        return call.ahead[host]
+
     def _publish_all(self, call: _Call, progress: Progress) -> None:
         if not call.moved.keys().isdisjoint(call.changes):
             raise Invalid("one move cannot both take files out of a namespace or a branch, and write there; make two")
@@ -527,13 +593,21 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _list(self, name: str, recursive: bool) -> list[dict[str, Any]]:
         at = self._locate(name).as_folder()
-        files = looks.ls(at, recursive) if (looks := self._looks(at)) else self.client._list(at, recursive=recursive)
-        entries = [describe(Address.parse(name), file) for file in files]
+        named = Address.parse(name)
+        entries = [describe(named, file) for file in self._files_in(at, named.host, recursive)]
         if self._call is not None:
             self._call.seen.update(_by_name(entries))
             if not entries:
                 self._call.no_folder.add(at)
         return entries
+
+    def _files_in(self, at: Address, host: str, recursive: bool) -> Iterable[File]:
+        call, looks = self._call, self._looks(at)
+        if call is None or call.blocks is None or self._may_change(call, at):
+            return looks.ls(at, recursive) if looks else self.client._list(at, recursive=recursive, page_size=LONGEST_PAGE)
+        listed = list(self.client._entries(at, {"recursive": recursive, "blocks": True, "limit": LONGEST_PAGE}))
+        call.blocks.update((f"{host}/{file['path']}", blocks_of(file)) for file in listed)
+        return map(File._decode, listed)
 
     def _looks(self, at: Address) -> Looks | None:
         return self._call.looks if self._call is not None and (at.named or at.in_transaction) else None
@@ -569,6 +643,14 @@ class VarveFileSystem(AbstractFileSystem):
             if "/" in self._strip_protocol(path):
                 raise  # The namespace or the version is missing, which says nothing of the file.
             return None
+
+
+def _local_folder(call: _Call, name: str) -> Path:
+    if name not in call.folders:
+        if call.top is not None and call.top in Path(name).parents:
+            check_folder(Path(name), call.top)
+        call.folders[name] = Path(name)
+    return call.folders[name]
 
 
 def _by_name(entries: list[dict[str, Any]]) -> dict[str, dict[str, Any]]:

@@ -16,7 +16,7 @@ from ._session import Session
 from ._sources import CHUNK_BYTES
 from .address import Address
 from .errors import Conflict, Invalid, NotFound, Unavailable
-from .records import File
+from .records import Blocks, File, blocks_of
 
 _CONTENT_RANGE = re.compile(r"bytes (\d+)-\d+/(\d+)")
 
@@ -29,16 +29,15 @@ class Found:
     etag: str
     #: The caller named no version, and the address was pinned for it.
     newest: bool
-    #: The SHA-256, in hexadecimal, and the size of each block, if the file was looked up.
-    blocks: tuple[tuple[str, int], ...] = field(default=(), repr=False)
+    #: Empty unless the file was looked up.
+    blocks: Blocks = field(default=(), repr=False)
 
 
 def look_up(session: Session, address: Address) -> tuple[File, Found]:
     request = {"namespace": address.namespace, "ref": address.ref, "path": address.path}
     reply = session.query(address.namespace, "Stat", request, same_for(session.config, address))
     file = File._decode(reply["file"])
-    blocks = tuple((block["sha256"], int(block["size"])) for block in reply["blocks"])
-    return file, Found(address.pin(int(reply["at"])), file.etag, not address.ref, blocks)
+    return file, Found(address.pin(int(reply["at"])), file.etag, not address.ref, blocks_of(reply))
 
 
 class Download:

@@ -8,6 +8,20 @@ from typing import Any, TypeVar
 R = TypeVar("R", bound="_Record")
 #: It tells one write of a path from every other, in a transaction or a branch too.
 Stamp = tuple[int, int]
+#: The SHA-256, in hexadecimal, and the size of each of a file's blocks.
+Blocks = tuple[tuple[str, int], ...]
+
+
+def stamp_of(file: Mapping[str, Any]) -> Stamp:
+    return int(file["version"]), int(file.get("written", 0))
+
+
+def blocks_of(message: Mapping[str, Any]) -> Blocks:
+    return tuple([(block["sha256"], int(block["size"])) for block in message["blocks"]])
+
+
+def _time_at(unix_ms: int) -> datetime | None:
+    return datetime.fromtimestamp(unix_ms / 1000, timezone.utc) if unix_ms else None
 
 
 @dataclass(frozen=True)
@@ -18,8 +32,7 @@ class _Record:
         values: dict[str, Any] = {}
         for part in fields(cls):
             if part.type == datetime | None:
-                unix_ms = int(message.get(part.name + "_unix_ms", message.get("unix_ms", 0)))
-                values[part.name] = datetime.fromtimestamp(unix_ms / 1000, timezone.utc) if unix_ms else None
+                values[part.name] = _time_at(int(message.get(part.name + "_unix_ms", message.get("unix_ms", 0))))
             else:
                 values[part.name] = int(message[part.name]) if part.type is int else message[part.name]
         return cls(**values)
@@ -48,13 +61,16 @@ class File(_Record):
     #: Listings leave out the etag, and the metadata unless it is asked for. Equal etags mean equal contents.
     metadata: Mapping[str, str]
     etag: str
-    #: Those that the S3 door keeps, such as Content-Encoding. Listings leave them out.
+    #: Those that the S3 door keeps, such as Content-Encoding. In listings they come with the metadata.
     s3_headers: Mapping[str, str] = field(default_factory=dict)
     _stamp: Stamp = field(default=(0, 0), repr=False, compare=False)
 
     @classmethod
     def _decode(cls, message: Mapping[str, Any]) -> "File":
-        return super()._decode({"s3_headers": {}, **message, "_stamp": (int(message["version"]), int(message.get("written", 0)))})
+        """It is spelt out, since a listing may have very many."""
+        version, modified = int(message["version"]), _time_at(int(message["modified_unix_ms"]))
+        described = message["content_type"], modified, message["metadata"], message["etag"], message.get("s3_headers", {})
+        return cls(message["path"], int(message["size"]), version, *described, stamp_of(message))
 
     @property
     def is_folder(self) -> bool:

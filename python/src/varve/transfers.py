@@ -9,6 +9,7 @@ from ._publish import Publish
 from ._same import Same
 from ._session import Session
 from ._sources import Item
+from ._turns import Turns
 from .address import Address
 from .changes import Copy, Restore
 from .errors import Conflict, Invalid, Unknown, VarveError
@@ -30,6 +31,7 @@ class Transfer:
         self._session, self._total, self._progress, self._workers = session, total, progress, workers
         self._done, self._lock = 0, threading.Lock()
         self._error: BaseException | None = None
+        self.turns = Turns()
 
     def count(self, size: int) -> None:
         if self._error is not None:
@@ -54,7 +56,7 @@ class Transfer:
 
         def write_part(part: Sequence[Item]) -> None:
             try:
-                written.append(Publish(self._session, to, part, {}, self.count).run(protection))
+                written.append(Publish(self._session, to, part, {}, self.count, self.turns).run(protection))
             except Unknown as doubt:
                 doubts.append(doubt)
                 raise

@@ -1,0 +1,122 @@
+"""Many small files take few requests, and are checked like any others."""
+
+import base64
+import json
+import os
+import random
+import time
+
+import fsspec
+import pytest
+from conftest import new_namespace
+from proxy import cut_reply, error_page, refuse
+
+import varve
+from varve import Put
+
+
+@pytest.fixture
+def files(client, ns):
+    files = {f"d/{i % 7}/{'é' * (i // 10)}{i}": os.urandom(i) for i in range(600)}
+    client.publish(ns, [Put(path, data, metadata={"n": path}, s3_headers={"Expires": "0"}) for path, data in files.items()])
+    return files
+
+
+@pytest.fixture
+def fs(behind):
+    return fsspec.filesystem("varve", **behind.storage_options)
+
+
+def saved(top):
+    return {str(file.relative_to(top)): file.read_bytes() for file in top.rglob("*") if file.is_file()}
+
+
+@pytest.mark.parametrize("through", ["client", "fsspec"])
+def test_a_folder_takes_a_few_requests_and_a_repeat_fetches_only_what_differs(behind, fs, proxy, ns, files, tmp_path, through):
+    def download():
+        proxy.routes, proxy.file_bytes = [], 0
+        behind.download(ns, tmp_path) if through == "client" else fs.get(f"{ns}/", str(tmp_path), recursive=True)
+        assert saved(tmp_path) == files and len(proxy.routes) < 20
+
+    proxy.next["ReadFiles"].extend([cut_reply, error_page, refuse("unavailable")])
+    download()
+    (tmp_path / "d/3/3").write_bytes(b"bad")
+    download()
+    assert proxy.file_bytes == 3
+
+
+def test_cat_and_a_copy_to_another_namespace_read_in_batches(client, fs, proxy, ns, files, monkeypatch):
+    monkeypatch.setattr("varve._batches._KEPT_BYTES", 1000)
+    client.put(f"{ns}/d/large", files.setdefault("d/large", os.urandom(2 << 20)))
+    got = fs.cat([f"{ns}/{path}" for path in [*files, "absent"]], on_error="return")
+    assert isinstance(got.pop(f"{ns}/absent"), FileNotFoundError)
+    assert got == {f"{ns}/{path}": data for path, data in files.items()}
+
+    other = new_namespace(client)
+    fs.copy(f"{ns}/d/", f"{other}/d/", recursive=True)
+    assert fs.cat(f"{other}/d", recursive=True, on_error="omit") == {f"{other}/{path}": data for path, data in files.items()}
+    assert len(proxy.routes) < 100
+    copy = client.stat(f"{other}/d/3/3")
+    assert (copy.metadata, copy.s3_headers) == ({"n": "d/3/3"}, {"Expires": "0"})
+
+
+def spoil(value, chance):
+    """Returns a JSON value with one part of it dropped, doubled or replaced."""
+    if not isinstance(value, dict | list) or not value or chance.random() < 0.1:
+        return chance.choice([None, [], {}, -1, "7", "", base64.b64encode(b"wrong").decode()])
+    value, key = value.copy(), chance.choice(list(value) if isinstance(value, dict) else range(len(value)))
+    if (lot := chance.random()) < 0.1:
+        del value[key]
+    elif lot < 0.2 and isinstance(value, list):
+        value.insert(0, value[key])
+    else:
+        value[key] = spoil(value[key], chance)
+    return value
+
+
+def test_a_spoilt_reply_gives_the_right_bytes_or_an_error(client, behind, proxy, ns, tmp_path):
+    files, chance, failed = {"a": b"right", "b": b"other"}, random.Random(1), 0
+    client.publish(ns, [Put(path, data) for path, data in files.items()])
+
+    def spoilt(request):
+        status, _, body = request.forward()
+        request.answer(status, {"Content-Type": "application/json"}, json.dumps(spoil(json.loads(body), chance)).encode())
+
+    for attempt in range(400):
+        proxy.next["ReadFiles"].append(spoilt)
+        try:
+            behind.download(ns, top := tmp_path / str(attempt))
+            assert saved(top) == files
+        except varve.VarveError:
+            failed += 1
+            assert saved(top).items() <= files.items()
+    assert failed > 50
+
+
+def test_only_an_open_file_of_a_snapshot_spares_the_requests_for_its_size(client, fs, proxy, ns):
+    client.put(f"{ns}/a", b"old")
+    client.create_snapshot(ns, "cited")
+    client.create_branch(ns, "work")
+    cited, changing = f"{ns}@cited/a", [f"{ns}/a", f"{ns}@work/a"]
+    with fs.open(cited) as file, fs.open(changing[0]), fs.open(changing[1]):
+        for path in changing:
+            assert fs.size(path) == 3
+            client.put(path, b"newer")
+            assert fs.size(path) == 5
+        proxy.routes, began = [], time.monotonic()
+        assert {(fs.size(cited), fs.modified(cited)) for _ in range(100)} == {(3, client.stat(cited).modified)}
+        assert len(proxy.routes) <= 2 + time.monotonic() - began
+
+        client.delete_snapshot(ns, "cited")
+        for ask in (file.read, lambda: fs.info(cited), lambda: fs.open(cited), lambda: (time.sleep(1.1), fs.size(cited))):
+            with pytest.raises(varve.NotFound):
+                ask()
+
+
+def test_parts_that_are_read_out_of_order_are_not_fetched_again_and_again(client, fs, proxy, ns):
+    client.put(f"{ns}/a", data := os.urandom(1_500_000))
+    with fs.open(f"{ns}/a") as file:
+        for start in random.Random(1).sample(range(0, len(data), 15_000), 100):
+            file.seek(start)
+            assert file.read(20_000) == data[start : start + 20_000]
+    assert proxy.routes.count("files") < 15
