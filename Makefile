@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build quick test test-tools race-build faults promise-check fuzz simulate mutants ordeal model seeds soak scale-bench peers lint alerts proto profile reference demo clean
+.PHONY: build quick test test-tools race-build faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
@@ -76,6 +76,13 @@ ordeal:
 # It builds as `make build` does: with cgo, Pebble's memory would come from the C library's allocator (journal 18).
 soak:
 	CGO_ENABLED=0 go test -tags long -count=1 -v -timeout 30m -run '^TestSoak' ./test/long
+
+# Every everyday operation through the command line, Go, Python, fsspec and S3, on a cluster of its own. FLAGS=--help lists the choices.
+bench: build
+	scripts/need-python.sh test/s3/testdata/requirements.txt
+	scripts/need-python.sh test/python/testdata/requirements.txt
+	CGO_ENABLED=0 go build -o bin/ ./lab/bench/go-client
+	PYTHONPATH=python/src .tools/python/bin/python -B lab/bench/bench.py $(FLAGS)
 
 # Small operations must not feel a million files, nor a large commit hold up others. It wants a quiet machine.
 scale-bench:
