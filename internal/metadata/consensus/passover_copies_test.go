@@ -44,8 +44,11 @@ func TestAPausedVoterConfirmsNoReadForTheLeaderThatItsCopyHasPassedOver(t *testi
 			s.connect()
 			read := make(chan error, 1)
 			s.host(1).Fresh(1, func(err error) { read <- err })
-			s.hurry(1)
-			s.eventually("the leader hears of the copy", func() bool { return len(read) > 0 || s.host(1).StartOf(id(2).Peer()) > firstStart })
+			// A last message of the copy's may still be on its way, and depose the leader before any voter has answered.
+			s.eventually("the leader hears of the copy", func() bool {
+				s.inside(1, func(r *replica) { r.backing.overdue = !r.backing.backed.covers(r.backing.due) })
+				return len(read) > 0 || s.host(1).StartOf(id(2).Peer()) > firstStart
+			})
 			s.inside(1, func(*replica) {})
 			if len(read) > 0 && <-read == nil {
 				t.Fatal("a fresh read lacks the commits of the copy")
