@@ -56,7 +56,7 @@ def report(folder, args):
             print(f"{label} {promise} x{len(found)}, {found[0]['fault']}: not so that {what}: {json.dumps(found[0]['evidence'])[:2400 if promise == 'P35' else 900]}")
     never_failed = verdict.kinds - {(promise, breach["what"]) for promise, found in verdict.breaches.items() for breach in found}
     lies = [] if rec["harness"] or args.no_self_test else list(self_test(rec, never_failed, set(verdict.breaches)))
-    doubts = rec["harness"] + [f"no {name}" for name in WORK if not rec["totals"].get(name)]
+    doubts = rec["harness"] + rec.get("shortfalls", []) + [f"no {name}" for name in WORK if not rec["totals"].get(name)]
     doubts += [f"no call by {door} was answered" for door, promise in DOORS.items() if not verdict.checked[promise]]
     doubts += [f"{f['kind']} at {f['clock']} cut no packet" for f in rec["faults"] if f["kind"].startswith(("cut", "flap")) and not f.get("cut_packets")]
     doubts += [f"the machine stood still for {end - begin:.0f} s" for begin, end in rec.get("stalls", [])]
@@ -84,7 +84,7 @@ def report(folder, args):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--varve", type=os.path.abspath, help="the binary")
+    parser.add_argument("--varve", type=os.path.abspath, help="the binary, with varve-lab beside it")
     parser.add_argument("--shiftable", type=os.path.abspath, help="the same, built by lab/processes/shiftable, for clock_jump")
     parser.add_argument("--other-build", type=os.path.abspath, help="a binary of the same data format, for two_builds (default: the shiftable one)")
     parser.add_argument("--newcomer", action=argparse.BooleanOptionalAction, help="then follow the README in a clean clone of HEAD (default: in the first part of all kinds)")
@@ -93,6 +93,7 @@ def main():
     parser.add_argument("--faults", nargs="+", choices=KINDS, default=KINDS, metavar="KIND", help=" ".join(KINDS))
     parser.add_argument("--without", nargs="+", choices=KINDS, default=[], metavar="KIND", help="leave these faults out")
     parser.add_argument("--part", default="1/1", metavar="I/N", help="take every Nth kind, from the Ith on, so that N runs side by side meet them all")
+    parser.add_argument("--load", type=float, default=.5, help="the share of publish.json that full_batches runs")
     parser.add_argument("--serve", default="", help="more flags for every node")
     parser.add_argument("--known", nargs="+", default=[], metavar="P", help="promises whose breaches are printed, but fail nothing")
     parser.add_argument("--record", type=Path, metavar="FOLDER", help="judge a kept run again, instead of making one")

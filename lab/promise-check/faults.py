@@ -162,10 +162,14 @@ class Fault:
     @fault
     def rolling_restart(self):
         for node in self.rng.sample(self.group, 3):
-            if any((self.admin.rpc("OkToStop", names=[node.name])[1] or {}).get("ok") for _ in tries(40, .5)):
-                node.stop(SIGTERM)
-                self.run.carry_on("P40", self.rng.sample(self.net.rest([node]), 3))
-                node.start()
+            verdict = {}
+            allowed = any((verdict := self.admin.rpc("OkToStop", names=[node.name])[1] or {}).get("ok") for _ in tries(60, .5))
+            self.run.observe("P40", "a whole cluster lets each node stop in its turn", allowed, [True], [node.name, verdict])
+            if not allowed:
+                return
+            node.stop(SIGTERM)
+            self.run.carry_on("P40", self.rng.sample(self.net.rest([node]), 3))
+            node.start()
 
     @fault
     def starve(self):

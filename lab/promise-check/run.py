@@ -15,17 +15,18 @@ from concurrent.futures import ThreadPoolExecutor
 import cluster
 import wire
 from cluster import together, tries
-from deaths import DeathFault
 from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
 from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Pedant, Visitor
 from load import Client, Job, Phoenix
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
+from rates import RateFault
 from s3 import S3Job
 from wire import NO_ANSWER, now
 
 MAX_LOG, GO_ON_WITHIN = 16 * MIB, 30
 PARTS = "writes reads pins layouts lives sightings revoked faults outages probes emptied observed ends stalls operator harness".split()
+KEEP_ON_TIMES, KEEP_ON_WITHIN = 10, 20
 
 
 class Run:
@@ -168,20 +169,24 @@ class Run:
                 share = int(info["staged_bytes"]) / int(info["settings"]["max_staged_bytes"])
                 self.rec["peaks"]["staged_share"] = max(self.rec["peaks"]["staged_share"], share)
 
-    def probe(self, promise, node, ns, succeeds, within=GO_ON_WITHIN):
-        """Tries something at one gateway until it succeeds, or the promised time is over."""
+    def probe(self, promise, node, ns, succeeds, within=GO_ON_WITHIN, times=1):
+        """Tries something at one gateway until it has succeeded so many times, or the promised time is over."""
         client, t0 = Job(self, ns, node, 15), now()
-        ok = any(succeeds(client) for _ in tries(within))
+        ok = times in itertools.accumulate(bool(succeeds(client)) for _ in tries(within))
         last = None if ok else next((c for c in reversed(self.rec["reads"] + [t for w in self.rec["writes"][-2000:] for t in w["tries"]])
                                      if (c["ns"], c["node"]) == (ns, node.name) and c["code"] not in ("ok", "denied") and c["t0"] > t0), None)
         self.rec["probes"].append({"promise": promise, "ns": ns, "node": node.name, "t0": t0, "t1": now(), "ok": ok, "last": last})
+        return ok
 
     def carry_on(self, promise, gateways, spaces=BUSY, read=True):
-        """Each gateway must take new bytes for each namespace, and give a fresh answer."""
+        """Each gateway must take new bytes for each namespace, and give a fresh answer. Once is not going on, so it must then keep doing so."""
         def succeeds(client):
             write = client.plan(["put", "d/b", f"{client.rng.getrandbits(48):x}:3000"])
             return client.attempt(write)["code"] == "ok" and (client.get("", "d/b") if read else client.list())["code"] in ("ok", "not_found")
-        together(*[functools.partial(self.probe, promise, node, ns, succeeds) for node in gateways for ns in spaces])
+
+        def goes_on(node, ns):
+            return self.probe(promise, node, ns, succeeds) and self.probe(promise, node, ns, succeeds, KEEP_ON_WITHIN, KEEP_ON_TIMES)
+        together(*[functools.partial(goes_on, node, ns) for node in gateways for ns in spaces])
 
     def mend(self):
         self.cut_packets += self.net.mend()
@@ -194,7 +199,7 @@ class Run:
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))
         followers = [self.nodes[name] for name in info["replicas"] if name != info["leader"]]
-        fault, self.cut_packets = DeathFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
+        fault, self.cut_packets = RateFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
         self.rec["faults"].append(entry := {"kind": kind, "ns": ns, "group": f"{fault.group}", "t0": now(), "clock": time.strftime("%T"), "t1": NEVER})
         try:
             detail = getattr(fault, kind)()
