@@ -1,4 +1,4 @@
-# 165. A power cut in a move, and a stop that hung
+# 165. What the notaries left failing
 
 ## Seed 3002739, at 290dd8b: no leader for 30 s
 
@@ -19,3 +19,12 @@ In four nodes the learner is the only other node. If it replaces a voter that is
 The notaries' files were suspected, since they were new. Reading them, and the closing of the log and the tables, found nothing. The simulation now logs the stacks of a node that does not stop, and those showed it at once.
 The node was dropping a replica, and waited for the log, which waited for room. The log gives up when it is closed, but the server closed it only after the drop had ended.
 The replicas now stop first, which ends every wait for room. `TestAStopEndsADropThatWaitsForRoom` stages it.
+
+## `TestPromisesHoldWhileNodesComeAndGo`, whose log was lost
+
+The crowded machine was blamed. But with the faults as they stood at 99a8dc7d the run is inconclusive: four probes for refusal, where eight are needed. The other four came from the wait that notaries had ended.
+702f8c02 had mended that, by a fault that does take a majority. The floor is as at f68191e, and the first workload must now go on where it had to refuse. Three runs on a machine with a load of over 100 passed.
+
+## A test that lost its own race
+
+`TestAPausedVoterConfirmsNoRead…` hung about once in a hundred runs. In those the leader had heard of the copy before any voter answered, and had rightly refused the read. The test now ends then too, with the same assertion.
