@@ -16,16 +16,18 @@ func lostCommit() []sign {
 // catalogue lists the mutants, by the rule of docs/design.md that each breaks.
 func catalogue() []mutant {
 	return []mutant{
-		nameByHash(),           // 1
-		receiptBeforeSync(),    // 2
-		oneShardShort(),        // 2
-		noLeaseCheck(),         // 3
-		noIncarnationCheck(),   // 3
-		batchIgnoresGate(),     // 3
-		eraseOnNoAnswer(),      // 5
-		expiryIgnoresPins(),    // 5
-		evictedTableStaysWhole(), redoForgetsDeletions(), startSkipsOlderTail(),  // 5
+		nameByHash(),                                                            // 1
+		receiptBeforeSync(),                                                     // 2
+		oneShardShort(),                                                         // 2
+		noLeaseCheck(),                                                          // 3
+		noIncarnationCheck(),                                                    // 3
+		batchIgnoresGate(),                                                      // 3
+		eraseOnNoAnswer(),                                                       // 5
+		expiryIgnoresPins(),                                                     // 5
+		evictedTableStaysWhole(), redoForgetsDeletions(), startSkipsOlderTail(), // 5
 		swapWithoutComparing(), // 6
+		sliceWithoutProof(),    // 6
+		slicesGoEarly(),        // 6
 		readWithoutReadIndex(), // 7
 		logAcksBeforeSync(),    // 8
 		voteFromOldDisk(),      // 8
@@ -128,6 +130,21 @@ func expiryIgnoresPins() mutant {
 func swapWithoutComparing() mutant {
 	return mutant{"swap-without-comparing", []sign{{"never-weaker", ""}}, []edit{
 		{"internal/metadata/namespace/swap.go", " || nameOf(had.Id) != from.from || had.Scheme.Parity > pack.Scheme.Parity", ""},
+	}}
+}
+
+// sliceWithoutProof re-codes a pack by slices, although some of the blocks may have died or moved since they were read.
+func sliceWithoutProof() mutant {
+	return mutant{"slice-without-proof", append(lostBytes(), lostShard()...), []edit{
+		{"internal/metadata/namespace/slices.go", "uint64(0), noneIsDead(from.row)", "uint64(0), true"},
+		{"internal/metadata/namespace/blocks.go", "\tif blockBytes == 0 {\n", "\tblockBytes = min(blockBytes, row.LiveBytes)\n§"},
+	}}
+}
+
+// slicesGoEarly forgets where a pack was re-coded to when the first of its blocks dies, and not the last.
+func slicesGoEarly() mutant {
+	return mutant{"slices-go-early", append(lostBytes(), lostShard()...), []edit{
+		{"internal/metadata/namespace/slices.go", "row.SlicedBytes == 0 {", "blockBytes > 0 {"},
 	}}
 }
 

@@ -438,8 +438,8 @@ type Lacks struct {
 	Names []byte `protobuf:"bytes,2,opt,name=names,proto3" json:"names,omitempty"`
 	// A shard that the store has found corrupt counts as lacking.
 	Sound bool `protobuf:"varint,65,opt,name=sound,proto3" json:"sound,omitempty"`
-	// With `sound`, none or one for each name: a range that the store reads, and checks against its sums, before it answers.
-	Spans         []*Span `protobuf:"bytes,66,rep,name=spans,proto3" json:"spans,omitempty"`
+	// With `sound`, none or a Span for each name, as two numbers: a range that the store reads, and checks against its sums, before it answers.
+	Spans         []uint32 `protobuf:"varint,66,rep,packed,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,7 +495,7 @@ func (x *Lacks) GetSound() bool {
 	return false
 }
 
-func (x *Lacks) GetSpans() []*Span {
+func (x *Lacks) GetSpans() []uint32 {
 	if x != nil {
 		return x.Spans
 	}
@@ -812,12 +812,12 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x05Shard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x18\n" +
-	"\atrashed\x18\x03 \x01(\bR\atrashed\"t\n" +
+	"\atrashed\x18\x03 \x01(\bR\atrashed\"a\n" +
 	"\x05Lacks\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05names\x18\x02 \x01(\fR\x05names\x12\x14\n" +
-	"\x05sound\x18A \x01(\bR\x05sound\x12'\n" +
-	"\x05spans\x18B \x03(\v2\x11.varve.store.SpanR\x05spans\"6\n" +
+	"\x05sound\x18A \x01(\bR\x05sound\x12\x14\n" +
+	"\x05spans\x18B \x03(\rR\x05spans\"6\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\"7\n" +
@@ -862,14 +862,13 @@ var file_storepb_store_proto_goTypes = []any{
 var file_storepb_store_proto_depIdxs = []int32{
 	0,  // 0: varve.store.Put.more:type_name -> varve.store.Put
 	11, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
-	7,  // 2: varve.store.Lacks.spans:type_name -> varve.store.Span
-	2,  // 3: varve.store.GetMany.gets:type_name -> varve.store.Get
-	3,  // 4: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	2,  // 2: varve.store.GetMany.gets:type_name -> varve.store.Get
+	3,  // 3: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }

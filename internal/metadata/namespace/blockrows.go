@@ -181,27 +181,36 @@ func (known *blockRows) unreadPack(name packName) *packRow {
 	return entry
 }
 
-// findPack reads a pack's row once, if it has one. Whoever changes a row that has been read here must change this copy of it.
+// findPack reads a pack's row once, if it has one, and may leave out the shards. Whoever changes a row that has been read here
+// must change this copy of it.
 func (known *blockRows) findPack(rows *tables.Reader, name packName) *packRow {
 	entry := known.unreadPack(name)
-	if entry.row == nil && rows.Get(known.packKey(name), &entry.room) {
-		entry.row = &entry.room.Pack
-	}
+	known.loadPack(rows, entry)
 	return entry
 }
 
-// pack is findPack for one that must have a row.
+func (known *blockRows) loadPack(rows *tables.Reader, entry *packRow) {
+	if entry.row != nil {
+		return
+	}
+	if entry.room.lazy = true; rows.Get(known.packKey(entry.name), &entry.room) {
+		entry.row = &entry.room.Pack
+	}
+}
+
+// pack is findPack, with the shards, for one that must have a row.
 func (known *blockRows) pack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
 	return known.namedPack(rows, nameOf(id))
 }
 
 func (known *blockRows) namedPack(rows *tables.Reader, name packName) *pb.Pack {
-	row := known.findPack(rows, name).row
-	if row == nil {
+	entry := known.findPack(rows, name)
+	if entry.row == nil {
 		rows.Fail(errNoPackRow(name))
 		return &pb.Pack{}
 	}
-	return row
+	rows.Fail(entry.room.decodeShards())
+	return entry.row
 }
 
 // readContents returns a pack's blocks, which are good until the next call.
@@ -258,7 +267,11 @@ func (s step) saveBlocks() {
 	}
 	s.keepPreviousCopies()
 	for _, entry := range s.blocks.vacated {
-		row := s.blocks.namedPack(s.rows, entry.name)
+		s.blocks.loadPack(s.rows, entry)
+		row := entry.row
+		if row == nil || entry.vacatedBytes >= max(1, row.LiveBytes) {
+			row = s.blocks.namedPack(s.rows, entry.name)
+		}
 		s.shrink(row, entry.vacatedBytes)
 		s.unslice(row, entry.unslicedBytes)
 		s.savePack(entry.name, row)

@@ -67,6 +67,10 @@ type packRoom struct {
 	shards    [usualShards]blockpb.Shard
 	shardList [usualShards]*blockpb.Shard
 	slices    [2 * sliceBytes]byte
+	// lazy leaves the shards encoded, as the pack's unknown fields, until decodeShards. Those are written back as they are.
+	// The death of a block changes only counts, and so need not pay for nine shards twice.
+	lazy    bool
+	encoded [usualShards * 12]byte
 }
 
 func (r *packRoom) emptyPack() *blockpb.Pack {
@@ -81,9 +85,9 @@ func (r *packRoom) UnmarshalVT(data []byte) error {
 		switch {
 		case err != nil:
 		case number == fieldPack:
-			r.Pack.Pack, err = r.decodePack(payload)
+			r.Pack.Pack, err = r.emptyPack(), r.decodePack(payload, r.lazy)
 		case number == fieldPrevious:
-			r.Previous, err = r.decodePack(payload)
+			r.Previous, err = r.emptyPack(), r.decodePack(payload, r.lazy)
 		default:
 			err = r.Pack.UnmarshalVT(field)
 		}
@@ -95,23 +99,35 @@ func (r *packRoom) UnmarshalVT(data []byte) error {
 	return nil
 }
 
-func (r *packRoom) decodePack(data []byte) (*blockpb.Pack, error) {
-	pack := r.emptyPack()
-	for len(data) > 0 {
+func (r *packRoom) decodePack(data []byte, lazy bool) error {
+	for pack := &r.pack; len(data) > 0; {
 		number, field, payload, err := nextField(data)
 		switch n := len(pack.Shards); {
 		case err != nil:
+		case number == fieldShards && lazy:
+			pack.ProtoReflect().SetUnknown(append(r.encoded[:0], data...))
+			return nil
 		case number == fieldShards && n < usualShards:
 			pack.Shards, err = append(pack.Shards, &r.shards[n]), r.shards[n].UnmarshalVT(payload)
 		default:
 			err = pack.UnmarshalVT(field)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		data = data[len(field):]
 	}
-	return pack, nil
+	return nil
+}
+
+func (r *packRoom) decodeShards() error {
+	if !r.lazy {
+		return nil
+	}
+	encoded := r.pack.ProtoReflect().GetUnknown()
+	r.pack.ProtoReflect().SetUnknown(nil)
+	r.lazy = false
+	return r.decodePack(encoded, false)
 }
 
 // readPack returns the row of a pack that something points to, and so must have one.

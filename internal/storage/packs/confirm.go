@@ -72,9 +72,9 @@ func (p *Packs) AwaitReadable(ctx context.Context, namespace uint64, packs []*bl
 }
 
 func (p *Packs) confirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int, forLiving time.Duration) []Standing {
-	spans, bytes := make([]*storepb.Span, len(packs)), 0
+	spans, room, bytes := make([]*storepb.Span, len(packs)), make([]storepb.Span, len(packs)), 0
 	for i, pack := range packs {
-		if spans[i] = (&storepb.Span{}); bytes < readBytes {
+		if spans[i] = &room[i]; bytes < readBytes {
 			spans[i].Length, bytes = uint32(block.ShardBytes(pack.Scheme, int(pack.Size))), bytes+int(pack.Size)
 		}
 	}
@@ -164,7 +164,8 @@ func (p *Packs) newInquiry(namespace uint64, packs []*blockpb.Pack, spans []*sto
 func (in *inquiry) questionFor(to transport.Peer) *question {
 	all := in.questions[to]
 	if n := len(all); n == 0 || len(all[n-1].shards) == store.PromptShards || all[n-1].bytes >= maxVerifiedBytes {
-		all = append(all, &question{})
+		room := min(len(in.standings), store.PromptShards)
+		all = append(all, &question{shards: make([]shardAt, 0, room), names: make([]byte, 0, room*block.ShardNameBytes), spans: make([]*storepb.Span, 0, room)})
 		in.questions[to], in.count = all, in.count+1
 	}
 	return all[len(all)-1]

@@ -91,7 +91,8 @@ func (b *batch) plan(namespace uint64, blocks []Wanted) {
 		if w.Err != nil || len(w.Into) > store.SmallBytes || int(w.Place.Offset)+len(w.Into) > int(r.pack.Size) {
 			continue
 		}
-		for _, p := range r.cut(int(w.Place.Offset), w.Into) {
+		var room [2]piece
+		for _, p := range r.appendPieces(room[:0], int(w.Place.Offset), w.Into) {
 			if r.data == 1 {
 				p.shard = bestCopy
 			}

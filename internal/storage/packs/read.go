@@ -103,7 +103,9 @@ func (p *Packs) newReader(namespace uint64, pack *blockpb.Pack) *reader {
 }
 
 // cut says which data shards hold a range of the pack.
-func (r *reader) cut(offset int, into []byte) (pieces []piece) {
+func (r *reader) cut(offset int, into []byte) []piece { return r.appendPieces(nil, offset, into) }
+
+func (r *reader) appendPieces(pieces []piece, offset int, into []byte) []piece {
 	shardBytes := block.ShardBytes(r.pack.Scheme, int(r.pack.Size))
 	for len(into) > 0 {
 		n := min(len(into), shardBytes-offset%shardBytes)

@@ -13,13 +13,12 @@ import (
 // Unsound is Lacks, and also returns the shards that the store knows to be corrupt. With spans, which are one for each name,
 // the store first reads those parts of the shards and checks their sums.
 func (c *Client) Unsound(ctx context.Context, on transport.Peer, names []byte, spans []*storepb.Span) ([]byte, error) {
-	return c.askLacks(ctx, on, &storepb.Lacks{Format: wireFormat, Names: names, Sound: true, Spans: spans})
+	return c.askLacks(ctx, on, askSound(names, spans))
 }
 
 // StartUnsound is Unsound for a caller that does not wait. done is called once, and must not block.
 func (c *Client) StartUnsound(on transport.Peer, names []byte, spans []*storepb.Span, timeout time.Duration, done func([]byte, error)) {
-	asked := &storepb.Lacks{Format: wireFormat, Names: names, Sound: true, Spans: spans}
-	c.net.Go(on, transport.Calls, kindLacks, asked, timeout, func(response []byte, err error) {
+	c.net.Go(on, transport.Calls, kindLacks, askSound(names, spans), timeout, func(response []byte, err error) {
 		var answer storepb.Lacking
 		if err == nil {
 			err = parseAnswer(response, &answer)
@@ -28,9 +27,17 @@ func (c *Client) StartUnsound(on transport.Peer, names []byte, spans []*storepb.
 	})
 }
 
+func askSound(names []byte, spans []*storepb.Span) *storepb.Lacks {
+	asked := &storepb.Lacks{Format: wireFormat, Names: names, Sound: true, Spans: make([]uint32, 0, 2*len(spans))}
+	for _, span := range spans {
+		asked.Spans = append(asked.Spans, span.GetOffset(), span.GetLength())
+	}
+	return asked
+}
+
 func takeSpan(asked *storepb.Lacks) (span *storepb.Span) {
-	if len(asked.Spans) > 0 {
-		span, asked.Spans = asked.Spans[0], asked.Spans[1:]
+	if len(asked.Spans) >= 2 {
+		span, asked.Spans = &storepb.Span{Offset: asked.Spans[0], Length: asked.Spans[1]}, asked.Spans[2:]
 	}
 	return span
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
@@ -51,6 +52,8 @@ func (c *Client) GetMany(ctx context.Context, from transport.Peer, ranges []Rang
 func planGets(ranges []Range) (request *storepb.GetMany, getOf []int) {
 	request = &storepb.GetMany{Format: wireFormat}
 	bytes, end := 0, 0
+	var gets arena.Slab[storepb.Get]
+	var names []byte
 	for i, r := range ranges {
 		joins := i > 0 && r.Name == ranges[i-1].Name && r.Offset >= end && r.Offset-end < pieceBytes
 		if !joins {
@@ -61,7 +64,9 @@ func planGets(ranges []Range) (request *storepb.GetMany, getOf []int) {
 			break
 		}
 		if !joins {
-			request.Gets = append(request.Gets, &storepb.Get{Name: encodeName(r.Name), Offset: uint32(r.Offset)})
+			get := gets.New()
+			names = r.Name.Append(names)
+			get.Name, get.Offset, request.Gets = names[len(names)-block.ShardNameBytes:], uint32(r.Offset), append(request.Gets, get)
 		}
 		request.Gets[len(request.Gets)-1].Length += uint32(more)
 		getOf, end = append(getOf, len(request.Gets)-1), end+more
@@ -72,7 +77,7 @@ func planGets(ranges []Range) (request *storepb.GetMany, getOf []int) {
 func (s *Store) serveGetMany(_ transport.Peer, request []byte, reply transport.Reply) {
 	s.queueRead(reply, func() {
 		var asked storepb.GetMany
-		err, bytes := asked.UnmarshalVT(request), 0
+		err, bytes := asked.UnmarshalVTUnsafe(request), 0
 		for _, get := range asked.Gets {
 			bytes += int(get.Length)
 		}
