@@ -74,9 +74,9 @@ func nameByHash() mutant {
 func receiptBeforeSync() mutant {
 	return mutant{"receipt-before-sync", lostBytes(), []edit{
 		{"internal/storage/store/segment.go", "\tif err := t.disk.sync(t.file.SyncData); err != nil {\n\t\treturn err\n\t}\n", ""},
-		{"internal/storage/store/appender.go", "\t\trest = rest[n:]\n", `§
-		if a.tail.file != nil {
-			_ = a.disk.sync(a.tail.file.SyncData)
+		{"internal/storage/store/appender.go", "\t\trecords = records[n:]\n", `§
+		if t.file != nil {
+			_ = a.disk.sync(t.file.SyncData)
 		}
 		`},
 	}}
@@ -86,7 +86,7 @@ func receiptBeforeSync() mutant {
 func oneShardShort() mutant {
 	return mutant{"publish-one-shard-short", append(lostShard(), sign{"protected", "cannot have given a receipt"}), []edit{
 		{"internal/storage/packs/write.go", "\t\tw.markLate()\n", `§
-		if i := slices.Index(w.winners, nil); w.settled() == len(w.shards)-1 {
+		if i := slices.Index(w.winners, nil); w.settled() == w.width-1 {
 			if last := w.sends[i][len(w.sends[i])-1]; last.pending && last.late || last.err != nil {
 				w.winners[i] = last
 				return nil
@@ -173,7 +173,7 @@ func voteFromOldDisk() mutant {
 // passOverUnasked has a restarted voter do without a silent one after a time-out, with no word from the notaries.
 func passOverUnasked() mutant {
 	return mutant{"pass-over-on-a-time-out", lostCommit(), []edit{
-		{"internal/metadata/consensus/passover.go", "return r.askNotaries(sets) && !r.newestOfThoseWhoAnswer().before(q.noted.last)", "return true"},
+		{"internal/metadata/consensus/passover.go", "return r.askNotaries(sets, missing) && !r.newestOfThoseWhoAnswer().before(q.noted.last)", "return true"},
 	}}
 }
 
