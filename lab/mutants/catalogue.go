@@ -217,6 +217,6 @@ func batchIgnoresGate() mutant {
 // neighboursResult has a gateway give each member of a batch the result of the next one.
 func neighboursResult() mutant {
 	return mutant{"batch-answers-the-neighbour", append(lostCommit(), sign{"applied-once", "was told another"}), []edit{
-		{"internal/gateway/commit/batch.go", "m.result = result.Results[i]", "m.result = result.Results[(i+1)%len(result.Results)]"},
+		{"internal/gateway/commit/entry.go", "m.result = result.Results[i]", "m.result = result.Results[(i+1)%len(result.Results)]"},
 	}}
 }

@@ -3,17 +3,16 @@ package commit
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -22,6 +21,8 @@ import (
 const (
 	// DefaultBeat is how long a busy gateway gathers small publishes (journal 60).
 	DefaultBeat = 8 * time.Millisecond
+	// These bound how far it is stretched.
+	mostBeats, beatPerPublish = 3, 500 * time.Microsecond
 
 	// A publish is small if it is within these.
 	maxMemberChanges = 16
@@ -48,6 +49,7 @@ type batcher struct {
 	// inside counts the members that have not returned.
 	inside atomic.Int64
 	timer  *time.Timer
+	rounds rounds
 }
 
 // member is one publish in a batch.
@@ -95,7 +97,7 @@ func (b *batcher) join(m *member) []*member {
 	if m.upload != nil {
 		b.bytes += m.upload.GatheredBytes()
 	}
-	wait := b.beat - time.Since(b.lastSent)
+	wait := b.beatLength() - time.Since(b.lastSent)
 	switch {
 	case wait <= 0 || b.inside.Load() == 1 && b.lastSize == 1 || b.changes >= maxBatchChanges || b.bytes >= maxBatchBytes:
 		return b.take()
@@ -105,6 +107,12 @@ func (b *batcher) join(m *member) []*member {
 		b.timer.Reset(wait)
 	}
 	return nil
+}
+
+// beatLength grows while many publishes are under way and even the quickest entries are slow, which shows a cluster that is short of
+// something. Most costs go by the entry, so a longer beat then takes more off the queues than it adds (journal 132).
+func (b *batcher) beatLength() time.Duration {
+	return max(b.beat, min(b.rounds.quickest(), time.Duration(b.inside.Load())*beatPerPublish, mostBeats*b.beat))
 }
 
 func (b *batcher) onBeat() {
@@ -119,8 +127,46 @@ func (b *batcher) take() (batch []*member) {
 		batch, b.waiting, b.changes, b.bytes = b.waiting, make([]*member, 0, 2*len(b.waiting)), 0, 0
 		b.lastSent, b.lastSize = time.Now(), len(batch)
 		b.sent[b.oldest], b.oldest = b.lastSent, (b.oldest+1)%len(b.sent)
+		b.rounds.begin()
 	}
 	return batch
+}
+
+// takeThoseWithoutBytes lets copies and deletions go with the batch that has just been stored, and not wait for the next one's stores.
+func (b *batcher) takeThoseWithoutBytes() (taken []*member) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiting = slices.DeleteFunc(b.waiting, func(m *member) bool {
+		if m.upload == nil {
+			taken, b.changes = append(taken, m), b.changes-len(m.commit.Changes)
+		}
+		return m.upload == nil
+	})
+	return taken
+}
+
+func (b *batcher) noteRound(took time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rounds.note(took)
+}
+
+// rounds has, for each of the latest beats, the least time that a batch which was answered during it had taken, or 0.
+type rounds [4]time.Duration
+
+func (r *rounds) begin() {
+	copy(r[1:], r[:])
+	r[0] = 0
+}
+
+func (r *rounds) note(took time.Duration) { r[0] = min(cmp.Or(r[0], took), took) }
+
+func (r *rounds) quickest() time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for _, took := range r {
+		least = min(least, cmp.Or(took, least))
+	}
+	return least
 }
 
 // busy reports whether at least half of the latest beats have had a batch.
@@ -136,6 +182,8 @@ func (b *batcher) send(batch []*member) {
 	if len(batch) == 0 {
 		return
 	}
+	var answered sync.Once
+	began, hurried := time.Now(), batch[0].hurried
 	entries, unwritten := entriesOf(batch), make([]*packs.Unwritten, 0, len(batch))
 	for _, e := range entries {
 		unwritten = e.pack(unwritten)
@@ -144,103 +192,17 @@ func (b *batcher) send(batch []*member) {
 	for _, u := range unwritten {
 		recycle.Put(u.Data)
 	}
+	for _, m := range b.takeThoseWithoutBytes() {
+		entries = addLate(entries, m)
+	}
+	noteRound := func() {
+		if !hurried {
+			answered.Do(func() { b.noteRound(time.Since(began)) })
+		}
+	}
 	b.pl.net.Together(func() {
 		for _, e := range entries {
-			e.propose(b.pl)
+			e.propose(b.pl, noteRound)
 		}
 	})
-}
-
-// entry is the part of a batch that goes into one namespace's log.
-type entry struct {
-	ns      *clusterpb.Namespace
-	members []*member
-	packs   []*packs.Unwritten
-
-	// The command is made of what follows it.
-	command  pb.Command
-	op       pb.Command_Batch
-	batch    pb.Batch
-	packRoom [2]*blockpb.Pack
-}
-
-// entriesOf sorts a batch. The members of one entry stay in the order in which they came.
-func entriesOf(batch []*member) []*entry {
-	slices.SortStableFunc(batch, compareEntries)
-	entries, commands := make([]*entry, 0, len(batch)), make([]*pb.Command, len(batch))
-	for first, end := 0, 1; first < len(batch); end++ {
-		if end == len(batch) || compareEntries(batch[first], batch[end]) != 0 {
-			e := &entry{ns: batch[first].ns, members: batch[first:end]}
-			e.command.Op, e.op.Batch, e.batch.Protection, e.batch.Commands = &e.op, &e.batch, batch[first].commit.Protection, commands[first:first:end]
-			entries, first = append(entries, e), end
-		}
-	}
-	return entries
-}
-
-func compareEntries(a, b *member) int {
-	if a.ns.Id != b.ns.Id {
-		return cmp.Compare(a.ns.Id, b.ns.Id)
-	}
-	return cmp.Compare(a.commit.Protection, b.commit.Protection)
-}
-
-// pack lays the members' blocks end to end, and adds its packs to those of the other entries.
-func (e *entry) pack(others []*packs.Unwritten) (all []*packs.Unwritten) {
-	packer := upload.Packer{Packs: others}
-	for _, m := range e.members {
-		if m.upload != nil {
-			packer.Expect(m.upload)
-		}
-	}
-	for _, m := range e.members {
-		if m.upload != nil {
-			packer.Add(m.upload)
-		}
-	}
-	e.packs = packer.Packs[len(others):]
-	return packer.Packs
-}
-
-// propose offers the entry to its log. If some pack was not stored, the members that have bytes fail without it (rule 2).
-func (e *entry) propose(pl *Pipeline) {
-	batch, command := &e.batch, &e.command
-	batch.Packs = e.packRoom[:0]
-	for _, u := range e.packs {
-		if u.Err != nil {
-			batch.Packs, e.members = nil, failUploads(e.members, u.Err)
-			break
-		}
-		batch.Packs = append(batch.Packs, u.Pack)
-	}
-	if len(e.members) == 0 {
-		return
-	}
-	var on grounds
-	for _, m := range e.members {
-		batch.Commands = append(batch.Commands, &m.command)
-		on.join(m.grounds)
-	}
-	answered := pl.leases.Attach(e.ns, command)
-	pl.meta.Start(e.ns, command, pl.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt route.Doubt, err error) {
-		answered(result)
-		for i, m := range e.members {
-			if m.doubt, m.err = doubt, errs.Copy(err); i < len(result.Results) {
-				m.result = result.Results[i]
-			}
-			m.done.Done()
-		}
-	})
-}
-
-func failUploads(members []*member, err error) (others []*member) {
-	for _, m := range members {
-		if m.upload == nil {
-			others = append(others, m)
-		} else {
-			m.err = errs.Copy(err)
-			m.done.Done()
-		}
-	}
-	return others
 }

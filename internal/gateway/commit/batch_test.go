@@ -150,3 +150,57 @@ func TestABusyGatewayOfOneCoreTakesALargeBlockAtAPace(t *testing.T) {
 	must(t, err)
 	r.wantFile("large", data)
 }
+
+func TestTheBeatGrowsOnlyWhileManyWaitAndEveryEntryIsSlow(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		inside int64
+		rounds []time.Duration
+		want   time.Duration
+	}{
+		"a quick cluster":           {500, []time.Duration{5 * ms, 6 * ms}, DefaultBeat},
+		"a few jobs on a slow link": {8, []time.Duration{60 * ms}, DefaultBeat},
+		"one slow namespace":        {500, []time.Duration{5 * ms, 90 * ms, 90 * ms}, DefaultBeat},
+		"a cluster that has slowed": {500, []time.Duration{5 * ms, 20 * ms, 15 * ms, 30 * ms, 20 * ms}, 15 * ms},
+		"one that is stuck":         {500, nil, mostBeats * DefaultBeat},
+	} {
+		b := &batcher{beat: DefaultBeat}
+		b.inside.Store(c.inside)
+		for _, took := range c.rounds {
+			b.rounds.begin()
+			b.noteRound(took)
+		}
+		if got := b.beatLength(); got != c.want {
+			t.Errorf("%s has a beat of %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestADeletionGoesWithTheBatchThatIsBeingStored(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, 0)
+	r.put(Destination{}, "old", random(100))
+	put, b := r.beginSmall(t.Context(), putOf("new"), 100), &r.batches
+	r.inOneBatch([]*smallPublish{put}, func() {
+		b.mu.Lock()
+		storing := b.take()
+		b.lastSent = time.Now().Add(time.Hour)
+		b.mu.Unlock()
+		deleted := make(chan error)
+		go func() {
+			deleted <- r.change("", &varvepb.Change{Path: "old", Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}})
+		}()
+		r.eventually("the deletion has joined", func() bool {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			return len(b.waiting) > 0
+		})
+		b.send(storing)
+		must(t, <-deleted)
+	})
+	must(t, put.err)
+	if r.wantFile("new", put.data); r.describe().Files != 1 {
+		t.Errorf("there are %d files", r.describe().Files)
+	}
+}

@@ -162,26 +162,13 @@ func (s step) checkReceipts(pack *blockpb.Pack) error {
 	if len(pack.Shards) != block.Width(pack.Scheme) {
 		return fmt.Errorf("a pack has %d of its %d shards", len(pack.Shards), block.Width(pack.Scheme))
 	}
-	zoneLimit := s.stores.lastZoneLimit.of(pack.Scheme, s.stores.byZone)
+	zoneLimit := s.stores.mostInZone(pack.Scheme)
 	for i, shard := range pack.Shards {
 		if err := s.stores.checkReceipt(shard, pack.Shards[:i], zoneLimit); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// zoneLimitMemo remembers the last answer of block.ZoneLimit.
-type zoneLimitMemo struct {
-	data, parity uint32
-	limit        int
-}
-
-func (m *zoneLimitMemo) of(scheme *block.Scheme, byZone map[string]int) int {
-	if m.data != scheme.Data || m.parity != scheme.Parity {
-		*m = zoneLimitMemo{scheme.Data, scheme.Parity, block.ZoneLimit(scheme, byZone)}
-	}
-	return m.limit
 }
 
 // checkReceipt reports why a shard cannot join some others of its pack.

@@ -20,8 +20,9 @@ type stores struct {
 	anyReplaced bool
 	down        int
 	// crashIndex is the newest of the stores that are up.
-	crashIndex    uint64
-	lastZoneLimit zoneLimitMemo
+	crashIndex uint64
+	// lastLimits has the last answer of mostInZone for copies, and for a stripe.
+	lastLimits [2]struct{ data, parity, limit uint32 }
 }
 
 func newStores(told []*pb.Store) stores {
@@ -86,9 +87,18 @@ func (s *stores) stayingBeside(newcomer *pb.Store) (count uint64) {
 	return count
 }
 
+// mostInZone is block.ZoneLimit.
+func (s *stores) mostInZone(scheme *block.Scheme) int {
+	last := &s.lastLimits[min(scheme.GetData()/2, 1)]
+	if last.limit == 0 || last.data != scheme.GetData() || last.parity != scheme.GetParity() {
+		last.data, last.parity, last.limit = scheme.GetData(), scheme.GetParity(), uint32(block.ZoneLimit(scheme, s.byZone))
+	}
+	return int(last.limit)
+}
+
 // exposes reports whether the loss of a zone could destroy a pack of one scheme, and not one of the scheme that it had.
 func (s *stores) exposes(had, scheme *block.Scheme) bool {
-	survives := func(scheme *block.Scheme) bool { return block.ZoneLimit(scheme, s.byZone) <= int(scheme.GetParity()) }
+	survives := func(scheme *block.Scheme) bool { return s.mostInZone(scheme) <= int(scheme.GetParity()) }
 	return survives(had) && !survives(scheme)
 }
 

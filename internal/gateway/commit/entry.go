@@ -1,0 +1,123 @@
+package commit
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// entry is the part of a batch that goes into one namespace's log.
+type entry struct {
+	ns      *clusterpb.Namespace
+	members []*member
+	packs   []*packs.Unwritten
+
+	// The command is made of what follows it.
+	command  pb.Command
+	op       pb.Command_Batch
+	batch    pb.Batch
+	packRoom [2]*blockpb.Pack
+}
+
+// entriesOf sorts a batch. The members of one entry stay in the order in which they came.
+func entriesOf(batch []*member) []*entry {
+	slices.SortStableFunc(batch, compareEntries)
+	entries, commands := make([]*entry, 0, len(batch)), make([]*pb.Command, len(batch))
+	for first, end := 0, 1; first < len(batch); end++ {
+		if end == len(batch) || compareEntries(batch[first], batch[end]) != 0 {
+			entries, first = append(entries, newEntry(batch[first:end:end], commands[first:first:end])), end
+		}
+	}
+	return entries
+}
+
+func newEntry(members []*member, roomForCommands []*pb.Command) *entry {
+	e := &entry{ns: members[0].ns, members: members}
+	e.command.Op, e.op.Batch, e.batch.Protection, e.batch.Commands = &e.op, &e.batch, members[0].commit.Protection, roomForCommands
+	return e
+}
+
+// addLate takes in a member that has no bytes.
+func addLate(entries []*entry, m *member) []*entry {
+	i, found := slices.BinarySearchFunc(entries, m, func(e *entry, m *member) int { return compareEntries(e.members[0], m) })
+	if !found {
+		return slices.Insert(entries, i, newEntry([]*member{m}, nil))
+	}
+	entries[i].members = append(entries[i].members, m)
+	return entries
+}
+
+func compareEntries(a, b *member) int {
+	if a.ns.Id != b.ns.Id {
+		return cmp.Compare(a.ns.Id, b.ns.Id)
+	}
+	return cmp.Compare(a.commit.Protection, b.commit.Protection)
+}
+
+// pack lays the members' blocks end to end, and adds its packs to those of the other entries.
+func (e *entry) pack(others []*packs.Unwritten) (all []*packs.Unwritten) {
+	packer := upload.Packer{Packs: others}
+	for _, m := range e.members {
+		if m.upload != nil {
+			packer.Expect(m.upload)
+		}
+	}
+	for _, m := range e.members {
+		if m.upload != nil {
+			packer.Add(m.upload)
+		}
+	}
+	e.packs = packer.Packs[len(others):]
+	return packer.Packs
+}
+
+// propose offers the entry to its log. If some pack was not stored, the members that have bytes fail without it (rule 2).
+func (e *entry) propose(pl *Pipeline, ended func()) {
+	batch, command := &e.batch, &e.command
+	batch.Packs = e.packRoom[:0]
+	for _, u := range e.packs {
+		if u.Err != nil {
+			batch.Packs, e.members = nil, failUploads(e.members, u.Err)
+			break
+		}
+		batch.Packs = append(batch.Packs, u.Pack)
+	}
+	if len(e.members) == 0 {
+		return
+	}
+	var on grounds
+	for _, m := range e.members {
+		batch.Commands = append(batch.Commands, &m.command)
+		on.join(m.grounds)
+	}
+	answered := pl.leases.Attach(e.ns, command)
+	pl.meta.Start(e.ns, command, pl.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt route.Doubt, err error) {
+		answered(result)
+		ended()
+		for i, m := range e.members {
+			if m.doubt, m.err = doubt, errs.Copy(err); i < len(result.Results) {
+				m.result = result.Results[i]
+			}
+			m.done.Done()
+		}
+	})
+}
+
+func failUploads(members []*member, err error) (others []*member) {
+	for _, m := range members {
+		if m.upload == nil {
+			others = append(others, m)
+		} else {
+			m.err = errs.Copy(err)
+			m.done.Done()
+		}
+	}
+	return others
+}
