@@ -70,7 +70,7 @@ func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *
 	switch had := old.GetPack(); {
 	case had == nil || nameOf(had.Id) != from.from || had.Scheme.Parity > pack.Scheme.Parity:
 		return nil
-	case s.stores.lastZoneLimit.of(pack.Scheme, s.stores.byZone) > int(pack.Scheme.Parity) && s.stores.exposes(had.Scheme, pack.Scheme):
+	case s.stores.mostInZone(pack.Scheme) > int(pack.Scheme.Parity) && s.stores.exposes(had.Scheme, pack.Scheme):
 		result.HeldBack = true
 		return nil
 	case bySlice:
