@@ -195,7 +195,7 @@ func evictedTableStaysWhole() mutant {
 // redoForgetsDeletions has a start replay only the puts of the tables' redo log, so that deleted rows come back.
 func redoForgetsDeletions() mutant {
 	return mutant{"redo-forgets-deletions", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
-		{"internal/metadata/tables/redo.go", "\t\t\te.set(first, rest[:secondBytes])\n", "if secondBytes > 0 {\n§}\n"},
+		{"internal/metadata/tables/redo.go", "\t\t\te.add(&waiting, first, rest[:secondBytes])\n", "if secondBytes > 0 {\n§}\n"},
 	}}
 }
 

@@ -12,88 +12,36 @@ import (
 // open, no other batch of the group may commit.
 type Batch struct{ Reader }
 
-// scratch has a batch's own writes. Its memory is left to the next batch.
-type scratch struct {
-	// forest has a record of each key that was put or deleted. cleared hides the group's rows, but none of those.
-	forest  *forest
-	cleared spans
-	// written are the tables that have a root, and spare some empty ones.
-	written []uint8
-	spare   []*node
-	bytes   int
-	// cursors counts those that are open on each table. The last was made in the epoch before this one.
-	cursors [tableCount]int32
-	epoch   epoch
-
-	expected    expected
-	value, read []byte
-}
-
-func newScratch() *scratch { return &scratch{forest: newForest(0, false), epoch: 1} }
-
-func (s *scratch) sharing(table int) sharing {
-	if s.cursors[table] > 0 {
-		return sharing{now: s.epoch, newestRead: s.epoch - 1}
-	}
-	return sharing{now: s.epoch}
-}
-
-// records yields the batch's, a table at a time.
-func (s *scratch) records(yield func(record) bool) {
-	for _, table := range s.written {
-		if !s.forest.tree(int(table)).root.records(yield) {
-			return
-		}
-	}
-}
-
-func (s *scratch) reset() {
-	for _, table := range s.written {
-		t := s.forest.tree(int(table))
-		if n := t.root; n.children == nil {
-			n.truncate(0)
-			n.data, n.large, n.liveBytes, n.rows, n.deletions = n.data[:0], nil, 0, 0, 0
-			s.spare = append(s.spare, n)
-		}
-		*t, s.cursors[table] = tree{}, 0
-	}
-	s.cleared, s.written, s.bytes, s.expected.count = nil, s.written[:0], 0, 0
-}
-
 // Put writes a row.
 func (b *Batch) Put(key []byte, row Row) {
-	if b.open() {
-		var err error
-		b.own.value, err = encode(b.own.value, row)
-		b.Fail(err)
+	if b.writable(key) {
 		b.work++
-		b.set(key, b.own.value)
+		b.Fail(encode(b.own.add(key, 1+row.SizeVT()), row))
 	}
 }
 
 // PutValue is Put for a row that is encoded already.
 func (b *Batch) PutValue(key, encoded []byte) {
-	if b.open() {
-		b.own.value = append(append(b.own.value[:0], rowFormat), encoded...)
+	if b.writable(key) {
 		b.work++
-		b.set(key, b.own.value)
+		value := b.own.add(key, 1+len(encoded))
+		value[0] = rowFormat
+		copy(value[1:], encoded)
 	}
 }
 
-// encode reuses the buffer if it is large enough.
-func encode(buffer []byte, row Row) ([]byte, error) {
-	size := 1 + row.SizeVT()
-	value := slices.Grow(buffer[:0], size)[:size]
+// encode fills a value that is one byte longer than the row.
+func encode(value []byte, row Row) error {
 	value[0] = rowFormat
 	_, err := row.MarshalToSizedBufferVT(value[1:])
-	return value, err
+	return err
 }
 
 // Delete removes a row, if there is one.
 func (b *Batch) Delete(key []byte) {
-	if b.open() {
+	if b.writable(key) {
 		b.work++
-		b.set(key, nil)
+		b.own.add(key, 0)
 	}
 }
 
@@ -105,37 +53,19 @@ func (b *Batch) DeleteRange(lower, upper []byte) {
 	}
 }
 
-func (b *Batch) set(key, value []byte) {
-	own, table := b.own, tableOf(key)
-	if len(key) > maxKeyBytes || table == endOfKeys {
+func (b *Batch) writable(key []byte) bool {
+	if len(key) > maxKeyBytes || tableOf(key) == endOfKeys {
 		b.Fail(errors.New("a key is too long, or lies outside a group's rows"))
-		return
+		return false
 	}
-	t := own.forest.plant(table)
-	if t.root == nil {
-		own.written = append(own.written, uint8(table))
-		if last := len(own.spare) - 1; last >= 0 {
-			t.root, own.spare = own.spare[last], own.spare[:last]
-		}
-	}
-	var p path
-	t.locate(own.sharing(table), &p, key)
-	t.put(own.sharing(table), &p, 0, key, value)
-	own.bytes += rowOverheadBytes + len(key) + len(value)
+	return b.open()
 }
 
 func (b *Batch) deleteRange(lower, upper []byte) {
-	if bytes.Compare(lower, upper) >= 0 {
-		return
+	if bytes.Compare(lower, upper) < 0 {
+		both := append(append(make([]byte, 0, len(lower)+len(upper)), lower...), upper...)
+		b.own.deleteRange(span{both[:len(lower)], both[len(lower):]})
 	}
-	both := append(append(make([]byte, 0, len(lower)+len(upper)), lower...), upper...)
-	own, s := b.own, span{both[:len(lower)], both[len(lower):]}
-	for table, last := s.tables(); table <= last; table++ {
-		own.forest.tree(table).removeRange(own.sharing(table), s, func(record) {})
-	}
-	// The copy of the list counts as memory, which keeps the list short.
-	own.cleared = own.cleared.with(s)
-	own.bytes += len(both) + len(own.cleared)*rowOverheadBytes
 }
 
 // Bytes is the memory that the writes so far take, those that were overwritten included.
@@ -155,8 +85,7 @@ func (b *Batch) Writes() []byte {
 	for _, s := range b.own.cleared {
 		b.Fail(writes.DeleteRange(appendKey(nil, b.group, s.lower), b.prefixed(s.upper), nil))
 	}
-	slices.Sort(b.own.written)
-	for r := range b.own.records {
+	for _, r := range slices.SortedFunc(b.own.current, func(a, b record) int { return bytes.Compare(a.key(), b.key()) }) {
 		if r.isRow() {
 			b.Fail(writes.Set(b.prefixed(r.key()), r.value(), nil))
 		} else {
@@ -176,7 +105,9 @@ func (b *Batch) Replay(writes []byte) {
 			b.Fail(err)
 			return
 		case len(key) >= prefixBytes && (kind == pebble.InternalKeyKindSet || kind == pebble.InternalKeyKindDelete):
-			b.set(key[prefixBytes:], value)
+			if b.writable(key[prefixBytes:]) {
+				copy(b.own.add(key[prefixBytes:], len(value)), value)
+			}
 		case min(len(key), len(value)) >= prefixBytes && kind == pebble.InternalKeyKindRangeDelete:
 			b.deleteRange(key[prefixBytes:], value[prefixBytes:])
 		default:
@@ -190,7 +121,6 @@ func (b *Batch) Replay(writes []byte) {
 func (b *Batch) Commit() error {
 	if b.open() && b.Err() == nil {
 		if b.Fail(b.db.writer.awaitRoom()); b.err == nil {
-			b.fetchWritten()
 			b.apply()
 		}
 	}
@@ -207,10 +137,11 @@ func (b *Batch) apply() {
 		e.deleteRange(s)
 		redoBytes += g.redo.deleteRange(e.generation, s)
 	}
-	for r := range b.own.records {
-		e.set(r.key(), r.value())
+	for r := range b.own.current {
+		e.add(&b.own.waiting, r.key(), r.value())
 		redoBytes += g.redo.set(e.generation, r.key(), r.value())
 	}
+	e.apply(&b.own.waiting)
 	g.show(&b.Reader)
 	b.db.writer.grow(redoBytes)
 }

@@ -86,10 +86,7 @@ func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
 		r.rows.demand.noteScan(c.kept.firstTable)
 	}
 	if own := r.own; own != nil {
-		c.own.roots, _ = own.forest.rootsOf(c.bounds, c.rootRoom[1:1])
-		c.ownCleared = own.cleared
-		own.epoch++
-		c.countInBatch(1)
+		c.own.roots, c.ownCleared = own.rootsOf(c.bounds, c.rootRoom[1:1]), own.cleared
 	}
 	if !whole {
 		bounds := pebble.IterOptions{LowerBound: appendKey(nil, r.group, lower), UpperBound: appendKey(nil, r.group, upper)}
@@ -99,14 +96,6 @@ func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
 		}
 	}
 	return c
-}
-
-func (c *Cursor) countInBatch(by int32) {
-	for i, root := range c.own.nodes {
-		if root != nil {
-			c.reader.own.cursors[c.own.firstTable+i] += by
-		}
-	}
 }
 
 // Valid reports whether the cursor is at a row.
@@ -320,10 +309,7 @@ func (c *Cursor) Close() {
 	}
 	r := c.reader
 	c.endGap()
-	if c.closed, c.from = true, none; r.own != nil {
-		c.countInBatch(-1)
-	}
-	if c.cold == nil {
+	if c.closed, c.from = true, none; c.cold == nil {
 		return
 	}
 	if c.reuse && r.db != nil && r.spare == nil && c.iter.Error() == nil {

@@ -3,69 +3,51 @@ package tables
 // The processor can wait for about fetchKeys misses of its cache at once.
 const fetchKeys, cacheLineBytes = 32, 64
 
-// expected are keys whose nodes are about to be needed.
-type expected struct {
+// descent finds the leaves of several keys. A lookup is mostly a wait for the processor's cache, so it goes down the trees
+// for all of them together, a level at a time, and has the waits overlap.
+type descent struct {
 	count int
 	keys  [fetchKeys][]byte
-	// These have the compiler keep loads whose only use is to fill the cache.
-	sum   uint64
-	child *node
+	// nodes has each key's, at one level and in the end its leaf. at has the places of the children that lead there.
+	nodes [fetchKeys]*node
+	at    [fetchKeys][maxDepth]uint8
+	// sum has the compiler keep loads whose only use is to fill the cache.
+	sum uint64
 }
 
-// Expect says that a batch is about to read a key, and changes nothing but how long that takes. A lookup is mostly a wait
-// for the processor's cache, or for the disk, and the batch then waits for all the expected keys at once.
-func (r *Reader) Expect(key []byte) {
-	if r.own == nil {
-		return
-	}
-	if r.forest.partial > 0 && r.db.ahead.worthwhile() {
-		r.readAhead(key)
-	}
-	r.own.expected.add(r.forest, key)
+func (d *descent) add(root *node, key []byte) {
+	d.keys[d.count], d.nodes[d.count] = key, root
+	d.count++
 }
 
-// fetchWritten does the same for the keys that a batch is about to commit, before it takes the lock.
-func (b *Batch) fetchWritten() {
-	for r := range b.own.records {
-		b.own.expected.add(b.forest, r.key())
-	}
-	b.own.expected.fetch(b.forest)
-}
-
-func (x *expected) add(f *forest, key []byte) {
-	if root := f.tree(tableOf(key)).root; root == nil {
-		return
-	}
-	x.keys[x.count] = append(x.keys[x.count][:0], key...)
-	if x.count++; x.count == fetchKeys {
-		x.fetch(f)
-	}
-}
-
-// fetch goes down the trees for all the keys together, a level at a time.
-func (x *expected) fetch(f *forest) {
-	var room [fetchKeys]*node
-	nodes := room[:x.count]
-	for i := range nodes {
-		nodes[i] = f.tree(tableOf(x.keys[i])).root
-	}
-	for len(nodes) > 0 {
-		for _, n := range nodes {
-			x.sum += n.touch()
+func (d *descent) run() {
+	var room, lows, highs [fetchKeys]uint8
+	going := room[:0]
+	for i, root := range d.nodes[:d.count] {
+		if root != nil {
+			going = append(going, uint8(i))
 		}
-		x.touchRecords(nodes)
-		// The keys that have not reached a leaf move to the front.
-		deeper := nodes[:0]
-		for i, n := range nodes {
-			if n.children != nil {
-				key := x.keys[i]
-				x.keys[i], x.keys[len(deeper)] = x.keys[len(deeper)], key
-				deeper = append(deeper, n.children[n.childAt(key)])
+	}
+	for depth := 0; len(going) > 0; depth++ {
+		for _, i := range going {
+			d.sum += d.nodes[i].touch()
+		}
+		for _, i := range going {
+			low, high := d.nodes[i].candidates(d.keys[i])
+			lows[i], highs[i] = uint8(low), uint8(high)
+		}
+		for _, i := range going {
+			d.sum += d.nodes[i].touchCandidates(int(lows[i]), int(highs[i]))
+		}
+		deeper := going[:0]
+		for _, i := range going {
+			if n := d.nodes[i]; n.children != nil {
+				at := n.childAmong(d.keys[i], int(lows[i]), int(highs[i]))
+				d.nodes[i], d.at[i][depth], deeper = n.children[at], uint8(at), append(deeper, i)
 			}
 		}
-		nodes = deeper
+		going = deeper
 	}
-	x.count = 0
 }
 
 // touch reads each line of a node.
@@ -74,23 +56,44 @@ func (n *node) touch() uint64 {
 	return uint64(len(n.data)) + uint64(n.rows) + s[0] + s[8] + s[16] + s[24] + s[32] + s[40] + s[48] + s[56]
 }
 
-// touchRecords reads what each search will need next. The loads have a loop of their own, in which they overlap.
-func (x *expected) touchRecords(nodes []*node) {
-	var lows, highs [fetchKeys]uint8
-	for i, n := range nodes {
-		low, high := n.candidates(x.keys[i])
-		lows[i], highs[i] = uint8(low), uint8(high)
+// touchCandidates reads what a search will need next.
+func (n *node) touchCandidates(low, high int) (sum uint64) {
+	if n.children != nil && n.children[low] != nil {
+		sum++
 	}
-	sum := byte(0)
-	for i, n := range nodes {
-		if n.children != nil {
-			x.child = n.children[lows[i]%fanout]
-		}
-		for _, slot := range n.slots[lows[i]:highs[i]] {
-			if at := int(slot & placeMask); at < len(n.data) {
-				sum += n.data[at] + n.data[min(at+cacheLineBytes-1, len(n.data)-1)]
-			}
+	for _, slot := range n.slots[low:high] {
+		if at := int(slot & placeMask); at < len(n.data) {
+			sum += uint64(n.data[at] + n.data[min(at+cacheLineBytes-1, len(n.data)-1)])
 		}
 	}
-	x.sum, x.child = x.sum+uint64(sum), nil
+	return sum
 }
+
+// expected are keys that a batch is about to read.
+type expected struct {
+	descent
+	keyBytes []byte
+}
+
+// Expect says that a batch is about to read a key, and changes nothing but how long that takes. The batch then waits for the
+// processor's cache, or for the disk, once for all the expected keys.
+func (r *Reader) Expect(key []byte) {
+	if r.own == nil {
+		return
+	}
+	if r.forest.partial > 0 && r.db.ahead.worthwhile() {
+		r.readAhead(key)
+	}
+	x := &r.own.expected
+	x.keyBytes = append(x.keyBytes, key...)
+	if x.add(r.forest.tree(tableOf(key)).root, x.keyBytes[len(x.keyBytes)-len(key):]); x.count == fetchKeys {
+		x.fetch()
+	}
+}
+
+func (x *expected) fetch() {
+	x.run()
+	x.reset()
+}
+
+func (x *expected) reset() { x.count, x.keyBytes = 0, x.keyBytes[:0] }

@@ -25,8 +25,8 @@ func (db *DB) Import(group uint64) *Import {
 
 // Put adds a row. Keys must rise.
 func (im *Import) Put(key []byte, row Row) error {
-	value, err := encode(nil, row)
-	if err != nil {
+	value := make([]byte, 1+row.SizeVT())
+	if err := encode(value, row); err != nil {
 		return err
 	}
 	return im.PutRaw(key, value)

@@ -117,6 +117,10 @@ func (n *node) candidates(key []byte) (low, high int) {
 // search returns the place of the first key at or after the given one, and whether it is that one.
 func (n *node) search(key []byte) (i int, found bool) {
 	low, high := n.candidates(key)
+	return n.searchAmong(key, low, high)
+}
+
+func (n *node) searchAmong(key []byte, low, high int) (i int, found bool) {
 	for low < high {
 		middle := (low + high) / 2
 		switch bytes.Compare(n.key(middle), key) {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"slices"
 )
 
 const (
@@ -41,9 +42,22 @@ func (s stamp) changed() generation {
 type record []byte
 
 func appendRecord(to []byte, s stamp, key, value []byte) []byte {
-	to = binary.LittleEndian.AppendUint64(to, uint64(s)|uint64(len(value))<<32)
-	return append(append(binary.LittleEndian.AppendUint16(to, uint16(len(key))), key...), value...)
+	to = appendBlankRecord(to, s, key, len(value))
+	copy(to[len(to)-len(value):], value)
+	return to
 }
+
+// appendBlankRecord leaves the value to be filled in.
+func appendBlankRecord(to []byte, s stamp, key []byte, valueBytes int) []byte {
+	start, size := len(to), recordHeadBytes+len(key)+valueBytes
+	to = slices.Grow(to, size)[:start+size]
+	binary.LittleEndian.PutUint64(to[start:], uint64(s)|uint64(valueBytes)<<32)
+	binary.LittleEndian.PutUint16(to[start+8:], uint16(len(key)))
+	copy(to[start+recordHeadBytes:], key)
+	return to
+}
+
+func (r record) setStamp(s stamp) { binary.LittleEndian.PutUint32(r, uint32(s)) }
 
 func (r record) stamp() stamp    { return stamp(binary.LittleEndian.Uint32(r)) }
 func (r record) valueBytes() int { return int(binary.LittleEndian.Uint32(r[4:])) }

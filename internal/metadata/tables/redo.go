@@ -121,20 +121,23 @@ func (w *writer) replayChunk(key, data []byte) error {
 	return e.replay(data[1:])
 }
 
-func (e *editor) replay(changes []byte) error {
-	for len(changes) > 0 {
-		doubled, n := binary.Uvarint(changes)
-		secondBytes, m := binary.Uvarint(changes[max(n, 0):])
-		if rest := uint64(len(changes) - n - m); min(n, m) <= 0 || doubled/2 > rest || secondBytes > rest-doubled/2 {
+func (e *editor) replay(data []byte) error {
+	var waiting changes
+	defer e.apply(&waiting)
+	for len(data) > 0 {
+		doubled, n := binary.Uvarint(data)
+		secondBytes, m := binary.Uvarint(data[max(n, 0):])
+		if rest := uint64(len(data) - n - m); min(n, m) <= 0 || doubled/2 > rest || secondBytes > rest-doubled/2 {
 			return errors.New("a chunk of the redo log is malformed")
 		}
-		first, rest := changes[n+m:][:doubled/2], changes[n+m:][doubled/2:]
+		first, rest := data[n+m:][:doubled/2], data[n+m:][doubled/2:]
 		if doubled%2 == 0 {
-			e.set(first, rest[:secondBytes])
+			e.add(&waiting, first, rest[:secondBytes])
 		} else {
+			e.apply(&waiting)
 			e.deleteRange(span{first, rest[:secondBytes]})
 		}
-		changes = rest[secondBytes:]
+		data = rest[secondBytes:]
 	}
 	return nil
 }

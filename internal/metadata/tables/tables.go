@@ -206,9 +206,9 @@ func (r *Reader) Value(key []byte) (encoded []byte, found bool) {
 func (r *Reader) inMemory(key []byte) (value []byte, settled bool) {
 	if own := r.own; own != nil {
 		if own.expected.count > 0 {
-			own.expected.fetch(r.forest)
+			own.expected.fetch()
 		}
-		if found := own.forest.tree(tableOf(key)).root.find(key); found != nil {
+		if found := own.find(key); found != nil {
 			return found.value(), true
 		} else if own.cleared.around(key) != nil {
 			return nil, true

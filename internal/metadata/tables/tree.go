@@ -24,6 +24,8 @@ func (s sharing) owns(made epoch) bool { return made > s.newestRead }
 type tree struct {
 	root  *node // or nil
 	bytes int
+	// shapes counts the splits and merges, which give keys other leaves.
+	shapes uint32
 	// whole says that the table has no other rows, so Pebble need not be asked.
 	whole bool
 }
@@ -48,7 +50,12 @@ func (p *path) record() record {
 
 // childAt returns the place of the child in which a key belongs.
 func (n *node) childAt(key []byte) int {
-	i, found := n.search(key)
+	low, high := n.candidates(key)
+	return n.childAmong(key, low, high)
+}
+
+func (n *node) childAmong(key []byte, low, high int) int {
+	i, found := n.searchAmong(key, low, high)
 	if found {
 		i++
 	}
@@ -142,8 +149,22 @@ func (t *tree) locate(s sharing, p *path, key []byte) {
 		i := n.childAt(key)
 		p.nodes[depth], p.at[depth], n = n, uint8(i), n.children[i]
 	}
-	i, found := n.search(key)
-	p.nodes[depth], p.at[depth], p.depth, p.found = n, uint8(i), depth, found
+	p.endIn(n, depth, key)
+}
+
+// follow is locate for a key whose places in the inner nodes are known, since the tree has kept its shape.
+func (t *tree) follow(p *path, at *[maxDepth]uint8, key []byte) {
+	n, depth := t.root, 0
+	for ; n.children != nil; depth++ {
+		p.nodes[depth], n = n, n.children[at[depth]]
+	}
+	p.at = *at
+	p.endIn(n, depth, key)
+}
+
+func (p *path) endIn(leaf *node, depth int, key []byte) {
+	i, found := leaf.search(key)
+	p.nodes[depth], p.at[depth], p.depth, p.found = leaf, uint8(i), depth, found
 }
 
 // own copies the nodes of a path that a reader may have. One that has not the leaf has none of them.
@@ -203,6 +224,7 @@ func (t *tree) put(s sharing, p *path, made stamp, key, value []byte) {
 
 // split cuts a node of a path in two, or else its parent, if that has no room for another child.
 func (t *tree) split(s sharing, p *path, depth int) {
+	t.shapes++
 	left, parent, at := p.nodes[depth], (*node)(nil), 0
 	if depth == 0 {
 		parent = newNode(s.now)
@@ -329,6 +351,7 @@ func (t *tree) merge(s sharing, p *path) {
 
 // unlink takes a child from a node, with one of the keys beside it.
 func (t *tree) unlink(parent *node, child, key int) {
+	t.shapes++
 	t.bytes -= parent.children[child].sizeBytes() + parent.sizeBytes()
 	copy(parent.children[child:], parent.children[child+1:])
 	parent.children[parent.count] = nil
