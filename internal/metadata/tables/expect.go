@@ -33,9 +33,6 @@ func (d *descent) run() {
 			d.sum += d.nodes[i].touch()
 		}
 		for _, i := range going {
-			d.sum += d.nodes[i].touchLine(d.keys[i])
-		}
-		for _, i := range going {
 			low, high := d.nodes[i].candidates(d.keys[i])
 			lows[i], highs[i] = uint8(low), uint8(high)
 		}
@@ -53,12 +50,10 @@ func (d *descent) run() {
 	}
 }
 
-// touch reads the lines of a node that lie before its slots.
-func (n *node) touch() uint64 { return uint64(n.count) + n.lineEnds[0] + uint64(n.rows) }
-
-// touchLine reads the slots among which a key probably belongs.
-func (n *node) touchLine(key []byte) uint64 {
-	return n.slots[n.lineOf(headOf(key[min(int(n.prefixBytes), len(key)):]))]
+// touch reads each line of a node.
+func (n *node) touch() uint64 {
+	s := &n.slots
+	return uint64(len(n.data)) + uint64(n.rows) + s[0] + s[8] + s[16] + s[24] + s[32] + s[40] + s[48] + s[56]
 }
 
 // touchCandidates reads what a search will need next.

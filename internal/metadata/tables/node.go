@@ -19,7 +19,7 @@ const (
 	// A node is split before its other records exceed splitBytes, so that their offsets stay below largeBit.
 	splitBytes, leastDataBytes, maxDataBytes = 16 << 10, 256, 24 << 10
 	// nodeBytes is the size of a node, and childrenBytes that of its list of children.
-	nodeBytes, childrenBytes = 704, 8 * fanout
+	nodeBytes, childrenBytes = 640, 8 * fanout
 )
 
 // node is a page of a tree. A leaf's records are rows and deletions. Those of an inner node have only keys, of which
@@ -27,19 +27,16 @@ const (
 type node struct {
 	children *[fanout]*node // nil in a leaf
 	data     []byte
-	// count slots are used, and their records take liveBytes of data. All of the keys begin with the same prefixBytes.
-	count, liveBytes, prefixBytes uint16
-	// shortPrefix has those if they fit, which spares a search one wait for the processor's cache.
-	shortPrefix [26]byte
-	// lineEnds has the last slot of each line, so that a search needs only these first two lines and one of slots.
-	lineEnds [fanout/slotsPerLine - 1]uint64
-
-	large []record
+	large    []record
 	// epoch is when the node was made, and dataEpoch when data was. A copy of a node shares that, and only appends to it.
 	epoch, dataEpoch epoch
 	// rows and deletions count those at or below the node. None of them changed after newest.
 	rows, deletions int32
 	newest          generation
+	// count slots are used, and their records take liveBytes of data. All of the keys begin with the same prefixBytes.
+	count, liveBytes, prefixBytes uint16
+	// shortPrefix has those if they fit, which spares a search one wait for the processor's cache.
+	shortPrefix [30]byte
 	// slots are in the order of their keys.
 	slots [fanout]uint64
 }
@@ -138,29 +135,18 @@ func (n *node) searchAmong(key []byte, low, high int) (i int, found bool) {
 	return low, false
 }
 
-func below(slot, head uint64) uint64 {
-	_, borrow := bits.Sub64(slot, head, 0)
-	return borrow
-}
-
-// lineOf returns the first slot of the line in which a head belongs.
-func (n *node) lineOf(head uint64) int {
-	l := &n.lineEnds
-	return slotsPerLine * int((below(l[0], head)+below(l[1], head)+below(l[2], head)+below(l[3], head)+below(l[4], head)+below(l[5], head)+below(l[6], head))&7)
-}
-
-// noteEnds follows a change of the slots from one up to another.
-func (n *node) noteEnds(from, to int) {
-	for line := from / slotsPerLine; line < min(to/slotsPerLine, len(n.lineEnds)); line++ {
-		n.lineEnds[line] = n.slots[(line+1)*slotsPerLine-1]
-	}
-}
-
 // countBelow finds the line and then the slot. No branch depends on the key, and no line waits for another.
 func (n *node) countBelow(head uint64) int {
-	first := uint64(n.lineOf(head))
-	l := (*[slotsPerLine]uint64)(n.slots[first:])
-	return int(first + below(l[0], head) + below(l[1], head) + below(l[2], head) + below(l[3], head) + below(l[4], head) + below(l[5], head) + below(l[6], head) + below(l[7], head))
+	below := func(slot uint64) uint64 {
+		_, borrow := bits.Sub64(slot, head, 0)
+		return borrow
+	}
+	s, first := &n.slots, uint64(0)
+	if n.count > slotsPerLine {
+		first = slotsPerLine * ((below(s[7]) + below(s[15]) + below(s[23]) + below(s[31]) + below(s[39]) + below(s[47]) + below(s[55])) & 7)
+	}
+	l := (*[slotsPerLine]uint64)(s[first:])
+	return int(first + below(l[0]) + below(l[1]) + below(l[2]) + below(l[3]) + below(l[4]) + below(l[5]) + below(l[6]) + below(l[7]))
 }
 
 func sharedBytes(a, b []byte) (n int) {
@@ -182,7 +168,6 @@ func (n *node) reindex() {
 	for i := range n.len() {
 		n.slots[i] = headOf(n.key(i)[shared:]) | n.slots[i]&placeMask
 	}
-	n.noteEnds(0, n.len())
 }
 
 // inlineBytes is what a record takes of data.
@@ -200,7 +185,6 @@ func (n *node) insert(s sharing, i int, made stamp, key, value []byte) {
 	copy(n.slots[i+1:], n.slots[i:n.count])
 	if n.slots[i], n.count = slot, n.count+1; fits {
 		n.slots[i] |= headOf(key[n.prefixBytes:])
-		n.noteEnds(i, n.len())
 	} else {
 		n.reindex()
 	}
@@ -288,14 +272,12 @@ func (n *node) remove(i int) {
 	n.release(i)
 	copy(n.slots[i:], n.slots[i+1:n.count])
 	n.truncate(n.len() - 1)
-	n.noteEnds(i, n.len())
 }
 
 func (n *node) truncate(count int) {
 	for i := count; i < n.len(); i++ {
 		n.slots[i] = unusedSlot
 	}
-	n.noteEnds(count, n.len())
 	if n.count = uint16(count); count == 0 {
 		n.prefixBytes = 0
 	}

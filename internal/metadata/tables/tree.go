@@ -298,7 +298,6 @@ func (t *tree) prune(s sharing, leaf *node, drop func(record) bool) {
 			leaf.slots[kept], kept = leaf.slots[i], kept+1
 		}
 	}
-	leaf.noteEnds(0, kept)
 	if leaf.truncate(kept); kept > 0 && cap(leaf.data) > max(2*int(leaf.liveBytes), leastDataBytes) {
 		leaf.move(s, int(leaf.liveBytes+leaf.liveBytes/4))
 	}
