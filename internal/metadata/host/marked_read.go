@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/metapb"
@@ -92,7 +93,9 @@ func (r *markedRead) answer() ([]byte, *metapb.Opinion, error) {
 	later := consensus.IsPast(r.rows, r.motion.Index)
 	r.rows.SetDue(time.Now().Add(allowed))
 	r.rows.SetDueWork(int(r.motion.DueWork))
-	answer, err := r.server.answerFrom(r.rows, r.query, r.motion.LoggedMs)
+	scratch := namespace.TakeQueryScratch()
+	defer scratch.GiveBack()
+	answer, err := r.server.answerFrom(scratch, r.rows, r.query, r.motion.LoggedMs)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -207,7 +207,7 @@ func (s *Server) answer(group uint64, query *pb.Query, allowed time.Duration) (*
 		held := namespace.HeldInLog(rows, entries, list.Node)
 		return &pb.Answer{Held: held}, cmp.Or(err, rows.Err())
 	}
-	return s.answerFrom(rows, query, s.loggedMs(group))
+	return s.answerFrom(&namespace.QueryScratch{}, rows, query, s.loggedMs(group))
 }
 
 // loggedMs is the time of a query. An idle log's time stands still, while request IDs are born and leases age by this one.
@@ -218,7 +218,7 @@ func (s *Server) loggedMs(group uint64) uint64 {
 	return 0
 }
 
-func (s *Server) answerFrom(rows *tables.Reader, query *pb.Query, loggedMs uint64) (*pb.Answer, error) {
+func (s *Server) answerFrom(scratch *namespace.QueryScratch, rows *tables.Reader, query *pb.Query, loggedMs uint64) (*pb.Answer, error) {
 	group := rows.Group()
 	var oldTimes *namespace.OldTimes
 	if query.GetCheckDate() != nil {
@@ -226,7 +226,7 @@ func (s *Server) answerFrom(rows *tables.Reader, query *pb.Query, loggedMs uint6
 			oldTimes = &r.oldTimes
 		}
 	}
-	answer := namespace.AnswerWith(rows, query, loggedMs, oldTimes)
+	answer := namespace.AnswerWith(scratch, rows, query, loggedMs, oldTimes)
 	answer.Renew = namespace.DueForRenewal(rows, query.Ref, loggedMs) || namespace.DueForRenewal(rows, query.GetDiff().GetFromRef(), loggedMs)
 	status, _ := s.host.Status(group)
 	answer.Disputed = status.InDoubt

@@ -9,7 +9,7 @@ import (
 )
 
 func checkDateIn(rows *tables.Reader, kept *OldTimes, unixMs int64) *pb.Answer {
-	return AnswerWith(rows, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: unixMs}}}, 0, kept)
+	return AnswerWith(&QueryScratch{}, rows, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: unixMs}}}, 0, kept)
 }
 
 func TestADateReadsFewOldVersionsAgainThoughEveryStretchHasAWrongTime(t *testing.T) {

@@ -30,15 +30,15 @@ func (t tree) lookUp(paths []string) (*varvepb.ListResponse, error) {
 }
 
 // locateMany ends as a page does. The files may be for several clients, so each has its own error.
-func (t tree) locateMany(files []*pb.Locate) []*pb.Located {
-	many, bytes := make([]*pb.Located, 0, len(files)), 0
+func (t tree) locateMany(scratch *QueryScratch, files []*pb.Locate) []*pb.Located {
+	many, bytes := scratch.many.Take(len(files))[:0], 0
 	for i, file := range files {
 		if i > 0 {
 			if bytes += many[i-1].SizeVT(); bytes > maxPageBytes || spent(t.rows) {
 				break
 			}
 		}
-		found, err := t.locate(file)
+		found, err := t.locate(scratch, file)
 		if err != nil {
 			found = &pb.Located{At: t.at, Error: errs.From(err, errs.Invalid)}
 		}

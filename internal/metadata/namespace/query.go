@@ -44,16 +44,17 @@ type query struct {
 	answer   *pb.Answer
 	watch    *watch
 	oldTimes *OldTimes // nil if none are kept
+	scratch  *QueryScratch
 }
 
 // Answer answers a query from one view of the rows, at a logged time that may be later than theirs.
 // Believe it only if rows.Err is nil afterwards.
 func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) *pb.Answer {
-	return AnswerWith(rows, asked, loggedMs, nil)
+	return AnswerWith(&QueryScratch{}, rows, asked, loggedMs, nil)
 }
 
-// AnswerWith is Answer for a replica that keeps what it has read of old versions' times.
-func AnswerWith(rows *tables.Reader, asked *pb.Query, loggedMs uint64, oldTimes *OldTimes) (answer *pb.Answer) {
+// AnswerWith is Answer for a replica that keeps what it has read of old versions' times. The answer lies in the scratch.
+func AnswerWith(scratch *QueryScratch, rows *tables.Reader, asked *pb.Query, loggedMs uint64, oldTimes *OldTimes) (answer *pb.Answer) {
 	// Rows that have gone wrong under a good checksum can break any assumption. That must fail this read, as it would
 	// stop only this replica in Apply, and not end a node that has other groups and shards.
 	defer func() {
@@ -62,7 +63,7 @@ func AnswerWith(rows *tables.Reader, asked *pb.Query, loggedMs uint64, oldTimes 
 			answer = &pb.Answer{Error: errs.New(errs.Unavailable, "a replica's rows make no sense")}
 		}
 	}()
-	q := query{rows: rows, header: readHeader(rows), answer: &pb.Answer{}, watch: &watch{}, oldTimes: oldTimes}
+	q := query{rows: rows, header: scratch.header.read(rows), answer: &scratch.answer, watch: &scratch.watch, oldTimes: oldTimes, scratch: scratch}
 	q.loggedMs = max(loggedMs, q.header.LoggedMs)
 	if err := q.run(asked); err != nil {
 		return &pb.Answer{Error: errs.From(err, errs.Invalid), Withdrawn: q.withdrawn(asked)}
@@ -86,9 +87,9 @@ func (q query) run(asked *pb.Query) error {
 	}
 	switch op := asked.Op.(type) {
 	case *pb.Query_Locate:
-		q.answer.Located, err = t.locate(op.Locate)
+		q.answer.Located, err = t.locate(q.scratch, op.Locate)
 	case *pb.Query_LocateMany:
-		q.answer.Many = t.locateMany(op.LocateMany.GetFiles())
+		q.answer.Many = t.locateMany(q.scratch, op.LocateMany.GetFiles())
 	case *pb.Query_List:
 		if q.answer.Listing, err = q.watch.list(t, op.List); err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
@@ -168,12 +169,14 @@ func (q query) tree(ref string) (tree, error) {
 // DueForRenewal reports whether a transaction that has just been read should have its lease renewed. Every
 // read is a use, after which it is owed its whole life; so only a renewal of this very moment will do instead.
 func DueForRenewal(rows *tables.Reader, ref string, loggedMs uint64) bool {
+	if !names.IsTransaction(ref) {
+		return false
+	}
 	fate, lease := &pb.Fate{}, &pb.Lease{}
-	return names.IsTransaction(ref) && rows.Get(textKey(tableFates, ref), fate) && rows.Get(numberKey(tableLeases, fate.Lease), lease) &&
-		lease.RenewedMs < loggedMs
+	return rows.Get(textKey(tableFates, ref), fate) && rows.Get(numberKey(tableLeases, fate.Lease), lease) && lease.RenewedMs < loggedMs
 }
 
-func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
+func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 	check := CheckKey
 	if q.GetDetail() == pb.Detail_DETAIL_FILE {
 		check = names.CheckPath
@@ -181,11 +184,14 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 	if err := check(q.GetPath()); err != nil {
 		return nil, err
 	}
+	t.arena = &scratch.arena
 	file := t.file(q.Path)
 	if file == nil {
 		return nil, errNoSuchPath(q.Path)
 	}
-	found := &pb.Located{File: t.stamped(q.Path, file), At: t.at, Offset: min(q.Offset, file.Size)}
+	room := scratch.found.New()
+	found := &room.located
+	found.File, found.At, found.Offset = t.stampInto(&room.file, q.Path, file), t.at, min(q.Offset, file.Size)
 	found.Expires = t.header.Settings.GetKeepVersions() > 0 || t.header.Settings.GetKeepForMs() > 0
 	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), etag(file)
 	if headers := file.Object.GetHeaders(); len(headers) > 0 {
@@ -200,7 +206,7 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 	}
 	found.Length = min(q.Length, file.Size-found.Offset)
 
-	known, start := blockRows{}, uint64(0)
+	known, start := &scratch.blocks, uint64(0)
 	for _, b := range file.Blocks {
 		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage || len(found.Places) > 0 && t.rows.Overdue() {
 			break
@@ -210,7 +216,8 @@ func (t tree) locate(q *pb.Locate) (*pb.Located, error) {
 			continue
 		}
 		row := known.named(t.rows, b.Sha256)
-		found.Places = append(found.Places, &blockpb.Place{Block: b, Pack: readPack(t.rows, row.Pack).Pack, Offset: row.Offset, SliceHashes: row.SliceHashes})
+		place := scratch.places.Add(&found.Places)
+		place.Block, place.Pack, place.Offset, place.SliceHashes = b, known.pack(t.rows, row.Pack).Pack, row.Offset, row.SliceHashes
 	}
 	if q.Fallbacks && len(found.Places) > 0 && t.header.Fallbacks > 0 {
 		first := found.Places[0]
@@ -227,16 +234,26 @@ func etag(file *pb.File) string {
 	for _, b := range file.Blocks {
 		sum.Write(b.Sha256)
 	}
-	return hex.EncodeToString(sum.Sum(nil)[:16])
+	return hex.EncodeToString(sum.Sum(make([]byte, 0, sha256.Size))[:16])
 }
 
 func publicFile(path string, file *pb.File) *varvepb.File {
-	return &varvepb.File{Path: path, Size: file.Size, Version: publicVersion(file), ContentType: file.ContentType, ModifiedUnixMs: file.UnixMs}
+	return describeInto(&varvepb.File{}, path, file)
+}
+
+func describeInto(public *varvepb.File, path string, file *pb.File) *varvepb.File {
+	public.Path, public.Size, public.Version = path, file.Size, publicVersion(file)
+	public.ContentType, public.ModifiedUnixMs = file.ContentType, file.UnixMs
+	return public
 }
 
 // stamped also says which write made a transaction's own file, since that has no version.
 func (t tree) stamped(path string, file *pb.File) *varvepb.File {
-	public := publicFile(path, file)
+	return t.stampInto(&varvepb.File{}, path, file)
+}
+
+func (t tree) stampInto(public *varvepb.File, path string, file *pb.File) *varvepb.File {
+	describeInto(public, path, file)
 	if file.Birth == unborn {
 		intent, _ := t.intent(path)
 		public.Written = intent.GetWritten()

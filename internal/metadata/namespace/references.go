@@ -22,7 +22,7 @@ const maxRangedPacks = 16
 type referencePage struct {
 	query
 	*pb.References
-	known blockRows
+	known *blockRows
 	// from and fromBlock are where the page begins, until it has got past there.
 	from      string
 	fromBlock uint32
@@ -67,7 +67,9 @@ func (q query) allPacks(from *blockpb.PackId) *pb.References {
 // packsOfFiles has nothing to say of a transaction that has ended, since a request to commit it is then decided
 // without its bytes. But a branch's name can come to life before a write to it is decided.
 func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
-	page := &referencePage{query: q, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), atStake: asked.GetAtStake()}
+	page := &referencePage{
+		query: q, known: &q.scratch.blocks, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), atStake: asked.GetAtStake(),
+	}
 	base := treeAt(q.rows, q.header, q.header.Head)
 	if asked.GetTransaction() == "" {
 		page.addChanges(base, asked.GetChanges())

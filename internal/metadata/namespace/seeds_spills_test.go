@@ -156,7 +156,7 @@ func (r reader) checkSpills() {
 		}
 		for _, path := range keysOf(in.files) {
 			locate := &pb.Locate{Path: path, Length: 1 << 60}
-			found, err := inside.locate(locate)
+			found, err := inside.locate(&QueryScratch{}, locate)
 			mustHold(err)
 			r.checkLocated(&pb.Query{Ref: in.ref, Op: &pb.Query_Locate{Locate: locate}}, found, in.files[path])
 		}

@@ -116,7 +116,7 @@ func (q query) locatePart(ref string, asked *pb.Locate) error {
 	if err == nil {
 		parts := treeAt(q.rows, q.header, q.header.Origin)
 		parts.layers = []layer{{lease: lease.Id, birth: unborn}}
-		q.answer.Located, err = parts.locate(asked)
+		q.answer.Located, err = parts.locate(q.scratch, asked)
 	}
 	return err
 }

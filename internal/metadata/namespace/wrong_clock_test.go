@@ -88,7 +88,7 @@ func (b *rig) wantChecked(kept *OldTimes, unixMs int64, want uint64) (queries in
 	rows.SetDue(time.Now().Add(-time.Second))
 	var answer *pb.Answer
 	for ; answer == nil || answer.Error.GetInProgress(); queries++ {
-		answer = AnswerWith(rows, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: unixMs}}}, 0, kept)
+		answer = AnswerWith(&QueryScratch{}, rows, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: unixMs}}}, 0, kept)
 	}
 	if answer.Error != nil || answer.DatedVersion != 0 && answer.DatedVersion != want {
 		b.t.Fatalf("the check of the moment %d gives %v, not version %d", unixMs, answer, want)

@@ -1,0 +1,88 @@
+package namespace
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/base/arena"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// QueryScratch is the memory of one query and its answer. The zero value is ready.
+type QueryScratch struct {
+	answer pb.Answer
+	header headerRoom
+	watch  watch
+	arena  arena.Arena
+	blocks blockRows
+	found  arena.Slab[foundRoom]
+	places arena.Lists[blockpb.Place]
+	many   arena.Slab[*pb.Located]
+}
+
+type foundRoom struct {
+	located pb.Located
+	file    varvepb.File
+}
+
+var queryScratches = sync.Pool{New: func() any { return &QueryScratch{} }}
+
+// TakeQueryScratch returns one that has been used before, and so is likely to be in the processor's cache.
+func TakeQueryScratch() *QueryScratch { return queryScratches.Get().(*QueryScratch) }
+
+// GiveBack ends the life of the answer.
+func (s *QueryScratch) GiveBack() {
+	s.answer, s.header.Header, s.watch = pb.Answer{}, pb.Header{}, watch{}
+	s.arena.Reset()
+	s.blocks.reset()
+	s.found.Reset()
+	s.places.Reset()
+	s.many.Reset()
+	queryScratches.Put(s)
+}
+
+// headerRoom keeps the last settings that it has decoded. They are most of a header's allocations, and seldom differ.
+type headerRoom struct {
+	pb.Header
+	settings        *varvepb.Settings
+	encodedSettings []byte
+}
+
+func (r *headerRoom) read(rows *tables.Reader) *pb.Header {
+	if !rows.Get(tableKey(tableHeader), r) {
+		rows.Fail(errors.New("the namespace has no header"))
+	}
+	return &r.Header
+}
+
+// UnmarshalVT leaves all else to the generated code.
+func (r *headerRoom) UnmarshalVT(data []byte) error {
+	const fieldSettings = 4
+	for at := 0; at < len(data); {
+		number, field, payload, err := nextField(data[at:])
+		if err != nil {
+			return err
+		}
+		if number == fieldSettings {
+			return errors.Join(r.Header.UnmarshalVT(data[:at]), r.decodeSettings(payload), r.Header.UnmarshalVT(data[at+len(field):]))
+		}
+		at += len(field)
+	}
+	return r.Header.UnmarshalVT(data)
+}
+
+func (r *headerRoom) decodeSettings(encoded []byte) error {
+	if r.settings == nil || !bytes.Equal(encoded, r.encodedSettings) {
+		settings := &varvepb.Settings{}
+		if err := settings.UnmarshalVT(encoded); err != nil {
+			return err
+		}
+		r.settings, r.encodedSettings = settings, append(r.encodedSettings[:0], encoded...)
+	}
+	r.Settings = r.settings
+	return nil
+}
