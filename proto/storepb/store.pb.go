@@ -178,11 +178,13 @@ func (x *Receipt) GetFormat() uint32 {
 
 // Get asks for the whole pieces that cover a range of a shard.
 type Get struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	// The asker knows their hash, so the answer is just the bytes of the range. It is not for a stream.
+	Bare          bool `protobuf:"varint,100,opt,name=bare,proto3" json:"bare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *Get) GetLength() uint32 {
 		return x.Length
 	}
 	return 0
+}
+
+func (x *Get) GetBare() bool {
+	if x != nil {
+		return x.Bare
+	}
+	return false
 }
 
 // Pieces answers Get. There it has no data, and comes after its own length (4 bytes, little-endian)
@@ -791,12 +800,13 @@ const file_storepb_store_proto_rawDesc = "" +
 	"makes_room\x18U \x01(\bR\tmakesRoom\x12\x18\n" +
 	"\alasting\x18\a \x01(\bR\alasting\"!\n" +
 	"\aReceipt\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\rR\x06format\"a\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\"u\n" +
 	"\x03Get\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\rR\x06length\"\\\n" +
+	"\x06length\x18\x04 \x01(\rR\x06length\x12\x12\n" +
+	"\x04bare\x18d \x01(\bR\x04bare\"\\\n" +
 	"\x06Pieces\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x12\n" +

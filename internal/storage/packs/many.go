@@ -81,11 +81,10 @@ func (b *batch) plan(namespace uint64, blocks []Wanted) {
 		return
 	}
 	r := b.newReader(namespace, blocks[0].Place.Pack)
-	if own := slices.IndexFunc(r.pack.Shards, func(s *blockpb.Shard) bool { return holder(s) == b.net.Self() }); own >= 0 {
-		r.first = own
-	} else if asked := slices.IndexFunc(r.pack.Shards, func(s *blockpb.Shard) bool { return b.ranges[holder(s)] != nil }); asked >= 0 {
+	if asked := slices.IndexFunc(r.pack.Shards, func(s *blockpb.Shard) bool { return b.ranges[holder(s)] != nil }); asked >= 0 {
 		r.first = asked
 	}
+	r.preferOwn()
 	bestCopy, _ := r.best(0)
 	for _, w := range blocks {
 		if w.Err != nil || len(w.Into) > store.SmallBytes || int(w.Place.Offset)+len(w.Into) > int(r.pack.Size) {

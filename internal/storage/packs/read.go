@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 )
 
@@ -41,16 +43,24 @@ const (
 	faulty   // someone has found it missing or corrupt
 )
 
-// Read fills into with a block's bytes from offset. All are checked against the shards' checksums, a whole block also against
-// its SHA-256, and a whole slice against its hash. The error is errs.Damaged only on proof that too many shards are missing,
+// Read fills into with a block's bytes from offset. A whole block is checked against its SHA-256, a whole slice against its hash,
+// and all but a small block against the shards' checksums. The error is errs.Damaged only on proof that too many shards are missing,
 // corrupt or on replaced disks, and errs.Unavailable if some merely could not be reached.
 func (p *Packs) Read(ctx context.Context, namespace uint64, place *blockpb.Place, offset int, into []byte) error {
 	if err := checkPlace(place, offset, len(into)); err != nil {
 		return err
 	}
 	r := p.newReader(namespace, place.Pack)
-	if err := r.read(ctx, int(place.Offset)+offset, into); err != nil || passes(place, offset, into) {
-		return err
+	if len(into) <= store.SmallBytes {
+		r.preferOwn()
+	}
+	// The checksums come with pieces many times the size of a small block. They are needed only to say which shard is to blame.
+	for r.bare = len(into) == int(place.Block.Size) && len(into) <= store.SmallBytes; ; r.bare = false {
+		if err := r.read(ctx, int(place.Offset)+offset, into); err != nil || passes(place, offset, into) {
+			return err
+		} else if !r.bare {
+			break
+		}
 	}
 	return r.search(ctx, place, offset, into)
 }
@@ -84,7 +94,8 @@ type reader struct {
 	namespace   uint64
 	pack        *blockpb.Pack
 	data, width int
-	first       int // among equals, shards are asked from this one on, which spreads the load
+	first       int  // among equals, shards are asked from this one on, which spreads the load
+	bare        bool // it fetches no checksums
 
 	shunned  shardSet // never asked
 	troubled shardSet
@@ -100,6 +111,13 @@ type piece struct {
 func (p *Packs) newReader(namespace uint64, pack *blockpb.Pack) *reader {
 	width := len(pack.Shards)
 	return &reader{Packs: p, namespace: namespace, pack: pack, data: int(pack.Scheme.Data), width: width, first: rand.IntN(width)}
+}
+
+// preferOwn has this node's shard asked first, if it has one.
+func (r *reader) preferOwn() {
+	if own := slices.IndexFunc(r.pack.Shards, func(s *blockpb.Shard) bool { return holder(s) == r.net.Self() }); own >= 0 {
+		r.first = own
+	}
 }
 
 // cut says which data shards hold a range of the pack.

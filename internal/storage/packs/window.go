@@ -21,6 +21,7 @@ type window struct {
 	*reader
 	pieces       []piece
 	start, bytes int
+	deadline     time.Time
 	spare        []byte // a slot for each shard that is not in `spanning`; nil until a rebuild begins
 
 	wanted   shardSet
@@ -72,7 +73,10 @@ func (r *reader) newWindow(pieces []piece) *window {
 }
 
 func (w *window) fill(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patienceFor(w.bytes*w.data))
+	cancel := func() {}
+	if w.deadline = time.Now().Add(patienceFor(w.bytes * w.data)); w.bytes > store.SmallBytes {
+		ctx, cancel = context.WithDeadline(ctx, w.deadline) // Only a stream needs one.
+	}
 	err := w.gather(ctx)
 	cancel()
 	// Streams that lost may be writing to the places that the rebuild fills, and that the caller takes back.
@@ -114,6 +118,10 @@ func (w *window) gather(ctx context.Context) error {
 		case a := <-w.arrivals:
 			w.record(ctx, a)
 		case <-hedge.C:
+			if !time.Now().Before(w.deadline) {
+				w.lastErr = context.DeadlineExceeded
+				return w.failure()
+			}
 			for _, f := range w.fetches {
 				f.late = f.pending
 			}
@@ -135,7 +143,7 @@ func (w *window) bytesAtOnce() int {
 }
 
 func (w *window) hedgeDelay() time.Duration {
-	return min(w.readPace.hedgeDelay(w.bytesAtOnce()), patienceFor(w.bytesAtOnce())/hedgesPerPatience)
+	return min(w.readPace.hedgeDelay(w.bytesAtOnce()), patienceFor(w.bytesAtOnce())/hedgesPerPatience, time.Until(w.deadline))
 }
 
 func (w *window) fetch(ctx context.Context, p piece, direct bool) {
@@ -156,8 +164,11 @@ func (w *window) send(ctx context.Context, f *fetch) {
 	from.Incarnation = max(from.Incarnation, w.maps.Map().Node(from.Node).GetIncarnation())
 	arrivals := w.arrivals
 	if !f.streamed() {
-		deadline, _ := ctx.Deadline()
-		wanted := store.Range{Name: name, Offset: f.offset, Into: f.into}
+		deadline, limited := ctx.Deadline()
+		if !limited || deadline.After(w.deadline) {
+			deadline = w.deadline
+		}
+		wanted := store.Range{Name: name, Offset: f.offset, Into: f.into, Bare: w.bare}
 		w.stores.StartGet(from, wanted, time.Until(deadline), func(take func() error) { arrivals <- arrival{f, take} })
 		return
 	}
@@ -235,6 +246,8 @@ func (w *window) reserve(ctx context.Context) bool {
 		w.spare, _ = w.scratch.TryGet(bytes)
 		return w.spare != nil
 	}
+	ctx, cancel := context.WithDeadline(ctx, w.deadline)
+	defer cancel()
 	var err error
 	if w.spare, err = w.scratch.Get(ctx, bytes); err != nil {
 		w.lastErr = err

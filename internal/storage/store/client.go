@@ -139,15 +139,26 @@ func (c *Client) StartGet(from transport.Peer, r Range, timeout time.Duration, d
 		done(func() error { return err })
 		return
 	}
+	get.Bare = r.Bare
 	c.net.Go(from, transport.Calls, kindGet, get, timeout, func(response []byte, err error) {
 		done(func() error {
 			if err != nil {
 				return err
 			}
 			defer recycle.Put(response)
+			if r.Bare {
+				return takeBare(response, r.Into)
+			}
 			return readPieces(bytes.NewReader(response), r.Name, r.Offset, r.Into)
 		})
 	})
+}
+
+func takeBare(response, into []byte) error {
+	if copy(into, response); len(response) != len(into) {
+		return fmt.Errorf("a store has sent %d bytes, and not %d", len(response), len(into))
+	}
+	return nil
 }
 
 func newGet(name block.ShardName, offset int64, length int) (*storepb.Get, error) {

@@ -24,6 +24,8 @@ type Range struct {
 	Name   block.ShardName
 	Offset int
 	Into   []byte
+	// Bare has StartGet fetch no sums, and so check nothing. It is for a caller that knows the hash.
+	Bare bool
 }
 
 // GetMany fills what it can of many small ranges, in few calls, each of which gets that much patience. It checks

@@ -180,6 +180,10 @@ func (s *Store) answerGet(request []byte, reply transport.Reply) {
 		reply(nil, coded(err))
 		return
 	}
+	if pieces == nil {
+		reply(transport.Raw(data), nil)
+		return
+	}
 	reply(followed{pieces, data}, nil)
 }
 
@@ -199,18 +203,24 @@ func (f followed) MarshalToSizedBufferVT(b []byte) (int, error) {
 	return len(b), err
 }
 
-// beginGet opens a shard, and returns the answer but for its data, which lies from start to end.
+// beginGet opens a shard, and returns the answer but for its data, which lies from start to end. A bare answer has nothing else.
 func (s *Store) beginGet(request []byte, maxBytes uint32) (sh *shard, p *storepb.Pieces, start, end int, err error) {
 	var get storepb.Get
 	name, err := parseRequest(request, &get)
 	if err != nil {
 		return nil, nil, 0, 0, err
 	}
-	if get.Length > maxBytes {
+	if get.Length > maxBytes || get.Bare && maxBytes > SmallBytes {
 		return nil, nil, 0, 0, errs.New(errs.Invalid, "%d bytes are too many to ask for in this way", get.Length)
 	}
 	if sh, err = s.openShard(name); err != nil {
 		return nil, nil, 0, 0, s.disk.verdict(err)
+	}
+	if start, end = int(get.Offset), int(get.Offset)+int(get.Length); get.Bare && end <= sh.size {
+		return sh, nil, start, end, nil
+	} else if get.Bare {
+		defer sh.close()
+		return nil, nil, 0, 0, errShort(name, sh.size, end)
 	}
 	p = &storepb.Pieces{Format: wireFormat, Size: uint32(sh.size)}
 	if p.Sums, start, end, err = sh.readSums(int(get.Offset), int(get.Length)); err != nil {
