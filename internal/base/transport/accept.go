@@ -98,7 +98,6 @@ type acceptedLink struct {
 	abort      context.CancelCauseFunc
 	heard      atomic.Bool // since the last sweep
 	unanswered atomic.Int64
-	unread     atomic.Bool // more requests have come with the one that is being handled
 
 	busyTicks, quietTicks int // only the sweep uses these
 }
@@ -157,12 +156,17 @@ func switchProtocols(conn net.Conn, buffered *bufio.ReadWriter, h http.Header) e
 
 // dispatch hands each request to its handler, until the link fails.
 func (n *Net) dispatch(a *acceptedLink, frames *frameReader) error {
+	var together *company
 	for n.ctx.Err() == nil {
 		h, request, err := frames.next()
 		if err != nil {
 			return err
 		}
-		a.unread.Store(frames.buffer.Buffered() > 0)
+		more := frames.buffer.Buffered() > 0
+		if more && together == nil && h.typ == frameCall {
+			together = new(company)
+			together.Add(1) // It stands for the calls that have yet to be read.
+		}
 		handle := n.handlers[h.kind].Load()
 		switch {
 		case h.typ == framePing:
@@ -171,25 +175,49 @@ func (n *Net) dispatch(a *acceptedLink, frames *frameReader) error {
 			(*handle)(a.from, request, nil)
 		case h.typ == frameSend:
 		case h.typ == frameCall && handle != nil:
-			a.unanswered.Add(1)
-			a.outbox.noteOpen(1)
-			(*handle)(a.from, request, func(response Message, err error) { a.reply(h.id, response, err) })
+			(*handle)(a.from, request, a.owe(h.id, together))
 		case h.typ == frameCall:
 			a.signal(header{frameUnhandled, h.kind, h.id})
 		default:
 			return fmt.Errorf("a frame of type %d is no request", h.typ)
 		}
+		if !more && together != nil {
+			if together.Add(-1) == 0 {
+				a.outbox.flush()
+			}
+			together = nil
+		}
 	}
 	return errClosed
 }
 
-func (a *acceptedLink) reply(id uint64, response Message, err error) {
-	h, last := header{typ: frameResponse, id: id}, a.unanswered.Add(-1) == 0 && !a.unread.Load()
-	a.outbox.noteOpen(-1)
+// company counts the unanswered calls among those that have arrived together. Their answers leave together too, unless one is slow.
+type company struct{ atomic.Int32 }
+
+// owe counts a call until it is answered. together is nil if it came alone.
+func (a *acceptedLink) owe(id uint64, together *company) Reply {
+	a.unanswered.Add(1)
+	if a.outbox.noteOpen(1); together != nil {
+		together.Add(1)
+	}
+	return func(response Message, err error) {
+		when := a.outbox.usualHaste()
+		if a.outbox.noteOpen(-1); a.unanswered.Add(-1) == 0 {
+			when = atOnce
+		}
+		if together != nil && together.Add(-1) > 0 {
+			when = withCompany
+		}
+		a.reply(id, when, response, err)
+	}
+}
+
+func (a *acceptedLink) reply(id uint64, when haste, response Message, err error) {
+	h := header{typ: frameResponse, id: id}
 	if err != nil {
 		h.typ, response = frameError, errs.From(err, errs.Unavailable)
 	}
-	if due, err := a.outbox.put(h, response, last); err != nil {
+	if due, err := a.outbox.put(h, response, when); err != nil {
 		a.signal(header{typ: frameDropped, id: id})
 	} else if due {
 		a.outbox.flush()

@@ -15,6 +15,17 @@ const (
 	freeCalls   = 16
 	beatPerCall = 50 * time.Microsecond
 	longestBeat = 4 * time.Millisecond
+	// companyWait is the least that an answer may wait for those to the calls that came with its own.
+	companyWait = 2 * time.Millisecond
+)
+
+// haste says what a frame may wait for.
+type haste uint8
+
+const (
+	atOnce      haste = iota
+	onBeat            // if the node is busy
+	withCompany       // also if it is not
 )
 
 // beat says when the outboxes of a Net write.
@@ -36,8 +47,8 @@ func (b *beat) length() time.Duration {
 }
 
 // schedule is called when an outbox has a new frame, under its lock. It reports whether the caller is to flush it.
-func (b *beat) schedule(o *outbox, mayWait bool) (now bool) {
-	if o.due || mayWait && o.waiting.Load() && b.corks.Load() == 0 {
+func (b *beat) schedule(o *outbox, when haste) (now bool) {
+	if o.due || when != atOnce && o.waiting.Load() && b.corks.Load() == 0 {
 		return false
 	}
 	b.mu.Lock()
@@ -45,22 +56,24 @@ func (b *beat) schedule(o *outbox, mayWait bool) (now bool) {
 	switch {
 	case b.corks.Load() > 0:
 		o.due, b.corked = true, append(b.corked, o)
-	case mayWait && b.running:
+	case when == withCompany || when == onBeat && b.running && b.length() > 0:
+		if !b.running {
+			b.begin(max(b.length(), companyWait))
+		}
 		if !o.waiting.Swap(true) {
 			b.waiting = append(b.waiting, o)
 		}
 	default:
 		// A frame that comes after a quiet beat waits for nothing.
-		if o.due, now = true, true; mayWait {
-			b.begin()
+		if o.due, now = true, true; when == onBeat && !b.running {
+			b.begin(b.length())
 		}
 	}
 	return now
 }
 
 // begin starts a beat, if the node is busy enough for one.
-func (b *beat) begin() {
-	length := b.length()
+func (b *beat) begin(length time.Duration) {
 	switch b.running = length > 0; {
 	case !b.running:
 	case b.timer == nil:
@@ -73,7 +86,7 @@ func (b *beat) begin() {
 func (b *beat) end() {
 	b.mu.Lock()
 	if b.running = false; len(b.waiting) > 0 {
-		b.begin()
+		b.begin(b.length())
 	}
 	for _, o := range b.waiting {
 		o.waiting.Store(false)

@@ -88,6 +88,36 @@ func TestNeitherTogetherNorTheControlLaneWaitsForABeat(t *testing.T) {
 	})
 }
 
+func TestCallsThatCameTogetherAreAnsweredTogetherUnlessOneIsStuck(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		held, answered := make(chan Reply, 3), make(chan struct{}, 3)
+		p.server.Handle(kindTest, func(_ Peer, _ []byte, reply Reply) { held <- reply })
+		for prompt, want := range map[int]time.Duration{3: 0, 2: companyWait} {
+			p.caller.Together(func() {
+				for range 3 {
+					p.caller.Go(p.server.Self(), Control, kindTest, nil, time.Second, func([]byte, error) { answered <- struct{}{} })
+				}
+			})
+			began, before := time.Now(), p.server.Messages()
+			for range prompt {
+				(<-held)(nil, nil)
+				synctest.Wait()
+			}
+			for range prompt {
+				<-answered
+			}
+			if took, writes := time.Since(began), p.server.Messages()-before; took != want || writes != 1 {
+				t.Errorf("%d answers of 3 took %v and %d writes", prompt, took, writes)
+			}
+			for range 3 - prompt {
+				(<-held)(nil, nil)
+				<-answered
+			}
+			time.Sleep(2 * companyWait)
+		}
+	})
+}
+
 func TestASlowAttemptStaysOpen(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
 		held, ended := make(chan Reply, 1), make(chan error, 1)
@@ -98,7 +128,7 @@ func TestASlowAttemptStaysOpen(t *testing.T) {
 			t.Fatal("the attempt has ended")
 		}
 		(<-held)(Raw("late"), nil)
-		if response, err := pending.Wait(t.Context()); err != nil || string(response) != "late" {
+		if response, err := pending.Wait(t.Context(), time.Second); err != nil || string(response) != "late" {
 			t.Errorf("got %q, %v", response, err)
 		}
 		if open := p.caller.beat.open.Load() + p.server.beat.open.Load(); open != 0 {

@@ -100,7 +100,7 @@ func (l *link) add(h header, m Message, c call) (id uint64, due bool, err error)
 		l.lastID++
 		h.id = l.lastID
 	}
-	if due, err = l.outbox.put(h, m, false); err != nil {
+	if due, err = l.outbox.put(h, m, l.outbox.usualHaste()); err != nil {
 		return 0, false, err
 	}
 	l.used = true

@@ -58,15 +58,15 @@ func newOutbox(b *beat, lane Lane) *outbox {
 
 // add encodes a frame and queues it. If it fails, no byte of the frame will be written.
 func (o *outbox) add(h header, m Message) error {
-	due, err := o.put(h, m, false)
+	due, err := o.put(h, m, o.usualHaste())
 	if due {
 		o.wakeWriter()
 	}
 	return err
 }
 
-// put is add for a caller that flushes the outbox if it is due. A frame that is the last for a while waits for no other.
-func (o *outbox) put(h header, m Message, last bool) (due bool, err error) {
+// put is add for a caller that flushes the outbox if it is due.
+func (o *outbox) put(h header, m Message, when haste) (due bool, err error) {
 	size, err := frameBytes(m)
 	if err != nil {
 		return false, err
@@ -87,7 +87,17 @@ func (o *outbox) put(h header, m Message, last bool) (due bool, err error) {
 	*chunk = (*chunk)[:start+size]
 	o.queuedID = max(o.queuedID, h.id)
 	// More than a chunk is worth a write of its own.
-	return o.beat.schedule(o, o.lane == Calls && !last && o.queuedBytes <= chunkBytes), nil
+	if o.queuedBytes > chunkBytes {
+		when = atOnce
+	}
+	return o.beat.schedule(o, when), nil
+}
+
+func (o *outbox) usualHaste() haste {
+	if o.lane == Calls {
+		return onBeat
+	}
+	return atOnce
 }
 
 // noteOpen counts calls that have begun, or ended.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // ErrPending is the error of a Wait that ended before its call did.
@@ -40,16 +41,21 @@ func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) 
 	return p, nil
 }
 
-// Wait returns what Call would. If ctx ends first, the error is ErrPending, and the call can be waited for again.
-func (p *Pending) Wait(ctx context.Context) ([]byte, error) {
+// Wait returns what Call would. If ctx or the patience ends first, the error is ErrPending, and the call can be waited for again.
+func (p *Pending) Wait(ctx context.Context, patience time.Duration) ([]byte, error) {
 	heard := p.link.remote.heard.Load()
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	why := context.DeadlineExceeded
 	select {
 	case a := <-p.answered:
 		return a.response, a.err
 	case <-ctx.Done():
-		p.link.suspectIfSilent(heard, ctx.Err())
-		return nil, fmt.Errorf("%w from node %v: %w", ErrPending, p.link.to, ctx.Err())
+		why = ctx.Err()
+	case <-timer.C:
 	}
+	p.link.suspectIfSilent(heard, why)
+	return nil, fmt.Errorf("%w from node %v: %w", ErrPending, p.link.to, why)
 }
 
 // Ended reports whether Wait has something to return at once.

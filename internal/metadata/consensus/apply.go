@@ -58,7 +58,7 @@ func (a *appliers) caughtUp() bool {
 }
 
 // next gives back the replica that the caller had, if any, and waits for another. It returns nil at the end.
-func (a *appliers) next(previous *replica) (r *replica, work []*raftpb.Message) {
+func (a *appliers) next(previous *replica, spare []*raftpb.Message) (r *replica, work []*raftpb.Message) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if previous != nil {
@@ -72,8 +72,9 @@ func (a *appliers) next(previous *replica) (r *replica, work []*raftpb.Message) 
 	if a.closed {
 		return nil, nil
 	}
-	r, a.queue[0], a.queue = a.queue[0], nil, a.queue[1:]
-	work, r.toApply = r.toApply, nil
+	r = a.queue[0]
+	a.queue = dropFirst(a.queue)
+	work, r.toApply = r.toApply, slices.Delete(spare, 0, len(spare))
 	return r, work
 }
 
@@ -85,16 +86,20 @@ func (a *appliers) close() {
 }
 
 func (h *Host) applyLoop() {
-	const maxUnheard = time.Millisecond
-	var unheard time.Duration
-	for r, work := h.appliers.next(nil); r != nil; r, work = h.appliers.next(r) {
+	const maxUnheard, maxUnaided = 3 * time.Millisecond, time.Millisecond
+	var unheard, unaided time.Duration
+	for r, work := h.appliers.next(nil, nil); r != nil; r, work = h.appliers.next(r, work) {
 		began := time.Now()
 		r.apply(work)
 		took := time.Since(began)
 		h.unflushedWork.Add(int64(took))
+		if unaided += took; unaided > maxUnaided {
+			unaided = 0
+			h.appliers.wakeOne()
+		}
 		// The loop hears of a beat's results together, so that they are answered together.
 		if unheard += took; unheard > maxUnheard || h.appliers.caughtUp() {
-			unheard = 0
+			unheard, unaided = 0, 0
 			signal(h.inbox.wake)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,8 +21,6 @@ import (
 // A sound group takes the first way, at no cost in messages or syncs. A restarted voter can then learn from the notaries
 // all that a silent one could tell it (passover.go). model/notary.pml checks this.
 const (
-	// A voter is late after one to two of these parts of a tick. Only time depends on it.
-	latePerTick = 5
 	// unnotedTicks without the notaries' word are reported as a wait for the voters that are missing.
 	unnotedTicks = 4 * electionTicks
 )
@@ -172,6 +169,7 @@ func (r *replica) back() {
 		most.read = 0
 	}
 	if b.errand != nil && (b.backed.covers(b.noting) || b.backed.covers(most)) {
+		r.host.loop.late.needless++
 		b.errand.drop()
 		b.errand = nil
 	}
@@ -277,6 +275,7 @@ func (r *replica) sendNote(most extent) {
 	b.errand = r.newErrand(note, r.notarySets(), func(answer *consensuspb.Note) {
 		noted := b.errand.enough(b.errand.hasAgreed)
 		if noted {
+			h.loop.late.needless--
 			b.quickest = b.errand.agreed
 			r.progress(most)
 		}
@@ -347,43 +346,5 @@ func (r *replica) publishAwaited(voters []ReplicaID) {
 		r.statusMu.Lock()
 		defer r.statusMu.Unlock()
 		r.backing.awaited = voters
-	}
-}
-
-// late holds the replicas that wait for their last voters. One timer serves them all, and only while there are any.
-type late struct {
-	waiting []lateReplica
-	armed   bool
-}
-
-type lateReplica struct {
-	*replica
-	// seen is what it waited for when the timer last ran out.
-	seen extent
-}
-
-func (l *loop) awaitLate(r *replica) {
-	if !r.backing.listed {
-		r.backing.listed, l.late.waiting = true, append(l.late.waiting, lateReplica{replica: r})
-	}
-	if !l.late.armed {
-		l.late.armed = true
-		time.AfterFunc(l.host.config.Tick/latePerTick, func() { l.host.inbox.post(l.findLate) })
-	}
-}
-
-func (l *loop) findLate() {
-	waiting := l.late.waiting
-	l.late = late{waiting: waiting[:0]}
-	for _, w := range waiting {
-		b := &w.backing
-		switch b.listed = false; {
-		case b.backed.covers(b.due) || w.stopped() != nil:
-		case b.due == w.seen:
-			w.do(func() { b.overdue = true })
-		default:
-			l.awaitLate(w.replica)
-			l.late.waiting[len(l.late.waiting)-1].seen = b.due
-		}
 	}
 }

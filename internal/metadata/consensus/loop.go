@@ -68,9 +68,9 @@ type loop struct {
 	// unsavedCommits are the replicas whose commit index the log may not have been given.
 	unsavedCommits []*replica
 
-	outgoing  outgoing
-	heard     slab[raftpb.Message]
-	responses slab[response]
+	outgoing outgoing
+	heard    slab[raftpb.Message]
+	locals   slab[local]
 
 	appends, noRoom wait
 	catchUp         catchUp
@@ -152,8 +152,9 @@ func (l *loop) tick() {
 	}
 	l.host.stretch.tickedAt.Store(&now)
 	l.tickPeers()
+	l.late.tick(l.ticks)
 	l.saveCommits()
-	l.heard = nil // It keeps entries alive.
+	l.heard, l.locals = nil, nil // They keep entries alive.
 }
 
 // end answers everything that is still waiting.

@@ -141,12 +141,10 @@ func (r *replica) propose() {
 	if len(due) == 0 {
 		return
 	}
-	entries := make([]*raftpb.Entry, len(due))
 	for i, p := range due {
-		entries[i] = &raftpb.Entry{Type: &p.kind, Data: p.data}
 		p.term, p.index, p.deadline = r.term, r.last+1+uint64(i), p.deadline.Add(p.grace)
 	}
-	if err := r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(r.id)), Entries: entries}); err != nil {
+	if err := r.raft.Step(r.proposalOf(due)); err != nil {
 		r.refuseWaiting(&NotLeader{Leader: ReplicaID(r.raft.BasicStatus().LeadTransferee)})
 		return
 	}

@@ -96,7 +96,7 @@ func decodeBatch(data []byte) (*consensuspb.Batch, error) {
 	return batch, nil
 }
 
-// raftMessage points into m. Its entries, which live longer, do not.
+// raftMessage points into m. Its entries, which live longer, point only into those of m.
 func (l *loop) raftMessage(m *consensuspb.Message) *raftpb.Message {
 	out := l.heard.next()
 	out.Type, out.From, out.To, out.Term, out.LogTerm, out.Index = (*raftpb.MessageType)(&m.Type), &m.From, &m.To, &m.Term, &m.LogTerm, &m.Index
@@ -115,8 +115,8 @@ func (l *loop) raftMessage(m *consensuspb.Message) *raftpb.Message {
 	return out
 }
 
-// response is a message for Raft, beside the numbers that it points to.
-type response struct {
+// local is a message for Raft that is made here, beside the numbers that it points to.
+type local struct {
 	message               raftpb.Message
 	kind                  raftpb.MessageType
 	from, to, term, index uint64
@@ -124,11 +124,23 @@ type response struct {
 
 // responseFrom returns a member's acknowledgement of an entry, or to a candidate its vote.
 func (r *replica) responseFrom(from ReplicaID, index uint64) *raftpb.Message {
-	v := r.host.loop.responses.next()
+	v := r.host.loop.locals.next()
 	v.kind, v.from, v.to, v.term, v.index = raftpb.MsgVoteResp, uint64(from), uint64(r.id), r.term, index
 	m := &v.message
 	if m.Type, m.From, m.To, m.Term = &v.kind, &v.from, &v.to, &v.term; r.leads() {
 		v.kind, m.Index = raftpb.MsgAppResp, &v.index
+	}
+	return m
+}
+
+// proposalOf returns the message by which Raft takes proposals.
+func (r *replica) proposalOf(proposals []*proposal) *raftpb.Message {
+	v := r.host.loop.locals.next()
+	v.kind, v.from = raftpb.MsgProp, uint64(r.id)
+	m, entries := &v.message, make([]raftpb.Entry, len(proposals))
+	m.Type, m.From, m.Entries = &v.kind, &v.from, make([]*raftpb.Entry, len(proposals))
+	for i, p := range proposals {
+		entries[i].Type, entries[i].Data, m.Entries[i] = &p.kind, p.data, &entries[i]
 	}
 	return m
 }

@@ -176,9 +176,7 @@ func (s *search) promising(replica consensus.ReplicaID) bool {
 }
 
 func (s *search) ask(ctx context.Context, timeout time.Duration) (*metapb.Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return s.hear(s.call(ctx))
+	return s.hear(s.call(ctx, timeout))
 }
 
 // remember keeps the leader for the next search. A reply that names none came from the leader, as a rule.

@@ -19,7 +19,7 @@ type lateCall struct {
 }
 
 // call sends the request to the replica whose turn it is, or waits on if that has the request already.
-func (s *search) call(ctx context.Context) (data []byte, err error) {
+func (s *search) call(ctx context.Context, timeout time.Duration) (data []byte, err error) {
 	var pending *transport.Pending
 	sent := time.Now()
 	if i := slices.IndexFunc(s.late, func(q lateCall) bool { return q.replica == s.asked }); i >= 0 {
@@ -28,7 +28,7 @@ func (s *search) call(ctx context.Context) (data []byte, err error) {
 	} else if pending, err = s.net.Begin(s.asked.Peer(), s.lane, s.kind, s.request); err != nil {
 		return nil, err
 	}
-	if data, err = pending.Wait(ctx); errors.Is(err, transport.ErrPending) {
+	if data, err = pending.Wait(ctx, timeout); errors.Is(err, transport.ErrPending) {
 		s.late = append(s.late, lateCall{pending, s.asked, sent})
 	}
 	return data, err

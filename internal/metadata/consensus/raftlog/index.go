@@ -179,7 +179,14 @@ func (l *Log) uncache(g *group, n int) {
 		l.cachedBytes -= int64(len(e.GetData()) + cachedOverheadBytes)
 	}
 	clear(g.cache[:n])
-	if g.cache = g.cache[n:]; len(g.cache) == 0 {
+	// A busy group empties its cache in each beat, so a little room is kept.
+	const keptEntries = 16
+	switch {
+	case n < len(g.cache):
+		g.cache = g.cache[n:]
+	case cap(g.cache) <= keptEntries:
+		g.cache = g.cache[:0]
+	default:
 		g.cache = nil
 	}
 }
