@@ -1,13 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -15,6 +18,7 @@ const (
 	// minHashedBytes is the smallest file that is read a second time in the hope of not sending it.
 	minHashedBytes = 64 << 10
 	maxFindBlocks  = 500
+	parallelFinds  = 4
 	// The stores read the blocks that they are asked about, and those that they have no time for count as missing.
 	maxFindBytes = 256 << 20
 )
@@ -110,18 +114,26 @@ func isCut(blocks []Block, size, blockSize int64) bool {
 	return size == 0
 }
 
+// keepAllFound asks several questions at once, as long as the stores have no more to read for them than for one.
 func (c *Client) keepAllFound(ctx context.Context, namespace, protection string, blocks []*Block) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFinds)
+	reading := semaphore.NewWeighted(maxFindBytes)
 	for len(blocks) > 0 {
 		n, bytes := 1, blocks[0].Size
 		for ; n < min(len(blocks), maxFindBlocks) && bytes+blocks[n].Size <= maxFindBytes; n++ {
 			bytes += blocks[n].Size
 		}
-		if err := c.keepFound(ctx, namespace, protection, blocks[:n]); err != nil {
-			return err
+		asked, weight := blocks[:n], min(bytes, maxFindBytes)
+		if blocks = blocks[n:]; reading.Acquire(ctx, weight) != nil {
+			return cmp.Or(group.Wait(), error(errs.New(Unavailable, "stopped early: %v", context.Cause(ctx))))
 		}
-		blocks = blocks[n:]
+		group.Go(func() error {
+			defer reading.Release(weight)
+			return c.keepFound(ctx, namespace, protection, asked)
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 // keepFound takes the hash from each block that the namespace lacks.
