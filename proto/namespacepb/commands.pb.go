@@ -3256,6 +3256,8 @@ type Locate struct {
 	// If set, the file must have this etag.
 	Etag   string `protobuf:"bytes,5,opt,name=etag,proto3" json:"etag,omitempty"`
 	Detail Detail `protobuf:"varint,15,opt,name=detail,proto3,enum=varve.namespace.Detail" json:"detail,omitempty"`
+	// The asker has the file that this version wrote to the path. If that is still the one, the answer has only `at` and `unchanged`.
+	KnownVersion uint64 `protobuf:"varint,100,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// Also find where fallbacks have the first of those blocks. That takes a pass over them all.
 	Fallbacks     bool `protobuf:"varint,175,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3332,6 +3334,13 @@ func (x *Locate) GetDetail() Detail {
 		return x.Detail
 	}
 	return Detail_DETAIL_FILE
+}
+
+func (x *Locate) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
 }
 
 func (x *Locate) GetFallbacks() bool {
@@ -5155,7 +5164,7 @@ type Answer struct {
 	Call *Key `protobuf:"bytes,205,opt,name=call,proto3" json:"call,omitempty"`
 	// The version that the moment of a CheckDate names, or 0 if its look-up cannot be misled. For a Describe that has a ref, the version of that.
 	DatedVersion uint64 `protobuf:"varint,415,opt,name=dated_version,json=datedVersion,proto3" json:"dated_version,omitempty"`
-	// One for each of the first files of a LocateMany.
+	// One for each of the first files of a LocateMany. `dated_version` is then the version that its ref names.
 	Many          []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5427,6 +5436,7 @@ type Located struct {
 	Fallbacks []*blockpb.Place `protobuf:"bytes,175,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	// Only for a LocateMany: why this file was not found. No other field but `at` is then set.
 	Error         *varvepb.Error `protobuf:"bytes,100,opt,name=error,proto3" json:"error,omitempty"`
+	Unchanged     bool           `protobuf:"varint,101,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5536,6 +5546,13 @@ func (x *Located) GetError() *varvepb.Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *Located) GetUnchanged() bool {
+	if x != nil {
+		return x.Unchanged
+	}
+	return false
 }
 
 type Counted struct {
@@ -6115,14 +6132,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05packs\x18\x01 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\x04R\aapplied\x129\n" +
-	"\tfallbacks\x18\xaf\x01 \x01(\v2\x1a.varve.namespace.FallbacksR\tfallbacks\"\xcb\x01\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\v2\x1a.varve.namespace.FallbacksR\tfallbacks\"\xf0\x01\n" +
 	"\x06Locate\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12\x19\n" +
 	"\bfrom_end\x18\x04 \x01(\bR\afromEnd\x12\x12\n" +
 	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
-	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12\x1d\n" +
+	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12#\n" +
+	"\rknown_version\x18d \x01(\x04R\fknownVersion\x12\x1d\n" +
 	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\";\n" +
 	"\n" +
 	"LocateMany\x12-\n" +
@@ -6338,7 +6356,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"references\x12)\n" +
 	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\x12$\n" +
 	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\x12,\n" +
-	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04manyJ\x04\bZ\x10[\"\x8f\x03\n" +
+	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04manyJ\x04\bZ\x10[\"\xad\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -6350,7 +6368,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06object\x18\x0e \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12*\n" +
 	"\x06blocks\x18\x0f \x03(\v2\x12.varve.block.BlockR\x06blocks\x121\n" +
 	"\tfallbacks\x18\xaf\x01 \x03(\v2\x12.varve.block.PlaceR\tfallbacks\x12%\n" +
-	"\x05error\x18d \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xd7\x05\n" +
+	"\x05error\x18d \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x1c\n" +
+	"\tunchanged\x18e \x01(\bR\tunchanged\"\xd7\x05\n" +
 	"\aCounted\x12\x1a\n" +
 	"\bdegraded\x18\x01 \x01(\x04R\bdegraded\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\x04R\x04lost\x12\x12\n" +

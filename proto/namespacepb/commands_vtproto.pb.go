@@ -1393,6 +1393,7 @@ func (m *Locate) CloneVT() *Locate {
 	r.FromEnd = m.FromEnd
 	r.Etag = m.Etag
 	r.Detail = m.Detail
+	r.KnownVersion = m.KnownVersion
 	r.Fallbacks = m.Fallbacks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2319,6 +2320,7 @@ func (m *Located) CloneVT() *Located {
 	r.PlacesOffset = m.PlacesOffset
 	r.Expires = m.Expires
 	r.Object = m.Object.CloneVT()
+	r.Unchanged = m.Unchanged
 	if rhs := m.File; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.File }); ok {
 			r.File = vtpb.CloneVT()
@@ -5992,6 +5994,13 @@ func (m *Locate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf8
 	}
+	if m.KnownVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownVersion))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Detail != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Detail))
 		i--
@@ -8576,6 +8585,18 @@ func (m *Located) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xfa
 		}
 	}
+	if m.Unchanged {
+		i--
+		if m.Unchanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Error != nil {
 		if vtmsg, ok := interface{}(m.Error).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -10548,6 +10569,9 @@ func (m *Locate) SizeVT() (n int) {
 	if m.Detail != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Detail))
 	}
+	if m.KnownVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownVersion))
+	}
 	if m.Fallbacks {
 		n += 3
 	}
@@ -11599,6 +11623,9 @@ func (m *Located) SizeVT() (n int) {
 			l = proto.Size(m.Error)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unchanged {
+		n += 3
 	}
 	if len(m.Fallbacks) > 0 {
 		for _, e := range m.Fallbacks {
@@ -19360,6 +19387,25 @@ func (m *Locate) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVersion", wireType)
+			}
+			m.KnownVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 175:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)
@@ -25645,6 +25691,26 @@ func (m *Located) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 101:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unchanged = bool(v != 0)
 		case 175:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fallbacks", wireType)

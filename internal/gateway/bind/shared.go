@@ -38,9 +38,10 @@ type sharedQuery struct {
 	left    bool
 	done    chan struct{}
 
-	answer *pb.Answer
-	leader uint32
-	err    error
+	answer  *pb.Answer
+	leader  uint32
+	version *pb.Located
+	err     error
 }
 
 type sharedQueries struct {
@@ -49,7 +50,7 @@ type sharedQueries struct {
 	apartUntil map[uint64]time.Time
 }
 
-// Locate finds a file, and says whether the ref names a branch. Without a file it only asks whether the ref can still be read.
+// Locate finds a file, and says whether the ref names a branch. Without a file it finds only the ref's version, in a Located that others share.
 func (n *Namespaces) Locate(ctx context.Context, ns *clusterpb.Namespace, ref string, file *pb.Locate) (found *pb.Located, branch bool, err error) {
 	if len(file.GetPath()) > names.MaxPathBytes+1 {
 		return nil, false, names.CheckPath(file.Path) // It must not make the others' query too large.
@@ -57,12 +58,15 @@ func (n *Namespaces) Locate(ctx context.Context, ns *clusterpb.Namespace, ref st
 	for {
 		q, place, err := n.shared.ask(ctx, topic{namespace: ns.Id, ref: ref}, file, func(ctx context.Context, q *sharedQuery) {
 			q.answer, q.err = n.Ask(ctx, ns, &pb.Query{Ref: ref, Op: &pb.Query_LocateMany{LocateMany: &pb.LocateMany{Files: q.files}}})
+			if q.sharers > len(q.files) {
+				q.version = &pb.Located{At: q.answer.GetDatedVersion()}
+			}
 		})
 		switch {
 		case err != nil:
 			return nil, false, err
 		case file == nil:
-			return nil, q.answer.Branch, nil
+			return q.version, q.answer.Branch, nil
 		case place >= len(q.answer.Many): // The answer has ended early.
 		case q.answer.Many[place].Error != nil:
 			return nil, false, q.answer.Many[place].Error

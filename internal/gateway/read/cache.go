@@ -19,24 +19,25 @@ const (
 	busyReads = 500
 )
 
-// cacheKey is a file at a snapshot or a numbered version, or without a ref a block by its hash.
 type cacheKey struct {
 	namespace uint64
-	ref, name string
+	ref, path string
 	detail    pb.Detail
 }
 
 // cached is never changed, and nor is anything that it points to.
 type cached struct {
-	key  cacheKey
-	data []byte
-	// found is nil for a block.
-	found  *pb.Located
+	key cacheKey
+	// fixed says that its ref is a snapshot or a numbered version, and so can never mean another file.
+	fixed bool
+	// found has no places, since those can change.
+	found  pb.Located
+	data   []byte
 	readAt time.Time
 }
 
-// cache keeps the small files that a busy gateway has read. What it holds can never become wrong, but can cease to exist, and it knows
-// nothing of that: every read still asks its namespace (journal 160). What is not used while half of its room fills up is dropped.
+// cache keeps the small files that a busy gateway has read. It knows nothing of later writes and removals,
+// so every read still asks its namespace (journal 160). What is not used while half of its room fills up is dropped.
 type cache struct {
 	limitBytes int
 	finding    atomic.Int32

@@ -33,15 +33,15 @@ func TestOnlyAReadInCompanyOnABusyGatewayUsesTheCache(t *testing.T) {
 func TestTheCacheKeepsWhatIsUsedWithinItsRoomAndItsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const room = 100
-		c, hot := &cache{limitBytes: room * entryBytes}, cacheKey{name: "hot"}
+		c, hot := &cache{limitBytes: room * entryBytes}, cacheKey{path: "hot"}
 		c.put(&cached{key: hot, readAt: time.Now()})
 		for i := range 10 * room {
-			c.put(&cached{key: cacheKey{name: fmt.Sprint(i)}, readAt: time.Now()})
+			c.put(&cached{key: cacheKey{path: fmt.Sprint(i)}, readAt: time.Now()})
 			if held := len(c.newer) + len(c.older); c.get(hot) == nil || held > room {
 				t.Fatalf("after %d others it holds %d, and of the hot one %v", i, held, c.get(hot))
 			}
 		}
-		if c.get(cacheKey{namespace: 1, name: "hot"}) != nil {
+		if c.get(cacheKey{namespace: 1, path: "hot"}) != nil {
 			t.Error("another namespace has it too")
 		}
 		if time.Sleep(cacheLife + time.Second); c.get(hot) != nil {

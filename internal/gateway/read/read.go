@@ -90,7 +90,7 @@ func (rd *Reader) Peek(ctx context.Context, a Address) (*Download, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d, d.find(ctx, a.Ref)
+	return d, d.find(ctx, a.Ref, nil)
 }
 
 func (rd *Reader) begin(ctx context.Context, a Address) (*Download, error) {
@@ -104,20 +104,26 @@ func (rd *Reader) begin(ctx context.Context, a Address) (*Download, error) {
 func (d *Download) findToSend(ctx context.Context) error {
 	busy := d.rd.cache.enter()
 	defer d.rd.cache.leave()
-	if busy {
+	if busy && d.address.Etag == "" {
 		return d.findCached(ctx)
 	}
-	return d.find(ctx, d.address.Ref)
+	return d.find(ctx, d.address.Ref, nil)
 }
 
-func (d *Download) find(ctx context.Context, ref string) error {
+// find takes the cached file, which may be nil, if the ref still has it.
+func (d *Download) find(ctx context.Context, ref string, known *cached) error {
 	a := &d.address
 	file := &pb.Locate{Path: a.Path, Etag: a.Etag, Offset: a.Offset, Length: a.Length, FromEnd: a.FromEnd, Detail: a.Detail}
 	if a.Detail == pb.Detail_DETAIL_PART {
 		return d.findPart(ctx, file)
 	}
+	if known != nil {
+		file.KnownVersion = known.found.File.Version
+	}
 	found, branch, err := d.locate(ctx, ref, file)
-	if err == nil {
+	if found.GetUnchanged() {
+		d.takeCached(known, found.At)
+	} else if err == nil {
 		d.take(found, branch)
 	}
 	return err
@@ -143,7 +149,7 @@ func (rd *Reader) Open(ctx context.Context, a Address) (*Download, error) {
 	if err == nil {
 		err = d.findToSend(ctx)
 	}
-	if err != nil {
+	if err != nil || d.whole != nil {
 		return d, err
 	}
 	if d.atOnce = d.takeRoomForAll(); d.atOnce {
@@ -171,7 +177,7 @@ func (rd *Reader) Open(ctx context.Context, a Address) (*Download, error) {
 		h.Release()
 	}
 	if h.Base != d.At {
-		if err := d.find(ctx, names.VersionRef(h.Base)); err != nil {
+		if err := d.find(ctx, names.VersionRef(h.Base), nil); err != nil {
 			d.Close()
 			return nil, err
 		}

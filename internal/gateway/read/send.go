@@ -22,7 +22,7 @@ const (
 
 // Send writes the range to w. It writes no byte before the piece that it lies in is verified.
 func (d *Download) Send(ctx context.Context, w io.Writer) (err error) {
-	if d.fitsCache() {
+	if d.whole != nil || d.fitsCache() {
 		err = d.sendCached(ctx, w)
 	} else {
 		err = d.sendPieces(ctx, w)

@@ -8,40 +8,39 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // This file is how a download of a small file uses the cache.
 
-// fixedKey reports false unless the address can only ever mean one file. Only the namespace can tell a snapshot from a branch.
-func (d *Download) fixedKey() (cacheKey, bool) {
-	a := &d.address
-	return cacheKey{d.ns.Id, a.Ref, a.Path, a.Detail}, !names.IsMoving(a.Ref) && !names.IsTransaction(a.Ref) && !d.branch && a.Etag == ""
-}
-
-// findCached is find for a busy gateway. Of a file that it has, it asks only whether the snapshot or the version still exists.
+// findCached is find for a busy gateway. Of a file that it has, it asks only whether that is still the one at the ref. In a snapshot
+// or a numbered version it must be, as long as that exists.
 func (d *Download) findCached(ctx context.Context) error {
-	d.mayCache = true
-	var entry *cached
-	if key, fixed := d.fixedKey(); fixed {
-		entry = d.rd.cache.get(key)
+	a := &d.address
+	entry := d.rd.cache.get(cacheKey{d.ns.Id, a.Ref, a.Path, a.Detail})
+	if d.mayCache = true; entry == nil || !entry.fixed {
+		return d.find(ctx, a.Ref, entry)
 	}
-	if entry == nil {
-		return d.find(ctx, d.address.Ref)
-	}
-	if _, branch, err := d.locate(ctx, d.address.Ref, nil); err != nil {
+	now, branch, err := d.locate(ctx, a.Ref, nil)
+	switch {
+	case err != nil:
 		return err
-	} else if branch {
-		return d.find(ctx, d.address.Ref)
+	case branch || now.At != entry.found.At: // A recovery may have lost the snapshot, and so freed its name.
+		return d.find(ctx, a.Ref, nil)
 	}
-	d.take(entry.found, false)
-	d.Offset, d.Length = d.address.clip(d.File.Size)
-	d.whole = entry.data
+	d.takeCached(entry, now.At)
 	return nil
 }
 
-// fitsCache reports whether the file is one small block, of which some bytes are wanted.
+func (d *Download) takeCached(entry *cached, at uint64) {
+	d.first, d.File, d.At, d.whole = &entry.found, entry.found.File, at, entry.data
+	d.Offset, d.Length = d.address.clip(d.File.Size)
+}
+
+// fitsCache reports whether the file has a version, and is one small block of which some bytes are wanted.
 func (d *Download) fitsCache() bool {
-	return d.mayCache && d.File.Size <= maxCachedBytes && len(d.first.Places) == 1 && uint64(d.first.Places[0].Block.Size) == d.File.Size
+	file, places := d.File, d.first.Places
+	return d.mayCache && file.Version != 0 && file.Size <= maxCachedBytes && len(places) == 1 && uint64(places[0].Block.Size) == file.Size
 }
 
 func (d *Download) sendCached(ctx context.Context, w io.Writer) (err error) {
@@ -58,20 +57,16 @@ func (d *Download) sendCached(ctx context.Context, w io.Writer) (err error) {
 }
 
 func (d *Download) fetchWhole(ctx context.Context) ([]byte, error) {
-	place := d.first.Places[0]
-	key, fixed := d.fixedKey()
-	if !fixed {
-		key = cacheKey{namespace: d.ns.Id, name: string(place.Block.Sha256)}
-		if entry := d.rd.cache.get(key); entry != nil && len(entry.data) == int(d.File.Size) {
-			return entry.data, nil
-		}
+	a := &d.address
+	entry := &cached{
+		key:    cacheKey{d.ns.Id, strings.Clone(a.Ref), d.File.Path, a.Detail}, // The address's strings are parts of a request.
+		fixed:  !names.IsMoving(a.Ref) && !names.IsTransaction(a.Ref) && !d.branch,
+		found:  pb.Located{File: d.File, At: d.At, Object: d.first.Object, Blocks: d.first.Blocks},
+		data:   make([]byte, d.File.Size),
+		readAt: time.Now(),
 	}
-	entry := &cached{key: key, data: make([]byte, d.File.Size), readAt: time.Now()}
-	if err := d.read(ctx, piece{place: place, bytes: len(entry.data)}, entry.data); err != nil {
+	if err := d.read(ctx, piece{place: d.first.Places[0], bytes: len(entry.data)}, entry.data); err != nil {
 		return nil, err
-	}
-	if fixed {
-		entry.found, entry.key.ref, entry.key.name = d.first, strings.Clone(key.ref), strings.Clone(key.name) // They are parts of a request.
 	}
 	d.rd.cache.put(entry)
 	return entry.data, nil

@@ -83,8 +83,10 @@ func (s *Server) moveTo(voter consensus.ReplicaID, motion *metapb.Motion, heard 
 	if len(motion.Query) > maxControlQueryBytes {
 		lane = transport.Calls
 	}
-	motion = motion.CloneVT()
-	motion.Replica = uint64(voter)
+	if motion.Replica != uint64(voter) {
+		motion = motion.CloneVT()
+		motion.Replica = uint64(voter)
+	}
 	s.net.Go(voter.Peer(), lane, route.KindMotion, motion, timeout, func(data []byte, err error) {
 		opinion := &metapb.Opinion{}
 		if err != nil || opinion.UnmarshalVT(data) != nil {

@@ -53,12 +53,11 @@ type checkedQuery struct {
 	began time.Time
 	// repeated is set from the second attempt on, which asks all voters at once, so that all can stop at its entry.
 	repeated bool
-	// Its DueWork is set once some replica has run out of time for the page, so that all end it there.
+	// It names the voter that is asked first. Its DueWork is set once some replica has run out of time for the page, so that all end it there.
 	motion metapb.Motion
 	own    markedRead
 
 	mu      sync.Mutex
-	first   consensus.ReplicaID
 	unasked []consensus.ReplicaID
 	awaited int
 	// unweighed opinions wait for the leader's own.
@@ -91,7 +90,7 @@ func (q *checkedQuery) begin(err error) {
 	m.Origin, m.Disputed = uint64(status.Origin), status.InDoubt
 	if !q.repeated {
 		slices.SortFunc(voters, func(a, b consensus.ReplicaID) int { return cmp.Compare(s.rankOf(&status, a), s.rankOf(&status, b)) })
-		q.first, voters, q.unasked = voters[0], voters[:1], voters[1:]
+		m.Replica, voters, q.unasked = uint64(voters[0]), voters[:1], voters[1:]
 	}
 	q.mu.Lock()
 	q.awaited, q.timer = len(voters), time.AfterFunc(lateOpinion, q.tick)
@@ -149,7 +148,7 @@ func (q *checkedQuery) tick() {
 	var rest []consensus.ReplicaID
 	q.step(func() func() {
 		if rest = q.takeUnasked(); len(rest) > 0 && q.mine != nil {
-			q.server.lateNode.Store(q.first.Peer().Node)
+			q.server.lateNode.Store(consensus.ReplicaID(q.motion.Replica).Peer().Node)
 		}
 		q.timer.Reset(unaidedWait)
 		return q.decide()

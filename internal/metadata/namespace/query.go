@@ -89,7 +89,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Locate:
 		q.answer.Located, err = t.locate(q.scratch, op.Locate)
 	case *pb.Query_LocateMany:
-		q.answer.Many = t.locateMany(q.scratch, op.LocateMany.GetFiles())
+		q.answer.Many, q.answer.DatedVersion = t.locateMany(q.scratch, op.LocateMany.GetFiles()), t.at
 	case *pb.Query_List:
 		if q.answer.Listing, err = q.watch.list(t, op.List); err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
@@ -191,6 +191,10 @@ func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 	}
 	room := scratch.found.New()
 	found := &room.located
+	if q.KnownVersion != 0 && q.KnownVersion == publicVersion(file) {
+		found.At, found.Unchanged = t.at, true
+		return found, nil
+	}
 	found.File, found.At, found.Offset = t.stampInto(&room.file, q.Path, file), t.at, min(q.Offset, file.Size)
 	found.Expires = t.header.Settings.GetKeepVersions() > 0 || t.header.Settings.GetKeepForMs() > 0
 	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), etag(file)

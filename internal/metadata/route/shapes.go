@@ -98,6 +98,9 @@ func coverRanges(many []*pb.Located, asked []*pb.Locate) bool {
 
 // coversRange reports whether the range is the one that was asked for, and each place holds some of it, from its first byte on.
 func coversRange(found *pb.Located, asked *pb.Locate) bool {
+	if found.GetUnchanged() {
+		return asked.GetKnownVersion() != 0
+	}
 	if found.GetFile() == nil || slices.ContainsFunc(found.Places, malformedPlace) {
 		return false
 	}
