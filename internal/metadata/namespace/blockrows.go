@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -36,7 +35,7 @@ type blockRow struct {
 	// row, once it has been read, is nil for a block that the namespace does not have. It says where the block lies now.
 	row           *pb.Block
 	read, changed bool
-	// released references are taken off at the entry's end, so that their rows can be read in order.
+	// released references are taken off at the entry's end, so that their rows can be read together.
 	released uint64
 	// via, unless nil, is the pack that the stored row names, at viaOffset, and whose slices lead on to a stripe.
 	via       *packRow
@@ -111,7 +110,7 @@ func (known *blockRows) follow(rows *tables.Reader, entry *blockRow) {
 	}
 }
 
-// readAll reads the rows that have not been read yet, in the order of their keys.
+// readAll reads the rows that have not been read yet, together.
 func (known *blockRows) readAll(rows *tables.Reader) {
 	unloaded := known.unloaded
 	for _, entry := range known.blocks.rows {
@@ -119,7 +118,6 @@ func (known *blockRows) readAll(rows *tables.Reader) {
 			unloaded = append(unloaded, entry)
 		}
 	}
-	slices.SortFunc(unloaded, func(a, b *blockRow) int { return bytes.Compare(a.key[:], b.key[:]) })
 	for _, entry := range unloaded {
 		rows.Expect(entry.key[:])
 	}

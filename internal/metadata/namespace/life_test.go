@@ -26,6 +26,8 @@ type traffic struct {
 	fullBlocks bool
 	// labelled gives each file some metadata.
 	labelled bool
+	// tableBytes is 0 for the default.
+	tableBytes int64
 }
 
 // All have the workloads' retention, and the timers of `varve dev`.
@@ -34,6 +36,13 @@ func hotTraffic() traffic {
 		namespaces: 1, files: 100_000, commitsPerSecond: 10_000, commitsPerEntry: 10, mostFiles: 1,
 		retainMs: 20_000, recodeAfterMs: 10_000, blockBytes: 64 << 20,
 	}
+}
+
+// hottestTraffic shows what one namespace can take, since one goroutine applies its entries.
+func hottestTraffic() traffic {
+	m := hotTraffic()
+	m.commitsPerSecond, m.commitsPerEntry, m.labelled, m.tableBytes = 40_000, 100, true, 2<<30
+	return m
 }
 
 func publishTraffic() traffic {
@@ -92,6 +101,7 @@ func TestExpiryKeepsPaceWithTwentyThousandCommitsASecondInSmallPiecesAndFewRows(
 //	go test ./internal/metadata/namespace -run - -bench Life -benchtime 30x
 func BenchmarkLife(t *testing.B) {
 	t.Run("hot", func(t *testing.B) { benchmarkLife(t, hotTraffic()) })
+	t.Run("hottest", func(t *testing.B) { benchmarkLife(t, hottestTraffic()) })
 	t.Run("publish", func(t *testing.B) { benchmarkLife(t, publishTraffic()) })
 	t.Run("busy", func(t *testing.B) { benchmarkLife(t, busyTraffic()) })
 	t.Run("cold", func(t *testing.B) { benchmarkLife(t, coldTraffic()) })
@@ -123,7 +133,7 @@ func benchmarkLife(t *testing.B, m traffic) {
 }
 
 func warmLife(t *testing.B, m traffic) *life {
-	db, err := tables.Open(tables.Options{Dir: t.TempDir(), Parts: Parts()})
+	db, err := tables.Open(tables.Options{Dir: t.TempDir(), Parts: Parts(), MemoryBytes: m.tableBytes})
 	if err != nil {
 		t.Fatal(err)
 	}
