@@ -17,6 +17,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidewater-imaging/varve/internal/base/hugepages"
 	"github.com/tidewater-imaging/varve/internal/base/textfile"
 	"github.com/tidewater-imaging/varve/lab/load"
 	"github.com/tidewater-imaging/varve/lab/report"
@@ -29,6 +30,8 @@ const (
 	// Each collection holds up every job for 20 to 40 ms, however little it frees, so ballast makes them rarer (journal 90).
 	// It is never touched, but three times as much garbage gathers. With more of it, some held the jobs up for seconds.
 	ballastBytesPerCore, maxBallastBytes = 8 << 20, 256 << 20
+	// Thousands of jobs are spread over far more small pages than the processor can remember (journal 119).
+	hugeHeapBytes = 4 << 30
 	// leastProcessors are three times what 10,000 small commits a second need.
 	leastProcessors = 8
 )
@@ -40,6 +43,7 @@ func tuneRuntime(groups []workload.Group) (ballast []byte) {
 		debug.SetGCPercent(gcPercent)
 		ballast = make([]byte, min(runtime.NumCPU()*ballastBytesPerCore, maxBallastBytes))
 	}
+	hugepages.Prefer(hugeHeapBytes)
 	closedLoop := slices.ContainsFunc(groups, func(g workload.Group) bool { return g.Rate == 0 })
 	if os.Getenv("GOMAXPROCS") == "" && !closedLoop {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(leastProcessors, runtime.NumCPU()/3)))

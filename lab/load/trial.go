@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -78,7 +77,7 @@ func (t *trial) measure(ctx context.Context, result *report.Report, duration tim
 	}
 	servers := meter.Connect(ctx, t.findServers(ctx, result))
 	defer servers.Close()
-	runtime.GC()
+	prepareHeap()
 	if err := t.meeting.awaitStart(ctx, duration); err != nil {
 		return err
 	}
