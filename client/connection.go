@@ -101,6 +101,12 @@ func (c *connection) writeIfQuiet(socket uintptr) (done bool) {
 	return c.err != nil
 }
 
+// hasSpoken reports whether some of an answer has come, and is yet to be read. It may be called while another goroutine waits for that.
+func (c *connection) hasSpoken() (spoken bool) {
+	_ = c.raw.Control(func(socket uintptr) { spoken = hasBytes(socket) }) // One that is closed has not.
+	return spoken
+}
+
 func (c *connection) write() {
 	_, c.err = c.Write(c.text)
 	recycle.Put(c.text)

@@ -88,9 +88,11 @@ type hedge[T any] struct {
 	watchdog *watchdog
 	done     chan struct{}
 	gateway  int
-	took     time.Duration
-	value    T
-	failure  *failure
+	// ofSilence is set if the first gateway had said nothing when it began.
+	ofSilence bool
+	took      time.Duration
+	value     T
+	failure   *failure
 }
 
 // hedged makes an attempt. If the work is brief and the answer late, it makes the same attempt at another gateway too,
@@ -117,7 +119,10 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 	case r.final(f) && !h.won:
 		took := time.Since(r.started)
 		c.pace.note(took)
-		c.gateways.noteAnswer(r.gateway, took)
+		c.gateways.noteAnswer(r.gateway, took, took > slowAnswer && c.pace.busySince(r.started))
+		if hedging && h.ofSilence {
+			c.pace.hearBusy() // It was alive, and too far behind to say so.
+		}
 		if hedging && h.failure == nil && drop != nil {
 			drop(h.value)
 		}
@@ -128,6 +133,8 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 		if h.took < delay { // The trouble is this gateway's, and not the namespace's.
 			c.gateways.avoidLate(r.gateway)
 			c.pace.refund()
+		} else if h.ofSilence {
+			c.pace.hearBusy()
 		}
 		r.gateway = h.gateway
 		return h.value, h.failure
@@ -140,6 +147,11 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 // awaitHedge reports whether an attempt that is late by `delay` is to be hedged, and waits until then. A client that
 // has used up its hedges still goes round a gateway that says nothing at all.
 func (c *Client) awaitHedge(first *watchdog, delay time.Duration) bool {
+	for wait := first.excuse(delay); wait > 0; wait = first.excuse(delay) {
+		if !sleep(first.context(), wait) {
+			return false
+		}
+	}
 	if first.processing.Load() && c.pace.busySince(time.Now().Add(-delay)) {
 		return sleep(first.context(), busyPatience-delay) && c.pace.spend()
 	}
@@ -155,6 +167,7 @@ func (h *hedge[T]) run(ctx context.Context, c *Client, first *watchdog, attempt 
 	}
 	defer close(h.done)
 	began := time.Now()
+	h.ofSilence = first.asksProcessing && !first.processing.Load()
 	h.value, h.failure = attempt(h.watchdog)
 	h.took = time.Since(began)
 	h.mu.Lock()

@@ -6,3 +6,5 @@ package client
 const canPeek = false
 
 func isQuiet(uintptr) bool { return false }
+
+func hasBytes(uintptr) bool { return false }

@@ -15,3 +15,10 @@ func isQuiet(socket uintptr) bool {
 	_, err := syscall.Read(int(socket), one[:])
 	return errors.Is(err, syscall.EAGAIN)
 }
+
+// hasBytes reports whether a socket has something to be read, and leaves that there.
+func hasBytes(socket uintptr) bool {
+	var one [1]byte
+	n, _, _ := syscall.Recvfrom(int(socket), one[:], syscall.MSG_PEEK)
+	return n > 0
+}

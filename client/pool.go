@@ -140,6 +140,8 @@ func (p *pool) take(w *watchdog) (*connection, error) {
 		}
 		_ = c.socket.Close()
 	}
+	w.setDialling(true)
+	defer w.setDialling(false)
 	return dial(w.context(), p.Transport, w.url)
 }
 

@@ -108,3 +108,34 @@ func TestTheEndOfItsContextInterruptsARequestOnAConnectionThatWasIdle(t *testing
 		t.Fatal(err)
 	}
 }
+
+func TestAnAttemptIsNotLateWhileItConnectsOrItsAnswerLiesUnread(t *testing.T) {
+	const delay = time.Minute
+	gateway := rawGateway(t, func(*http.Request) {}, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
+	c := newClient(t, Config{Endpoints: []string{gateway}, HedgeAfter: delay})
+	w := c.unarmed(t.Context(), route{url: gateway})
+	if w.setDialling(true); w.excuse(delay) <= 0 {
+		t.Error("a handshake is late at once")
+	}
+	if w.since = w.since.Add(-firstHedgeFactor * delay); w.excuse(delay) > 0 {
+		t.Error("a handshake is never late")
+	}
+	conn, err := c.own.take(w)
+	wantCode(t, err, "")
+	defer conn.Close()
+	if w.hold(conn); w.excuse(delay) <= 0 {
+		t.Error("the handshake's time counts")
+	}
+	if w.connected = w.connected.Add(-delay); w.excuse(delay) > 0 {
+		t.Error("silence is excused")
+	}
+	wantCode(t, conn.send(&message{method: http.MethodGet, path: "/"}), "")
+	for began := time.Now(); w.excuse(delay) <= 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > delay {
+			t.Fatal("an unread answer is late")
+		}
+	}
+	if head, _ := conn.in.Peek(4); string(head) != "HTTP" {
+		t.Errorf("the answer now begins with %q", head)
+	}
+}

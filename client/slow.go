@@ -6,12 +6,13 @@ import (
 )
 
 const (
-	// A gateway whose small answers take slowAnswer on average is compared with another, once that has lasted for one to three
-	// times firstTrialAfter. So a stall that passes costs no connection, and a slow namespace's jobs do not all connect at once.
-	slowAnswer      = 30 * time.Millisecond
-	firstTrialAfter = time.Second
-	// In a trial the two take turns, until each has given so many answers. The first is left if it took twice as long.
-	trialAnswers = 5
+	// A gateway whose small answers take slowAnswer on average is compared with another. That costs a connection, so the trial
+	// begins only after trialAfter, when a stall has passed, and at some time within trialSpread, so that not all jobs connect at
+	// once. A gateway that says it is busy is seldom alone in that, and the spread is then wider.
+	slowAnswer                               = 40 * time.Millisecond
+	trialAfter, trialSpread, busyTrialSpread = time.Second, 3 * time.Second, 30 * time.Second
+	// A trial has three stages, of so many answers each: from the gateway, from its rival, and from the gateway again.
+	stageAnswers, rivalsStage = 4, 1
 )
 
 // lag is what is known of a gateway that is slow, but not so slow that its attempts are hedged. Only another gateway's
@@ -22,23 +23,16 @@ type lag struct {
 	trialAt time.Time
 	pause   time.Duration
 	left    bool
-
 	// rival is the gateway that has last stood in for it, or -1.
-	rival         int
-	rivalsTurn    bool
-	own, standIns answers
-}
+	rival int
 
-type answers struct {
-	count int
-	took  time.Duration
+	// These are of the trial: how long each stage's answers have taken in all, and how many there have been.
+	took    [3]time.Duration
+	answers int
 }
-
-func (a *answers) add(took time.Duration) { a.count, a.took = a.count+1, a.took+took }
-func (a *answers) mean() time.Duration    { return a.took / time.Duration(a.count) }
 
 // noteAnswer takes in how long a brief attempt took.
-func (g *gateways) noteAnswer(i int, took time.Duration) {
+func (g *gateways) noteAnswer(i int, took time.Duration, busy bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.lags) == 0 && took <= slowAnswer {
@@ -46,39 +40,45 @@ func (g *gateways) noteAnswer(i int, took time.Duration) {
 	}
 	now := time.Now()
 	for _, l := range g.lags {
-		if l.rival == i && !now.Before(l.trialAt) {
-			l.standIns.add(took)
-			l.judge(now)
+		if l.rival == i && l.rivalsTurn() {
+			l.count(took, now)
 		}
 	}
 	l := g.lags[i]
 	if l == nil {
-		l = &lag{mean: slowAnswer, trialAt: now.Add(firstTrialAfter + rand.N(2*firstTrialAfter)), pause: minAvoid, rival: -1}
+		l = &lag{mean: slowAnswer, trialAt: now.Add(trialAfter + rand.N(trialSpread)), pause: minAvoid, rival: -1}
 		g.lags[i] = l
 	}
-	if l.mean += (min(took, 2*l.mean) - l.mean) / 4; l.mean <= slowAnswer {
+	switch l.mean += (min(took, 2*l.mean) - l.mean) / 4; {
+	case l.mean <= slowAnswer:
 		delete(g.lags, i)
-	} else if !now.Before(l.trialAt) {
-		l.own.add(took)
-		l.rivalsTurn = took > slowAnswer
+	case now.Before(l.trialAt) || l.rivalsTurn():
+	case l.answers == 0 && busy && rand.N(busyTrialSpread) > trialSpread:
+		l.trialAt = now.Add(trialSpread)
+	default:
+		l.count(took, now)
 	}
 }
 
-func (l *lag) judge(now time.Time) {
-	if min(l.own.count, l.standIns.count) >= trialAnswers {
-		pause := min(2*l.pause, maxAvoid)
-		*l = lag{mean: l.mean, trialAt: now.Add(pause + rand.N(pause/2)), pause: pause, left: l.own.mean() > 2*l.standIns.mean(), rival: -1}
+func (l *lag) rivalsTurn() bool { return l.answers/stageAnswers == rivalsStage }
+
+// count leaves a gateway that took twice as long as its rival, both before and after.
+func (l *lag) count(took time.Duration, now time.Time) {
+	l.took[l.answers/stageAnswers] += took
+	if l.answers++; l.answers == len(l.took)*stageAnswers {
+		pause, left := min(2*l.pause, maxAvoid), min(l.took[0], l.took[2]) > 2*l.took[rivalsStage]
+		*l = lag{mean: l.mean, trialAt: now.Add(pause + rand.N(pause/2)), pause: pause, left: left, rival: -1}
 	}
 }
 
 // unlessSlow returns the gateway that a namespace's operation is meant for, or one that stands in for it in a first attempt.
 func (g *gateways) unlessSlow(own int, h *home, tried []int) int {
 	l := g.lags[own]
-	if l == nil || len(tried) > 0 || !l.rivalsTurn && (!l.left || !time.Now().Before(l.trialAt)) {
+	if l == nil || len(tried) > 0 || !l.rivalsTurn() && (!l.left || !time.Now().Before(l.trialAt)) {
 		return own
 	}
 	rival := g.pickOther(h, []int{own})
-	if l.rivalsTurn = false; rival < 0 || !g.usable(rival, tried) {
+	if rival < 0 || !g.usable(rival, tried) {
 		return own
 	}
 	l.rival = rival

@@ -11,10 +11,10 @@ func TestASlowGatewayIsLeftWithinSecondsThoughNothingIsHedged(t *testing.T) {
 		s := newSite("g1:1 +g5:1")
 		c := s.client(t, Config{})
 		s.change(func() { s.delays["g1:1"] = 35 * time.Millisecond })
-		for began := time.Now(); time.Since(began) < 4*time.Second; {
+		for began := time.Now(); time.Since(began) < 5*time.Second; {
 			s.publish(t, c, 1)
 		}
-		if asked, _ := s.publish(t, c, 6000); asked["g1:1"] > 3*trialAnswers || len(s.bodies) != 6000 {
+		if asked, _ := s.publish(t, c, 6000); asked["g1:1"] > 2*2*stageAnswers || len(s.bodies) != 6000 {
 			t.Fatalf("it asked %v", asked)
 		}
 		s.change(func() { clear(s.delays) })
@@ -30,7 +30,7 @@ func TestAGatewayIsKeptIfOthersAreAsSlow(t *testing.T) {
 		s := newSite("g1:1 +g5:1")
 		c := s.client(t, Config{})
 		s.change(func() { s.delays["g1:1"], s.delays["g5:1"] = 35*time.Millisecond, 25*time.Millisecond })
-		if asked, _ := s.publish(t, c, 2000); asked["g5:1"] > 4*trialAnswers {
+		if asked, _ := s.publish(t, c, 2000); asked["g5:1"] > 4*stageAnswers {
 			t.Fatalf("it asked %v", asked)
 		}
 	})

@@ -33,6 +33,9 @@ type watchdog struct {
 	ctx       context.Context
 	cancelCtx context.CancelCauseFunc
 	held      *connection
+	// dialling is set while the pool connects for it, and connected is when it has done so.
+	dialling  bool
+	connected time.Time
 	// unhook reports whether the parent has left that connection open, and will.
 	unhook func() bool
 }
@@ -115,6 +118,27 @@ func (w *watchdog) hold(c *connection) {
 	if w.held, w.unhook = c, context.AfterFunc(w.parent, c.interrupt); w.cause != nil {
 		c.interrupt()
 	}
+}
+
+func (w *watchdog) setDialling(dialling bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.dialling, w.connected = dialling, time.Now()
+}
+
+// excuse returns how much longer to wait before an attempt counts as late by `delay`. Time that went into a handshake is no
+// reason for a second one, and an answer that this process has had no time to read is no reason to ask again. Hedges for
+// either make more of both, until nothing else gets done (journal 149).
+func (w *watchdog) excuse(delay time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.dialling:
+		return min(delay, firstHedgeFactor*w.client.config.HedgeAfter-time.Since(w.since))
+	case w.held != nil && w.held.hasSpoken():
+		return delay
+	}
+	return delay - time.Since(w.connected)
 }
 
 // release reports whether the connection has been left open.
