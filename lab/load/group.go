@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"github.com/tidewater-imaging/varve/lab/content"
@@ -77,8 +78,8 @@ func (r *run) jobsOf(part, number int, g *workload.Group) []int {
 // errTooManyJobs means that the generator, and not the store, is the limit.
 var errTooManyJobs = errors.New("too many jobs for this process's limit on open files; raise it, or use more parts")
 
-// connectionsPerJob returns how many idle connections each job can keep. Each may have one more in use.
-func (r *run) connectionsPerJob(load float64) (int, error) {
+// idleConnections returns how many idle connections the jobs can keep in all, which is at least one each. Each may have one more in use.
+func (r *run) idleConnections(load float64) (int, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0, err
@@ -91,7 +92,7 @@ func (r *run) connectionsPerJob(load float64) (int, error) {
 		jobs += len(r.jobsOf(r.Part, number, &g))
 	}
 	descriptors := int(min(limit.Cur, math.MaxInt32))
-	if idle := (descriptors-min(spareDescriptors, descriptors/4))/jobs - 1; idle >= 1 {
+	if idle := descriptors - min(spareDescriptors, descriptors/4) - jobs; idle >= jobs {
 		return idle, nil
 	}
 	return 0, fmt.Errorf("%d jobs, %d files: %w", jobs-1, descriptors, errTooManyJobs)
@@ -129,6 +130,17 @@ func (j *job) warm(ctx context.Context, maxIdle int) (err error) {
 		j.conn = nil
 		return err
 	}
+	for i, last := j.reach(); i <= last; i++ {
+		name := j.ledger.Namespaces[i].Name
+		if err := j.persist(ctx, 0, func(ctx context.Context) error { return j.conn.Warm(ctx, name) }); err != nil {
+			return fmt.Errorf("cannot reach %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// reach returns the first and the last of the namespaces that the job is likely to be given.
+func (j *job) reach() (first, last int) {
 	g, reach := j.group, warmNeighbours
 	if g.Rate == 0 {
 		reach = 0
@@ -136,13 +148,31 @@ func (j *job) warm(ctx context.Context, maxIdle int) (err error) {
 	at := func(position int) int {
 		return g.namespaces.At(min(max(float64(position)/float64(len(g.jobs)), 0), 1), j.global)
 	}
-	for i := at(j.local - reach); i <= at(j.local+1+reach); i++ {
-		name := j.ledger.Namespaces[i].Name
-		if err := j.persist(ctx, 0, func(ctx context.Context) error { return j.conn.Warm(ctx, name) }); err != nil {
-			return fmt.Errorf("cannot reach %s: %w", name, err)
+	return at(j.local - reach), at(j.local + 1 + reach)
+}
+
+// homesInReach counts the homes of those, since the job needs a connection for each.
+func (j *job) homesInReach() int {
+	first, last := j.reach()
+	return len(slices.Compact(slices.Sorted(slices.Values(j.homes[first : last+1]))))
+}
+
+// shareOut meets the needs as evenly as a total allows, and spreads what is left. It gives each at least one.
+func shareOut(total int, needs []int) []int {
+	shares := slices.Repeat([]int{1}, len(needs))
+	total -= len(needs)
+	for unmet := true; unmet; {
+		unmet = false
+		for i := range shares {
+			if shares[i] < needs[i] && total > 0 {
+				shares[i], total, unmet = shares[i]+1, total-1, true
+			}
 		}
 	}
-	return nil
+	for i := range shares {
+		shares[i] += (max(total, 0) + i) / len(shares)
+	}
+	return shares
 }
 
 // slots returns the slots of up to n different paths.

@@ -117,7 +117,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if r.Keep != "" && !r.abilities.Adoptable {
 		return nil, errors.New("a preload cannot be kept in " + r.abilities.Name)
 	}
-	if _, err := r.connectionsPerJob(r.Load); err != nil {
+	if _, err := r.idleConnections(r.Load); err != nil {
 		return nil, err
 	}
 	if r.meeting, err = r.meet(ctx); err != nil {

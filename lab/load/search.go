@@ -99,7 +99,7 @@ func (r *run) findMax(ctx context.Context) (*report.Report, error) {
 	var notes []string
 	s := search{start: r.Load, short: min(max(r.Duration/6, shortestTrial), r.Duration), full: r.Duration}
 	s.try = func(load float64, duration time.Duration) (bool, error) {
-		_, err := r.connectionsPerJob(load)
+		_, err := r.idleConnections(load)
 		fits, err := exchange(ctx, r.meeting, err == nil)
 		if err != nil || slices.Contains(fits, false) {
 			notes = []string{fmt.Sprintf("load %g was not tried: %v", load, errTooManyJobs)}

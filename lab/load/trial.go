@@ -69,10 +69,10 @@ func (t *trial) measure(ctx context.Context, result *report.Report, duration tim
 	if err := t.meeting.wait(ctx); err != nil {
 		return err
 	}
-	if err := t.connect(ctx, result.Load); err != nil {
+	if err := t.findHomes(ctx); err != nil {
 		return err
 	}
-	if err := t.findHomes(ctx); err != nil {
+	if err := t.connect(ctx, result.Load); err != nil {
 		return err
 	}
 	servers := meter.Connect(ctx, t.findServers(ctx, result))
@@ -119,16 +119,21 @@ func (t *trial) drive(ctx context.Context, g *group, start, end time.Time) {
 }
 
 func (t *trial) connect(ctx context.Context, load float64) error {
-	maxIdle, err := t.connectionsPerJob(load)
+	idle, err := t.idleConnections(load)
 	if err != nil {
 		return err
 	}
-	warming, ctx := errgroup.WithContext(ctx)
-	warming.SetLimit(t.SetUpJobs)
+	var jobs []*job
+	var needs []int
 	for _, g := range t.groups {
 		for _, j := range g.jobs {
-			warming.Go(func() error { return j.warm(ctx, maxIdle) })
+			jobs, needs = append(jobs, j), append(needs, j.homesInReach())
 		}
+	}
+	warming, ctx := errgroup.WithContext(ctx)
+	warming.SetLimit(t.SetUpJobs)
+	for i, maxIdle := range shareOut(idle, needs) {
+		warming.Go(func() error { return jobs[i].warm(ctx, maxIdle) })
 	}
 	return warming.Wait()
 }
