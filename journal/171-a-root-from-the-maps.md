@@ -11,12 +11,13 @@ A namespace gets its era from the root (journal 170). The root has nobody to ask
 | Who gives the era | Every node that answers promises it on its disk, at most once. Most of the nodes outside the root must. | A majority of all nodes: the last node of three could never recover. No quorum: both sides of a cut could. |
 | Too few nodes | `--force`, which is off. With it, two recoveries on two sides of a cut may take one era. | |
 | Replicas that the lost root had moved | Each namespace is unconfirmed until its leader has committed an entry and listed its voters. No replica is dropped before that. | Believing the map: it would erase voters that it does not list. |
+| When a change of names or keys is acknowledged | Once up to three nodes outside the root have synced it, in as many zones if they answer. Three of those nodes, or half, may be away. | Most of them, so that every recovery meets one: 2,000 syncs of the whole map for each change. |
 | Numbers that the lost root gave | Epochs, generations, incarnations and new namespaces' first versions all begin in the new era. | |
 
 A node takes a map of a later era only whole, since its own may have records that the new root never had.
 
 ## Evidence
 
-`model/root_era.pml` holds in 1,166,154 states, and breaks without each of its 6 clauses. On 12 real nodes the command takes 4.7 s. Twelve simulated runs recovered the root 11 times, with old voters that were wiped, down or only paused.
+`model/root_era.pml` holds in 3,624,008 states, and breaks without each of its 7 clauses. On 12 real nodes the command takes 4.7 s. Twelve simulated runs recovered the root 11 times, with old voters that were wiped, down or only paused.
 
-**Left.** A change of names or keys is acknowledged before any node outside the root has synced it. So one that is made in the last moments, or behind a cut, can be lost. The report names the nodes that alone could have known.
+**Left.** A cluster of fewer than nine nodes asks for no such deposit, so its last changes can be lost with the root. The report names the nodes that alone could have known.

@@ -11,14 +11,17 @@
  * check: oneRoot -DNO_SYNCED_PROMISE
  * check: nothingUndone -DNO_NEWEST_MAP
  * check: nothingUndone -DNO_MAP_FENCE
+ * check: nothingLost -DNO_DEPOSIT
  * check: oneMeaning -DNO_NEW_ORIGIN
  */
 #include "promise.h"
 
-mtype = { oneRoot, nothingUndone, oneMeaning, progress }
+mtype = { oneRoot, nothingUndone, nothingLost, oneMeaning, progress }
 
 bool created;     /* by the old root: its versions are of era 0 */
 byte heard;       /* the set of nodes whose maps have had that */
+bool acknowledged; /* that creation */
+byte depositaries; /* the nodes that had synced it by then */
 byte promised[3], saved[3];
 byte founded;     /* the set of eras that have a root */
 byte lacking[2];  /* by operator: the nodes that it fenced, if its root's map lacks the namespace */
@@ -35,6 +38,14 @@ active proctype oldRoot() {
 			heard = heard | 1 << n;
 #endif
 			n = 0
+		}
+	:: d_step {
+#ifndef NO_DEPOSIT
+			heard != 0 &&
+#endif
+			!acknowledged;
+			acknowledged = true;
+			depositaries = heard
 		}
 	od
 }
@@ -87,6 +98,7 @@ active [2] proctype operator() {
 active proctype judge() {
 	d_step {
 		promise(nothingUndone, ((lacking[0] | lacking[1]) & heard) == 0);
+		promise(nothingLost, !acknowledged || lacking[0] == 0 || (depositaries & ~lacking[0]) != 0); /* Only with a silent node. */
 #ifdef SHOW_PROGRESS
 		promise(progress, founded != 6)
 #endif

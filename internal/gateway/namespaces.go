@@ -52,10 +52,17 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	}
 	before := g.maps.Map().Epoch()
 	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, Reuse: r.Reuse}
-	if _, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}); err != nil {
+	result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}})
+	if err != nil {
 		return nil, err
 	}
 	membership.TellGroup(g.net, g.maps.Map(), before, id)
+	if g.maps.Map().Epoch() < result.Epoch {
+		return nil, errs.New(errs.Unknown, "the namespace is made, but this gateway has lost the root before it could tell other nodes; it is safe to ask again")
+	}
+	if err := g.Deposit(ctx); err != nil {
+		return nil, err
+	}
 	created, err := g.Namespaces.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
 	if err != nil || created.Id != id {
 		// It was created all the same, and an error would say otherwise.
@@ -64,6 +71,11 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		created.Notes = append(created.Notes, "the namespace's group has not answered yet")
 	}
 	return created, nil
+}
+
+// Deposit returns nil once the names and keys that this node knows of would outlast the loss of the root.
+func (g *Gateway) Deposit(ctx context.Context) error {
+	return membership.Deposit(ctx, g.net, g.maps.Map())
 }
 
 // hasStore counts one that has failed too. An outage does not make the cluster smaller, or a request invalid that was good before it.
@@ -96,7 +108,7 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	ns, err := g.Namespaces.LookupFresh(ctx, r.Name)
 	switch deleted := g.maps.Map().NamespaceByID(r.Id); {
 	case r.Id != 0 && deleted.GetTombstone() != nil:
-		return &varvepb.DeleteNamespaceResponse{}, g.Namespaces.WithdrawNamespace(ctx, deleted)
+		return &varvepb.DeleteNamespaceResponse{}, cmp.Or(g.Namespaces.WithdrawNamespace(ctx, deleted), g.Deposit(ctx))
 	case errs.Is(err, errs.NotFound):
 		// Whoever repeats a deletion takes "not found" for its success, so that too waits for the replicas.
 		return nil, cmp.Or(g.Namespaces.WithdrawLast(ctx, r.Name), err)
@@ -112,7 +124,9 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	if !r.IfEmpty && !r.IfNoHistory && g.maps.Map().Hopeless(ns.Id) {
 		// No log is left to seal, or to say whether it had snapshots.
 		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: &clusterpb.Tombstone{Abandoned: true, NameRetired: true}}
-		_, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}})
+		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
+			err = g.Deposit(ctx)
+		}
 		return &varvepb.DeleteNamespaceResponse{}, err
 	}
 	var doubt route.Doubt
@@ -125,7 +139,7 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		tombstone := &clusterpb.Tombstone{SealIndex: sealed.Header.SealIndex, NameRetired: sealed.Header.HadSnapshot}
 		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone, LastVersion: sealed.Header.Head}
 		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
-			return &varvepb.DeleteNamespaceResponse{}, g.Namespaces.WithdrawNamespace(ctx, ns)
+			return &varvepb.DeleteNamespaceResponse{}, cmp.Or(g.Namespaces.WithdrawNamespace(ctx, ns), g.Deposit(ctx))
 		}
 	}
 	if err != nil && doubt {

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -142,10 +143,14 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMeta + 4, reach: governs, message: &metapb.Request{Group: group, Body: fuzztest.Encode(&metapb.Withdrawal{Replica: replica, Snapshot: "gone"})}},
 		{kind: transport.KindMeta + 5, message: &metapb.Motion{Group: group, Replica: replica, Index: 2, Query: fuzztest.Encode(describe), DueWork: 1}},
 		{kind: transport.KindConsensus + 2, reach: governs, message: &consensuspb.Notes{Notes: []*consensuspb.Note{note}}},
+		{kind: transport.KindMeta + 14, message: &metapb.Request{Group: group}},
+		{kind: transport.KindMembership + 4, message: &membershippb.Ping{Epoch: 1}},
+		{kind: transport.KindSalvage, reach: governs, message: &fleetpb.Survey{Group: cluster.RootGroup, Era: 2, Epoch: 1}},
+		{kind: transport.KindSalvage + 1, reach: governs, message: &clusterpb.BeginEra{Map: s.m.Since(0), Replica: replica, Era: 2}},
 	}...)
 }
 
-const peerRequests = 35
+const peerRequests = 39
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/era"
@@ -123,4 +124,19 @@ func TestANodeThatOnlyTheLostRootHadAdmittedJoinsAgain(t *testing.T) {
 		t.Errorf("the map is %v", m.Since(0))
 	}
 	s.expectFile(s.client(late))
+}
+
+func TestAChangeOfNamesIsNotAcknowledgedWhileOnlyTheRootHasIt(t *testing.T) {
+	s := newSalvaging(t, "abcdefghi", 3)
+	voters, others := s.byRoot(s.nodes)
+	s.lose(others...)
+	c, err := client.New(client.Config{Endpoints: []string{voters[0].Advertise}, OnlyEndpoints: true, Transport: s.transport(), RetryBudget: time.Second})
+	must(t, err)
+	defer c.Close()
+	if _, err := c.CreateNamespace(t.Context(), "early", copiesOn(2)); client.Code(err) != client.Unknown {
+		t.Fatalf("with no node outside the root, the creation gave %v", err)
+	}
+	s.start(others[0].Config)
+	_, err = s.client(voters[0]).CreateNamespace(t.Context(), "later", copiesOn(2))
+	must(t, err)
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -60,7 +61,8 @@ func accountOf(ctx context.Context, reader *client.Client, name string) (a accou
 		}
 	}
 	audit, err := reader.Audit(ctx, name)
-	if err == nil && !audit.Clean && (len(a.lost) == 0 || audit.FaultCount > audit.MissingShards) {
+	ofLostFiles := regexp.MustCompile("has not been rebuilt yet$|is absent$|its disk [0-9]+ has been replaced$").MatchString
+	if err == nil && !audit.Clean && (len(a.lost) == 0 || len(slices.DeleteFunc(slices.Clone(audit.Faults), ofLostFiles)) > 0) {
 		err = fmt.Errorf("the audit finds %v", audit.Faults)
 	}
 	return a, err

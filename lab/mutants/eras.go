@@ -27,6 +27,8 @@ func eraClauses() []clause {
 			"metadata/cluster/cache.go", "of < c.Era(), ", ""),
 		inFile("give-a-lost-namespaces-versions-again", "TestARecoveredRootGivesNoNumberThatTheLostOneMayHave",
 			"metadata/cluster/directory.go", "era.Start(m.state.Era())", "era.Start(0)"),
+		inFile("deposit-in-memory", "TestADepositOutlastsALossOfPowerAndIsRefusedToAFencedRoot",
+			"fleet/membership/deposit.go", "m.savedEpoch >= epoch", "true"),
 	}
 }
 

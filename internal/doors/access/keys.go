@@ -173,9 +173,9 @@ func (g *Guard) change(ctx context.Context, seenEpoch *uint64, want func(*cluste
 		if err := m.CheckUnchanged(max(key.Epoch, m.DeletedAt(key)), seenEpoch); err != nil {
 			return nil, err
 		}
-		_, err = g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}, SeenEpoch: m.Epoch()})
-		if err == nil && key.Revoked && !g.maps.Map().Key(key.AccessKey).GetRevoked() {
-			return nil, errs.New(errs.Unknown, "the key is revoked, but this gateway has lost the root before it could tell the others; it is safe to ask again")
+		result, err := g.root.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_PutKey{PutKey: key}, SeenEpoch: m.Epoch()})
+		if err == nil && g.maps.Map().Epoch() < result.GetEpoch() {
+			return nil, errs.New(errs.Unknown, "the key is changed, but this gateway has lost the root before it could tell the others; it is safe to ask again")
 		}
 		if !errs.Is(err, errs.Conflict) {
 			return g.describe(key), err

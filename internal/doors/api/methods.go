@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
 	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
+	"github.com/tidewater-imaging/varve/internal/gateway"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -27,9 +28,9 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"GetDrain":   method(f.GetDrain, operator),
 		"RemoveNode": method(f.RemoveNode, operator),
 		"OkToStop":   method(f.OkToStop, operator),
-		"CreateKey":  method(d.guard.CreateKey, operator),
-		"UpdateKey":  method(w.updateKey, operator),
-		"RevokeKey":  method(w.revokeKey, operator),
+		"CreateKey":  method(deposited(g, d.guard.CreateKey), operator),
+		"UpdateKey":  method(deposited(g, w.updateKey), operator),
+		"RevokeKey":  method(deposited(g, w.revokeKey), operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
 		"RecoverNamespace": method(s.RecoverNamespace, operator),
@@ -37,7 +38,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
 		"UpdateNamespace": method(g.Commits.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),
 		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
-		"SetPublic":       method(w.setPublic, owner),
+		"SetPublic":       method(deposited(g, w.setPublic), owner),
 		"DeleteSnapshot":  method(g.Commits.DeleteSnapshot, owner),
 		"Audit":           method(g.Audit, owner),
 
@@ -61,6 +62,17 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"ListSnapshots":  method(g.Reads.ListSnapshots, reader),
 		"ListLost":       method(listLost, reader),
 		"ListNamespaces": (*door).listNamespaces,
+	}
+}
+
+// deposited is for a change of keys, which must outlast the loss of the root.
+func deposited[In, Out any](g *gateway.Gateway, change func(context.Context, In) (Out, error)) func(context.Context, In) (Out, error) {
+	return func(ctx context.Context, in In) (Out, error) {
+		out, err := change(ctx, in)
+		if err == nil {
+			err = g.Deposit(ctx)
+		}
+		return out, err
 	}
 }
 

@@ -118,6 +118,9 @@ func (m *Member) saveMaps(ctx context.Context) {
 			pause(ctx, m.round/4+time.Duration(len(current.Namespaces()))*restPerNamespace+time.Duration(len(current.Nodes()))*restPerNode, nil)
 		}
 		if stopping {
+			m.saving.Lock()
+			m.closed = true
+			m.saving.Unlock()
 			return
 		}
 		pause(ctx, m.DownAfter, changed)
@@ -128,10 +131,18 @@ func (m *Member) saveMaps(ctx context.Context) {
 func (m *Member) saveMap() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
+	return m.writeMap()
+}
+
+// writeMap needs `saving`.
+func (m *Member) writeMap() error {
 	whole, err := m.Maps.Map().CheckedSince(0)
 	if err != nil {
 		return err
 	}
 	whole.PromisedEra = m.Maps.Era()
-	return SaveRecord(m.FS, m.Dir, mapFile, whole)
+	if err = SaveRecord(m.FS, m.Dir, mapFile, whole); err == nil {
+		m.savedEpoch = whole.Epoch
+	}
+	return err
 }

@@ -36,6 +36,7 @@ const (
 	kindFetch                                     // Ping, answered by a Delta
 	kindDoubt                                     // Doubt, one way, to the root's replicas
 	kindInquire                                   // Doubt, answered by a Testimony
+	kindSave                                      // Ping, answered once the map is synced up to its epoch
 )
 
 // Config is what a node needs both before and after it is a member.
@@ -108,6 +109,11 @@ type Member struct {
 
 	// saving is held while the map's file is written.
 	saving sync.Mutex
+	// savedEpoch is the file's, and closed says that the directory is no longer this member's. `saving` guards both.
+	savedEpoch uint64
+	closed     bool
+	// saves bounds the deposits that wait.
+	saves chan struct{}
 }
 
 // NewMember registers the member's handlers with the Net. Run does the rest.
@@ -118,11 +124,13 @@ func NewMember(config Config, parts Parts) *Member {
 		ahead:        make(chan transport.Peer, 1),
 		doubts:       make(chan *membershippb.Doubt, maxInquiries),
 		applications: make(chan struct{}, maxApplications),
+		saves:        make(chan struct{}, maxWaitingSaves),
 		watched:      map[transport.Peer]*watched{},
 		graph:        newGraph(nil),
 	}
 	m.Net.Handle(kindPing, m.handlePing)
 	m.Net.Handle(kindFetch, m.handleFetch)
+	m.Net.Handle(kindSave, m.handleSave)
 	m.Net.Handle(kindDoubt, m.handleDoubt)
 	m.Net.Handle(kindInquire, m.handleInquiry)
 	return m

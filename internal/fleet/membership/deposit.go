@@ -1,0 +1,127 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
+)
+
+// A root that is lost is recovered from the other nodes' maps. So a change of names or keys is acknowledged only once some of
+// those have it on their disks.
+
+const (
+	mostDeposits = 3
+	// Another node is asked after each depositHedge, up to depositPatience, which outlasts slow syncs.
+	depositHedge, depositPatience = 200 * time.Millisecond, 15 * time.Second
+	// maxWaitingSaves bounds the deposits that wait for one node's disk.
+	maxWaitingSaves = 1024
+)
+
+// depositsNeeded leaves room for three of the nodes outside the root, and for half of them, to be away.
+func depositsNeeded(outside int) int { return min(mostDeposits, max(outside-2, 0)/2) }
+
+// depositaries lists the nodes outside the root: those that are likely to answer first, and of those one from each zone in turn.
+func depositaries(m *cluster.Map, suspect func(node uint32) bool) []*clusterpb.Node {
+	nodes := slices.DeleteFunc(m.Members(), func(node *clusterpb.Node) bool {
+		return slices.ContainsFunc(m.Root(), func(id uint64) bool { return consensus.ReplicaID(id).Peer() == cluster.Peer(node) })
+	})
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	turn, inZone := map[uint32]int{}, map[string]int{}
+	for _, node := range nodes {
+		if turn[node.Id] = len(nodes); !node.Down && !suspect(node.Id) {
+			turn[node.Id] = inZone[node.Zone]
+			inZone[node.Zone]++
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b *clusterpb.Node) int { return cmp.Compare(turn[a.Id], turn[b.Id]) })
+	return nodes
+}
+
+// Deposit returns nil once enough nodes outside the root have synced a map as new as m.
+func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
+	unasked := depositaries(m, net.Suspect)
+	needed, asking, saved := depositsNeeded(len(unasked)), 0, make(chan bool, len(unasked))
+	ctx, cancel := context.WithTimeout(ctx, depositPatience)
+	defer cancel()
+	askNext := func() {
+		if len(unasked) > 0 {
+			peer := cluster.Peer(unasked[0])
+			unasked, asking = unasked[1:], asking+1
+			go func() { saved <- depositAt(ctx, net, m, peer) }()
+		}
+	}
+	for range needed {
+		askNext()
+	}
+	for needed > 0 && asking > 0 && ctx.Err() == nil {
+		select {
+		case ok := <-saved:
+			if asking--; ok {
+				needed--
+			} else {
+				askNext()
+			}
+		case <-time.After(depositHedge):
+			askNext()
+		}
+	}
+	if needed > 0 {
+		return errs.New(errs.Unknown, "the root group has made the change, but too few other nodes have saved it to outlast the root's loss. It is safe to ask again")
+	}
+	return nil
+}
+
+func depositAt(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {
+	if !TellNode(ctx, net, m, peer) {
+		return false
+	}
+	_, err := net.Call(ctx, peer, transport.Control, kindSave, &membershippb.Ping{Epoch: m.Epoch()})
+	return err == nil
+}
+
+func (m *Member) handleSave(_ transport.Peer, request []byte, reply transport.Reply) {
+	ping := &membershippb.Ping{}
+	if reply == nil {
+		return
+	} else if err := ping.UnmarshalVT(request); err != nil {
+		reply(nil, errs.New(errs.Invalid, "unreadable request to save the map: %v", err))
+		return
+	}
+	select {
+	case m.saves <- struct{}{}:
+		go func() {
+			defer func() { <-m.saves }()
+			if err := m.saveUpTo(ping.Epoch); err != nil {
+				reply(nil, errs.From(err, errs.Unavailable))
+			} else {
+				reply(ping, nil)
+			}
+		}()
+	default:
+		reply(nil, errs.New(errs.Overloaded, "too many are waiting for this node to save its map"))
+	}
+}
+
+// saveUpTo lets all who wait share one sync. It refuses for a root whose era has ended: a later one's map may lack the change,
+// and a node that has promised one has already told the recovery what it has.
+func (m *Member) saveUpTo(epoch uint64) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	if m.closed || m.Maps.Map().Epoch() < epoch || m.Maps.Era() > era.Of(epoch) {
+		return errs.New(errs.Unavailable, "this node does not have that map")
+	}
+	if m.savedEpoch >= epoch {
+		return nil
+	}
+	return m.writeMap()
+}
