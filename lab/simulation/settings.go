@@ -59,7 +59,8 @@ func drawSettings(seed uint64) settings {
 // makeHeavy adds a namespace of thousands of files, and gives the nodes the smallest log. So the log is trimmed
 // again and again, and a replica that was away or is new needs a snapshot of several chunks.
 func (s *settings) makeHeavy() {
-	s.Node.MaxLogBytes = 256 << 10
+	s.Nodes, s.Node.MaxLogBytes = min(s.Nodes, 9), 256<<10 // More nodes would near the bound on the heap.
+	s.Zones = min(s.Zones, s.Nodes)
 	s.Load.Namespaces = append(s.Load.Namespaces, check.NamespaceLoad{
 		Name: "heavy", Protection: "auto", KeepVersions: 30, Rest: 100 * time.Millisecond, Jobs: check.Jobs{Plain: 1, Sheaves: 1},
 	})
