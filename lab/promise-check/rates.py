@@ -1,12 +1,14 @@
 """Faults under more load than Python can make. `varve-lab load` makes it and checks its own answers, while the usual jobs go on beside it."""
+import itertools
 import json
 import subprocess
 import time
 from pathlib import Path
 
-from cluster import tries
+from cluster import together, tries
 from deaths import DeathFault
 from faults import fault
+from load import Client
 
 WORKLOADS, HOT_RATE = Path(__file__).parents[2] / "workloads", 10_000
 
@@ -30,10 +32,15 @@ class RateFault(DeathFault):
     @fault
     def hot_at_rate(self):
         """One namespace is offered the 10,000 conditional commits a second that the promise speaks of."""
-        report = self.under_load("hot.json", "--duration 20s", lambda: self.run.carry_on("P55", self.rng.sample(self.everyone, 3)))
+        name, leaders = f"rate{next(self.run.serial)}", []
+
+        def watch():  # The generator's count of elections has the first of each namespace that other jobs create.
+            client = Client(self.run, f"{name}-7")
+            leaders.extend((client.rpc("GetNamespace")[1] or {}).get("leader") for _ in tries(20, .5))
+        report = self.under_load("hot.json", f"--duration 20s --run {name}", lambda: together(watch, lambda: self.run.carry_on("P55", self.rng.sample(self.everyone, 3))))
         hot, others = report["groups"]["hot"], report["groups"]["neighbours"]
         self.run.observe("P55", "a flood is refused, and not left waiting", hot["unknown"] + hot["errors"], [0], report.get("failed_with"))
-        self.run.observe("P55", "elections do not cascade", report["elections"], [0, 1, 2], "at the full rate")
+        self.run.observe("P55", "elections do not cascade", len(list(itertools.groupby(filter(None, leaders)))) - 1, [0, 1, 2], leaders)
         self.run.observe("P55", "the neighbours of a hot namespace are served", others["refused"] + others["unknown"] + others["errors"], [0], others)
         rate = hot["ok_per_s"] + hot["refused"] / report["duration_s"]
         if rate < HOT_RATE:
