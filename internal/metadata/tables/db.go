@@ -119,6 +119,8 @@ func Open(o Options) (*DB, error) {
 	db.options.CacheSize = memoryBytes / blockCacheShare
 	db.memory.writer, db.memory.maxFilterBytes = db.writer, memoryBytes/filtersShare
 	db.memory.maxBytes = memoryBytes - db.options.CacheSize - db.memory.maxFilterBytes - 2*db.writer.generationBytes
+	// With less, a table's filter would not fit, and each lookup would read it anew.
+	db.options.CacheSize = max(db.options.CacheSize, 512<<10)
 	err := errors.Join(o.FS.RemoveAll(o.FS.PathJoin(o.Dir, importFolder)), o.FS.RemoveAll(o.FS.PathJoin(o.Dir, writeBackFolder)))
 	if err == nil {
 		dropOptions(o.FS, o.Dir)
