@@ -13,9 +13,6 @@ const (
 	// After a spare batch comes a rest as long as it took, for each promptEntry that its swap spent in the log.
 	promptEntry   = 5 * time.Millisecond
 	maxRestFactor = 4
-	// While entries take longer than slowEntry, a backlog is given so many times as long.
-	slowEntry   = 2 * promptEntry
-	slowBacklog = 10
 )
 
 // pacer spreads a node's re-coding over time, so that commits never meet much of it at once, not even after a bulk import.
@@ -28,11 +25,6 @@ type pacer struct {
 
 	mu             sync.Mutex
 	bytesPerSecond float64
-	// waitingBytes were last counted at countedAt, less those that have left since. Others lately came at arrivingPerSecond.
-	waitingBytes, arrivingPerSecond float64
-	countedAt                       time.Time
-	// inLog is the time that swaps have lately spent there.
-	inLog time.Duration
 	// creditBytes is what the rate had left over at creditAt. A swap may overdraw it.
 	creditBytes float64
 	creditAt    time.Time
@@ -44,17 +36,11 @@ type pacer struct {
 func newPacer() *pacer { return &pacer{turn: make(chan struct{}, 1)} }
 
 // keepUp sets the rate at which copies that wait for so long on average must leave, if so many wait.
-// While entries are slow, it is little more than that at which new ones come.
 func (p *pacer) keepUp(waitingBytes uint64, wait time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.accrue()
-	memory, passed := (wait / graceShare).Seconds(), time.Since(p.countedAt).Seconds()
-	p.arrivingPerSecond = (p.arrivingPerSecond*memory + float64(waitingBytes) - p.waitingBytes) / (memory + passed)
-	p.waitingBytes, p.countedAt = float64(waitingBytes), time.Now()
-	if p.bytesPerSecond = p.waitingBytes / wait.Seconds(); p.inLog > slowEntry {
-		p.bytesPerSecond = min(p.bytesPerSecond, max(p.arrivingPerSecond, 0)+p.bytesPerSecond/slowBacklog)
-	}
+	p.bytesPerSecond = float64(waitingBytes) / wait.Seconds()
 }
 
 func (p *pacer) accrue() {
@@ -77,18 +63,9 @@ func (p *pacer) begin(ctx context.Context, bytes int) (end func(inLog time.Durat
 	}
 	began := time.Now()
 	return func(inLog time.Duration) {
-		if p.noteEnded(bytes, inLog); spare {
+		if spare {
 			p.rest(time.Duration(float64(time.Since(began)) * min(float64(inLog)/float64(promptEntry), maxRestFactor)))
 		}
-	}
-}
-
-func (p *pacer) noteEnded(bytes int, inLog time.Duration) {
-	const weight = 4
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if inLog > 0 {
-		p.waitingBytes, p.inLog = p.waitingBytes-float64(bytes), p.inLog+(inLog-p.inLog)/weight
 	}
 }
 
