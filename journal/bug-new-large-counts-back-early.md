@@ -39,6 +39,8 @@ Such a commit reads a row or a few for each version that overtakes it, and may b
 
 ## Still open
 
+Closed since: a ref now means the version that it named when the request arrived ([journal 154](154-what-a-copy-reads.md)).
+
 `large-from-a-moving-ref`, which this fix has put in the place of the wrong answer. While others keep writing the paths that it reads, such a commit may never succeed. To hold all writers would stop the namespace for as long as the stores read.
 To hold only the source's writers is not enough: commits elsewhere still slide `~N` over the changes that the last N versions have made there.
 The same befalls a quiet source if so few versions are kept that they expire meanwhile (`TestALargeCommitFromAQuietFolderEndsThoughFewVersionsAreKept`).

@@ -22,8 +22,8 @@ func refuseOvertaken() *pb.Result {
 	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
 }
 
-// Slide returns how far behind the head a change's source may follow it, or 0 if it does not.
-func Slide(c *pb.Change) uint64 {
+// slideOf returns how far behind the head a change's source may follow it, or 0 if it does not.
+func slideOf(c *pb.Change) uint64 {
 	if ref, err := names.ParseRef(sourceRef(c.Change)); err == nil && !ref.Numbered && ref.Snapshot == "" {
 		return ref.Back
 	}
@@ -31,11 +31,11 @@ func Slide(c *pb.Change) uint64 {
 }
 
 func (s step) hasSlid(commit *pb.Commit) bool {
-	return commit.AskedHead != nil && *commit.AskedHead != s.header.Head && slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return Slide(c) > 0 })
+	return commit.AskedHead != nil && *commit.AskedHead != s.header.Head && slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return slideOf(c) > 0 })
 }
 
-// MayMove reports whether a change's source is a ref that other commits can make name another version: also ~0, and a date.
-func MayMove(c *pb.Change) bool {
+// sourceMayMove reports whether a change's source is a ref that other commits can make name another version: also ~0, and a date.
+func sourceMayMove(c *pb.Change) bool {
 	return sourceRef(c.Change) != "" && names.IsMoving(sourceRef(c.Change))
 }
 
@@ -43,7 +43,7 @@ func MayMove(c *pb.Change) bool {
 func CopiesInPlace(c *pb.Change) bool { return c.Change.GetCopy() != nil && sourceRef(c.Change) == "" }
 
 // readsNewest reports whether other commits can change what a commit's change takes.
-func readsNewest(c *pb.Change) bool { return MayMove(c) || CopiesInPlace(c) }
+func readsNewest(c *pb.Change) bool { return sourceMayMove(c) || CopiesInPlace(c) }
 
 // hasMoved is for a write to a transaction. In entries up to format 3.10 that has a head only if it has a source that slides, so this adds nothing.
 func (s step) hasMoved(commit *pb.Commit) bool {
@@ -51,7 +51,7 @@ func (s step) hasMoved(commit *pb.Commit) bool {
 		return false
 	}
 	return slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool {
-		if !MayMove(c) {
+		if !sourceMayMove(c) {
 			return false
 		}
 		then, _ := resolve(s.rows, headerAt(s.header, *commit.AskedHead), sourceRef(c.Change))
@@ -102,7 +102,7 @@ func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.Request
 		s.freeze(commit, id, lease.Id, [][]byte{{}})
 	case written || p.copiesUnasked(commit.CopiesHead) || len(jobs) > 0 && s.seesWrite(jobs[0].Change, commit.CopiesHead):
 		s.freeze(commit, id, lease.Id, sourcesOf(commit.Changes, CopiesInPlace))
-		s.freeze(commit, id, 0, sourcesOf(commit.Changes, MayMove))
+		s.freeze(commit, id, 0, sourcesOf(commit.Changes, sourceMayMove))
 	default:
 		return nil
 	}

@@ -13,6 +13,8 @@ import (
 // A spill reads a ref when it is staged, and must do what a small commit would when it gets its version. By then ~1 or today's date
 // may name a later version, and a snapshot may have been removed. So it notes what it has read, and is published only by an entry
 // that finds those paths the same in the version that the ref then names. Else it is refused, and its client may send it again.
+//
+// A gateway puts a version in the place of such a ref, so they come only in entries of level 0, or for a date that named no version.
 
 // These bound a spill's row. Beyond them it is refused for more than it need be.
 const (
