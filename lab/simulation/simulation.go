@@ -21,7 +21,7 @@ const (
 	timeLimit = time.Hour
 	// Garbage is collected when the heap has grown by garbageBytes.
 	garbageBytes = 256 << 20
-	lookEvery    = 250 * time.Millisecond
+	lookEvery    = 25 * time.Millisecond
 )
 
 // Run simulates one seed. It takes the whole process over, so it can be called once.
