@@ -37,6 +37,8 @@ type Config struct {
 	Net  *transport.Net
 	Maps *cluster.Cache
 	Meta *route.Client
+	// Deposit, if not nil, has nodes outside the root save a map.
+	Deposit func(context.Context, *transport.Net, *cluster.Map) error
 	// SmallCluster, if not 0, is the number of stores whose suggested protection is the default of new namespaces.
 	SmallCluster int
 	// MemoryBytes bounds what requests in flight may hold. 0 means admit.DefaultMemoryBytes.
@@ -70,13 +72,14 @@ type Gateway struct {
 	meter        *meter
 	stopMeter    context.CancelFunc
 	smallCluster int
+	deposit      func(context.Context, *transport.Net, *cluster.Map) error
 }
 
 // New starts a gateway.
 func New(c Config) *Gateway {
 	g := &Gateway{
 		Limits: admit.NewLimits(c.MemoryBytes, c.QueueDelay), Records: admit.NewRecords(c.Log),
-		net: c.Net, maps: c.Maps, meta: c.Meta, meter: newMeter(), smallCluster: c.SmallCluster,
+		net: c.Net, maps: c.Maps, meta: c.Meta, meter: newMeter(), smallCluster: c.SmallCluster, deposit: c.Deposit,
 	}
 	stores, leaseLife := packs.New(c.Net, c.Maps, g.Limits.Buffers), cmp.Or(c.LeaseLife, DefaultLeaseLife)
 	g.Namespaces = bind.New(c.Maps, c.Meta, leaseLife, g.meter.count)

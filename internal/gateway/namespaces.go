@@ -75,7 +75,10 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 
 // Deposit returns nil once the names and keys that this node knows of would outlast the loss of the root.
 func (g *Gateway) Deposit(ctx context.Context) error {
-	return membership.Deposit(ctx, g.net, g.maps.Map())
+	if g.deposit == nil {
+		return nil
+	}
+	return g.deposit(ctx, g.net, g.maps.Map())
 }
 
 // hasStore counts one that has failed too. An outage does not make the cluster smaller, or a request invalid that was good before it.
