@@ -10,7 +10,7 @@ They are read in full only where that can save something:
 - **What the client brings**, since it still has its copy. An intent knows that, and keeps knowing it when the file is moved within its transaction.
 - **What replaces bytes that nothing else keeps**: a branch's or a transaction's own write, or a file of a namespace that keeps one version.
 
-For the rest the stores look at the front of each shard, and read the first 64 MiB. This changes P104: rot further on is left to scrubbing. Nothing was timed; the bytes read no longer grow with the files' sizes.
+For the rest the stores look at the front of each shard, and read the first 64 MiB, in up to 128 packs. This changes P104: rot further on is left to scrubbing. Nothing was timed; the bytes read no longer grow with the files' sizes.
 
 **What failed.** At first only the last question, after the check, looked for the copied packs. A loss that it found was reported, the report restarted the check, and the commit then held the namespace's one turn
 for 15 s, waiting for a mend that could not come, and ended as `unavailable` and not `damaged`. So the first question looks too.

@@ -62,10 +62,13 @@ func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListR
 func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
 	w := &walk{Asker: a, ns: ns, mayAskAll: true}
 	w.choose = func(page *pb.References) (bytes int) {
-		if w.pages == 0 {
-			_, bytes = firstFew(page.Packs)
+		if w.pages > 0 {
+			return 0
 		}
-		return bytes
+		for _, pack := range page.Packs[:min(len(page.Packs), fewPacks)] {
+			bytes += int(pack.Size)
+		}
+		return min(bytes, FewBytes)
 	}
 	return w.all(ctx, asked.CloneVT())
 }
