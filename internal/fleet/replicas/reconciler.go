@@ -55,6 +55,9 @@ type charge struct {
 	awaited consensus.ReplicaID
 	fed     uint64
 	fedAt   time.Time
+	// The newcomer that was last ready for its vote, and since when.
+	ready   consensus.ReplicaID
+	readyAt time.Time
 }
 
 // hold is a wait that doubles.
@@ -172,8 +175,8 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 		if next.action == promote && u.SingleVoter && len(status.Voters) == 1 {
 			next = step{action: rest} // The root's leader lacks that setting, or has had it only since.
 		}
-		if next.action == promote && u.StillANotary != nil && u.StillANotary(status, next.replica) {
-			next = step{action: rest}
+		if next.action == promote {
+			next = u.afterNaming(c, status, next)
 		}
 		if leads && (next.action == rest || next.action == await) {
 			u.makeWay(ctx, m, c, status)
@@ -192,6 +195,17 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 	u.moving.Store(int64(moving))
 	u.shed(ctx, m, calm)
 	return changing
+}
+
+// afterNaming puts a promotion off until the group has other notaries. Those may be out of reach, and a voter matters more.
+func (u *reconciler) afterNaming(c *charge, status consensus.Status, promotion step) step {
+	if c.ready != promotion.replica {
+		c.ready, c.readyAt = promotion.replica, time.Now()
+	}
+	if time.Since(c.readyAt) < u.DownAfter && u.StillANotary != nil && u.StillANotary(status, c.ready) {
+		return step{action: rest}
+	}
+	return promotion
 }
 
 // checkReplica returns the report that is due if the map is wrong about whether the replica is lost.
