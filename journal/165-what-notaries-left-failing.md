@@ -12,6 +12,7 @@ Once it votes, its own word no longer counts for it, so it could pass over nobod
 | Have `status` call the cluster unhealthy until the notaries fit | The simulation would then strike later. A power cut does not ask. |
 | Name the others first, and only then promote | Chosen. A move costs one more entry, and only where the set cannot spare a member. |
 
+The first version waited for that naming without end, so a leader that could not reach the only other node never promoted. It now waits for `--down-after` at most.
 In four nodes the learner is the only other node. If it replaces a voter that is down, the three that are up become the notaries. In a drain they cannot, and the group is about to have three machines anyway.
 
 ## Seed 127352, at 7360404e: a clean stop hung on a full disk
@@ -24,6 +25,11 @@ The replicas now stop first, which ends every wait for room. `TestAStopEndsADrop
 
 The crowded machine was blamed. But with the faults as they stood at 99a8dc7d the run is inconclusive: four probes for refusal, where eight are needed. The other four came from the wait that notaries had ended.
 702f8c02 had mended that, by a fault that does take a majority. The floor is as at f68191e, and the first workload must now go on where it had to refuse. Three runs on a machine with a load of over 100 passed.
+
+## Two tests that waited for a false alarm
+
+`EachHealthCodeOfGroupsComesAndGoes` and `ANodeThatTheRootWaitsForIsRemovedThough…` expected `GROUP_WAITING` of groups that now go on. They had passed on the early report that 6c39e8d4 took away.
+Each now also takes notaries from the group, so the wait is real. Their assertions are unchanged.
 
 ## A test that lost its own race
 

@@ -167,9 +167,9 @@ func TestEachHealthCodeOfGroupsComesAndGoes(t *testing.T) {
 	w.wantMargin(status.WeakestPack, 0, "tiles")
 	w.stop("m1")
 	w.sees("PACKS_UNCOUNTED tiles")
-	w.restart("m1", "m2", "s2")
+	w.restart("m1", "m2") // With s2, their second notary, they would pass over m3.
 	w.sees("GROUP_WAITING for m3")
-	w.restart("m3")
+	w.restart("m3", "s2")
 	w.seesAllClear()
 }
 

@@ -34,7 +34,7 @@ func TestANodeThatTheRootWaitsForIsRemovedThoughTwoThatAnswerAreStillMarkedDown(
 		return m.NodeNamed(away[0]).GetDown() && m.NodeNamed(away[1]).GetDown()
 	})
 	o.end(true, gone)
-	o.run(disks...)
+	o.run(jamNotaries(disks)...)
 	o.await("the root waits", func() bool {
 		status, _ := c.Status(t.Context())
 		return strings.Contains(fmt.Sprint(status.Problems), "(root) for "+gone)
