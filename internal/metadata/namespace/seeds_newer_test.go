@@ -350,7 +350,7 @@ func (s *sim) mayAwaitStores(t *modelTxn, commit *pb.CommitTransaction) bool {
 
 // mayDoubtCopy reports whether a spill may wait to plan a copy again, as it does before it calls that one's condition false.
 func (s *sim) mayDoubtCopy(t *modelTxn) bool {
-	return s.newer != nil && t.isSpill() && t.exact && s.asOneCommit(t, s.newest()).faults.has(errs.Conflict)
+	return t.isSpill() && t.exact && s.asOneCommit(t, s.newest()).faults.has(errs.Conflict)
 }
 
 // refusedByNewer reports whether a commit has been refused by the stores or for want of room. One that is published must have their word.
