@@ -9,7 +9,7 @@
 //     (package upload). Bytes that a change only names, as a copy does, are stored already: Commit has the
 //     stores verify them (confirm.go).
 //  3. Batch. A small publish has stored nothing yet. On a busy gateway it waits a few milliseconds, and shares a pack and
-//     a log entry with others of its namespace (batch.go). If that entry does not decide it, it goes on by itself.
+//     a log entry with others of its namespace (batch.go, entry.go). If that entry does not decide it, it goes on by itself.
 //  4. Propose. The changes, the new packs and the request's ID go to the leader as one command (metadata/route). The leader
 //     admits and stamps it (metadata/host), and each replica applies it (metadata/namespace): first the ID's earlier
 //     outcome, then the idempotency key, the conditions and the gate. A pack that the gate turns away is written again,
