@@ -42,7 +42,8 @@ With the new tables and upkeep by the pack, applying makes 28 allocations a comm
 ## The oracle
 
 Neither step changes a row, a result or the work that an entry counts, at any level. `-seeds.digests` prints, for each seeded history, a digest of all its results and one of its rows.
-ORACLE
+After the first step, the machine agreed with that of bba98c86 on all of 100,000 histories, 25,000 of each kind, with 24 million entries.
+Three of those failed alike in both builds, with "a small transaction has to wait" (seeds 19058 and 20328). The model was wrong: it expected a spill to doubt a copy's condition only in two of the four kinds.
 The second step came after upkeep's rows had changed, so it was compared with the build just before it, on 192 histories.
 
 ## Wrong guesses, and what is left
