@@ -22,10 +22,11 @@ const (
 	fullFor = time.Second
 	// The ballast is given up when Pebble's manifest needs room, which lets a node start on a full disk.
 	ballastBytes = 512 << 10
-	// With fewCores, a write-back or a compaction rests after each sliceBytes, which take it about half a millisecond.
+	// A flush or a compaction rests after each sliceBytes, which take it about half a millisecond. That keeps it to 60 MB a
+	// second, so that the syncs of commits find no queue at the disk. With fewCores, background reads rest too.
 	fewCores   = 2
 	sliceBytes = 128 << 10
-	restPause  = time.Millisecond
+	restPause  = 2 * time.Millisecond
 )
 
 // disk stands between Pebble and the file system. Pebble would end the process when its manifest meets
@@ -37,7 +38,9 @@ type disk struct {
 	// spill takes the files that Pebble is not to know have failed: all but tables, and those too while it opens.
 	spill *vfs.MemFS
 
-	behind          atomic.Bool // compactions are, so background work may not rest
+	// While compactions or flushes are behind, background work may not rest.
+	compactionsBehind, flushesBehind atomic.Bool
+
 	opened, closing atomic.Bool
 	fullAt, warnAt  atomic.Pointer[time.Time]
 
@@ -217,10 +220,17 @@ type file struct {
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// giveWay follows a slice of background work. It must sleep: Go looks at the network only when it has nothing else to run.
-func (d *disk) giveWay() {
-	if runtime.GOMAXPROCS(0) <= fewCores && !d.behind.Load() && !d.closing.Load() {
+// rest follows a slice of background writes.
+func (d *disk) rest() {
+	if !d.compactionsBehind.Load() && !d.flushesBehind.Load() && !d.closing.Load() {
 		time.Sleep(restPause)
+	}
+}
+
+// giveWay follows a slice of background reads. It must sleep: Go looks at the network only when it has nothing else to run.
+func (d *disk) giveWay() {
+	if runtime.GOMAXPROCS(0) <= fewCores {
+		d.rest()
 	}
 }
 
@@ -244,7 +254,7 @@ func (f *file) Write(p []byte) (int, error) {
 			return len(p), nil
 		}
 		if f.background {
-			f.disk.giveWay()
+			f.disk.rest()
 		}
 		return len(p), f.writeSlice()
 	}

@@ -18,7 +18,7 @@ const youth = 30 * time.Second
 type writer struct {
 	db    *DB
 	parts []string
-	// A flush is due when unsavedBytes reach generationBytes.
+	// A flush is due when unsavedBytes reach a quarter of generationBytes, and is behind when they reach all.
 	generationBytes, maxRedoBytes int64
 	unsavedBytes                  atomic.Int64
 	// generation is read with a group's lock, once for a batch. So who ends it and then takes that lock sees all of its batches.
@@ -66,10 +66,13 @@ func (w *writer) logged(upTo generation, bytes int) {
 	w.flushes[len(w.flushes)-1].bytes += int64(bytes)
 }
 
-func (w *writer) full() bool { return w.unsavedBytes.Load() >= w.generationBytes }
+func (w *writer) full() bool { return w.unsavedBytes.Load() >= w.generationBytes/4 }
 
 func (w *writer) grow(bytes int) {
-	if bytes != 0 && w.unsavedBytes.Add(int64(bytes)) >= w.generationBytes {
+	if bytes == 0 {
+		return
+	}
+	if w.db.disk.flushesBehind.Store(w.unsavedBytes.Add(int64(bytes)) >= w.generationBytes); w.full() {
 		w.signal()
 	}
 }
@@ -212,7 +215,7 @@ func (w *writer) dueForWriteBack(all bool) generation {
 func (w *writer) awaitCompactions() {
 	for d := w.db.disk; !d.closing.Load() && d.failure() == nil; time.Sleep(retryPause) {
 		depth := w.db.pebble.Metrics().Levels[0].Sublevels
-		if d.behind.Store(depth >= maxSublevels/4); depth < maxSublevels {
+		if d.compactionsBehind.Store(depth >= maxSublevels/4); depth < maxSublevels {
 			return
 		}
 	}
