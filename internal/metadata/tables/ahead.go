@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A lookup that takes diskTime has waited for the disk. One that finds its blocks in memory takes a tenth of that.
-	diskTime = 80 * time.Microsecond
+	// A read of a file that takes diskTime has waited for the disk. One from the kernel's cache takes a tenth of that.
+	diskTime = 50 * time.Microsecond
 	// Rows are read ahead while over one in waitingShare of the last lookupsRemembered or so have.
 	waitingShare, lookupsRemembered = 16, 128
 	// maxReadersAhead keep a disk's queue full.
@@ -35,10 +35,10 @@ func (a *readAhead) worthwhile() bool { return a.waited.Load() > waitedScale/wai
 
 // lookUp appends a row of Pebble's to a buffer. It stops at the first level that has the key, where an iterator would open all.
 func (db *DB) lookUp(key, to []byte) (value []byte, found bool, err error) {
-	began := time.Now()
+	slowReads := db.disk.slowReads.Load()
 	value, held, err := db.pebble.Get(key)
 	waited := db.ahead.waited.Load()
-	if waited -= waited / lookupsRemembered; time.Since(began) >= diskTime {
+	if waited -= waited / lookupsRemembered; db.disk.slowReads.Load() != slowReads {
 		waited += waitedScale / lookupsRemembered
 	}
 	if db.ahead.waited.Store(waited); errors.Is(err, pebble.ErrNotFound) {

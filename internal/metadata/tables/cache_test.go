@@ -129,6 +129,21 @@ func TestMemoryAndTheRedoLogAreBoundedWithoutAFlushAndBesideAnOldView(t *testing
 	}
 }
 
+func TestATableThatIsReadStaysWholeBesideOneThatIsOnlyWritten(t *testing.T) {
+	db := reopened(t, 1000, 100, 2<<20)
+	eventually(t, "the table is loaded", func() bool { return pebbleReads(t, db, 5000, 5100, false) == 0 })
+	for i := range 300 {
+		write(t, db, func(b *Batch) {
+			for j := range 20 {
+				b.Put(fmt.Append(nil, "v", i, j), row(strings.Repeat("x", 1000)))
+			}
+		})
+		if reads := pebbleReads(t, db, 3*i, 3*i+3, true); reads != 0 {
+			t.Fatalf("at step %d, %d rows had left memory", i, reads)
+		}
+	}
+}
+
 func TestAWarmRowTakesNoAllocation(t *testing.T) {
 	db := reopened(t, 1000, 10, 0)
 	eventually(t, "the table is loaded", func() bool { return pebbleReads(t, db, 5000, 5100, false) == 0 })

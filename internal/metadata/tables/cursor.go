@@ -83,7 +83,7 @@ func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
 	c.bounds = span{both[:len(lower)], both[len(lower):]}
 	var whole bool
 	if c.kept.roots, whole = r.forest.rootsOf(c.bounds, c.rootRoom[:0:1]); len(c.kept.nodes) == 1 {
-		r.rows.demand.noteScan(c.kept.firstTable)
+		r.noteScan(c.kept.firstTable, whole)
 	}
 	if own := r.own; own != nil {
 		c.own.roots, c.ownCleared = own.rootsOf(c.bounds, c.rootRoom[1:1]), own.cleared

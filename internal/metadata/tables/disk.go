@@ -41,6 +41,7 @@ type disk struct {
 	// While compactions or flushes are behind, background work may not rest.
 	compactionsBehind, flushesBehind atomic.Bool
 
+	slowReads       atomic.Uint64 // of tables, which took diskTime
 	opened, closing atomic.Bool
 	fullAt, warnAt  atomic.Pointer[time.Time]
 

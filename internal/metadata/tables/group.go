@@ -49,7 +49,7 @@ func (db *DB) groupOf(id uint64) *group {
 
 // show gives a reader the present moment. It needs the lock.
 func (g *group) show(r *Reader) {
-	r.moment = moment{g.forest, g.cleared, g.filter, g.epoch, g.writing, g.rewrites}
+	r.moment = moment{g.forest, g.cleared, g.filter, g.epoch, g.writing, g.rewrites, g.db.memory.crowded()}
 	g.pins, g.epoch, g.used = append(g.pins, g.epoch), g.epoch+1, true
 }
 

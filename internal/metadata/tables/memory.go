@@ -12,8 +12,8 @@ const (
 	rowOverheadBytes = 40
 	// Rows take up to inflation times their bytes on the disk.
 	inflation = 3
-	// An eviction looks at about sampledLeaves to choose what goes.
-	sampledLeaves = 4096
+	// An eviction looks at up to sampledLeaves of a tree to choose what goes.
+	sampledLeaves = 128
 )
 
 // memory counts what the trees take.
@@ -24,6 +24,9 @@ type memory struct {
 }
 
 func (m *memory) exceeded() bool { return m.bytes.Load() > m.maxBytes }
+
+// crowded reports whether an eviction may come soon, and need to know which rows are of use.
+func (m *memory) crowded() bool { return m.bytes.Load() > m.maxBytes/2 }
 
 func (m *memory) farExceeded() bool { return m.bytes.Load() > m.maxBytes+m.maxBytes/8 }
 
@@ -50,21 +53,29 @@ func (m *memory) hasRoomFor(diskBytes int64, scanned bool) bool {
 
 // resident is one group's tree of a table.
 type resident struct {
-	group        *group
-	table, bytes int
+	group *group
+	table int
+	// worth is the seeks that each of its bytes has lately spared.
+	worth float64
 }
 
-// evict frees a quarter of memory, by dropping the oldest of the records that Pebble has too. A row that is read often is
-// fetched again, once for each turnover of memory. If changes that have not been written back are in the way, it has them written.
+// evict frees an eighth of memory, by dropping records that Pebble has too. It begins with the trees that spare the fewest seeks
+// for their size, and in a tree with the oldest. If changes that have not been written back are in the way, it has them written.
 func (w *writer) evict() {
 	m := &w.db.memory
 	_ = w.alone(func() error { // Tables that have failed need no room.
-		trees := m.evictable(w.db.allGroups())
-		horizon := horizonFor(trees, w.written, m.bytes.Load()-m.maxBytes*3/4)
-		for _, t := range trees {
-			t.group.evict(t.table, func(r record) bool { return r.stamp().changed() <= w.written && r.stamp().generation() <= horizon })
+		var unwrittenBytes int64
+		for _, t := range byWorth(w.db.allGroups()) {
+			wantedBytes := m.bytes.Load() - m.maxBytes*7/8
+			if wantedBytes <= 0 || unwrittenBytes > m.maxBytes/2 {
+				break
+			}
+			horizon := t.group.horizonFor(t.table, w.written, wantedBytes)
+			unwrittenBytes += t.group.evict(t.table, func(r record) bool {
+				return r.stamp().changed() <= w.written && r.stamp().generation() <= horizon
+			})
 		}
-		if m.bytes.Load() > m.maxBytes*7/8 && (len(w.flushes) > 0 || w.unsavedBytes.Load() > 0) {
+		if m.bytes.Load() > m.maxBytes*15/16 && (len(w.flushes) > 0 || w.unsavedBytes.Load() > 0) {
 			w.wantsAll.Store(true)
 			w.want()
 		}
@@ -72,59 +83,43 @@ func (w *writer) evict() {
 	})
 }
 
-// evictable returns the trees that may lose records. Whole ones that are scanned, or tiny and of a group in use, are
-// spared, the smallest first, up to half of memory.
-func (m *memory) evictable(groups []*group) (trees []resident) {
-	var spared []resident
+// byWorth returns the trees, the least first, and lets what they have done so far count half. An idle group gives up its filter.
+func byWorth(groups []*group) (trees []resident) {
 	for _, g := range groups {
 		g.mu.Lock()
 		for table, t := range g.forest.planted {
-			if r := (resident{g, table, t.bytes}); t.whole && g.used && (t.bytes <= tinyTableBytes || g.demand.wasScanned(table)) {
-				spared = append(spared, r)
-			} else if t.root != nil {
-				trees = append(trees, r)
+			spared := g.demand.spared[table].Load()
+			if g.demand.spared[table].Store(spared / 2); g.used {
+				spared++ // That keeps its tiny tables.
+			}
+			if t.root != nil {
+				trees = append(trees, resident{g, table, float64(spared) / float64(t.bytes)})
 			}
 		}
 		if !g.used {
 			g.setFilter(nil)
 		}
 		g.used = false
-		for i := range g.demand.scanned {
-			g.demand.scanned[i].Store(0)
-		}
 		g.mu.Unlock()
 	}
-	slices.SortStableFunc(spared, func(a, b resident) int { return cmp.Compare(a.bytes, b.bytes) })
-	room := m.maxBytes / 2
-	for _, r := range spared {
-		if room -= int64(r.bytes); room < 0 {
-			trees = append(trees, r)
-		}
-	}
+	slices.SortStableFunc(trees, func(a, b resident) int { return cmp.Compare(a.worth, b.worth) })
 	return trees
 }
 
-// horizonFor returns the generation up to which the trees must lose their records to free so many bytes.
-func horizonFor(trees []resident, written generation, wantedBytes int64) (horizon generation) {
-	total := 1
-	for _, t := range trees {
-		total += t.bytes
-	}
-	freed := map[generation]int64{}
-	for _, t := range trees {
-		t.group.mu.Lock()
-		root, leaves := t.group.forest.tree(t.table).root, 1+t.bytes*sampledLeaves/total
-		for i := 0; i < leaves && root != nil; i++ {
-			leaf := root.leafAt((float64(i) + 0.5) / float64(leaves))
-			for j := range leaf.len() {
-				if made := leaf.record(j).stamp(); made.changed() <= written {
-					freed[made.generation()] += int64(t.bytes / leaves / leaf.len())
-				}
+// horizonFor returns the generation up to which a tree must lose its records to free so many bytes.
+func (g *group) horizonFor(table int, written generation, wantedBytes int64) generation {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	t, freed := g.forest.tree(table), map[generation]int64{}
+	for i := 0; i < sampledLeaves && int64(t.bytes) > wantedBytes; i++ {
+		leaf := t.root.leafAt((float64(i) + 0.5) / sampledLeaves)
+		for j := range leaf.len() {
+			if made := leaf.record(j).stamp(); made.changed() <= written {
+				freed[made.generation()] += int64(t.bytes / sampledLeaves / leaf.len())
 			}
 		}
-		t.group.mu.Unlock()
 	}
-	for _, horizon = range slices.Sorted(maps.Keys(freed)) {
+	for _, horizon := range slices.Sorted(maps.Keys(freed)) {
 		if wantedBytes -= freed[horizon]; wantedBytes <= 0 {
 			return horizon
 		}
@@ -142,7 +137,8 @@ func (n *node) leafAt(part float64) *node {
 	return n
 }
 
-func (g *group) evict(table int, old func(record) bool) {
+// evict returns the size of what is left.
+func (g *group) evict(table int, old func(record) bool) (leftBytes int64) {
 	g.visitLeaves(table, anyNode, func(e *editor, t *tree, leaf *node, _ int) {
 		rows := t.root.rows
 		if t.prune(e.sharing, leaf, old); t.root.rows < rows {
@@ -155,4 +151,5 @@ func (g *group) evict(table int, old func(record) bool) {
 	if t := e.forest.tree(table); t.root != nil && t.root.rows+t.root.deletions == 0 {
 		e.grownBytes, t.root, t.bytes = -t.bytes, nil, 0
 	}
+	return int64(e.forest.tree(table).bytes)
 }

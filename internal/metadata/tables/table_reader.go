@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,17 +30,22 @@ func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return tableReader{f, info.Size()}, nil
+	return tableReader{f, d, info.Size()}, nil
 }
 
 // tableReader has Pebble treat a table that was cut short, or has another ending, as it does a bad checksum.
 type tableReader struct {
 	vfs.File
+	disk *disk
 	size int64
 }
 
 func (t tableReader) ReadAt(p []byte, offset int64) (int, error) {
+	began := time.Now()
 	n, err := t.File.ReadAt(p, offset)
+	if time.Since(began) >= diskTime {
+		t.disk.slowReads.Add(1)
+	}
 	switch {
 	case n < len(p) && errors.Is(err, io.EOF): // Pebble would try again for ever.
 		err = fmt.Errorf("%w: the file ends before byte %d", pebble.ErrCorruption, offset+int64(len(p)))

@@ -40,6 +40,7 @@ type moment struct {
 	pin      epoch
 	writing  generation
 	rewrites uint64
+	crowded  bool // memory was
 }
 
 // Reader reads one group's rows. It is for one goroutine at a time.
@@ -221,6 +222,9 @@ func (r *Reader) inMemory(key []byte) (value []byte, settled bool) {
 func (r *Reader) inGroup(key []byte) (value []byte, settled bool) {
 	t := r.forest.tree(tableOf(key))
 	if found := t.root.find(key); found != nil {
+		if r.crowded && found.stamp().changed() <= r.writing {
+			r.rows.demand.spared[tableOf(key)].Add(1)
+		}
 		return found.value(), true
 	}
 	return nil, t.whole || r.cleared.around(key) != nil || !r.filter.mayHave(hashOf(key))

@@ -22,17 +22,21 @@ type demand struct {
 	// seeks have reached Pebble in each table since it was last loaded, and misses are the lookups that found nothing there.
 	seeks  [tableCount]atomic.Uint32
 	misses atomic.Int64
+	// spared counts the seeks that each table's tree has saved while memory was crowded.
+	spared [tableCount]atomic.Uint32
 	// unheeded counts the seeks since the group was last looked at, of which it takes patience.
 	unheeded, patience atomic.Int64
-	// scanned has a bit for each table that a cursor has kept to since the last eviction.
+	// scanned has a bit for each table in which a cursor that kept to it has had to ask Pebble.
 	scanned [tableCount / 64]atomic.Uint64
 }
 
 func (d *demand) wasScanned(table int) bool { return d.scanned[table/64].Load()>>(table%64)&1 != 0 }
 
-func (d *demand) noteScan(table int) {
-	if !d.wasScanned(table) {
+func (r *Reader) noteScan(table int, whole bool) {
+	if d := &r.rows.demand; !whole {
 		d.scanned[table/64].Or(1 << (table % 64))
+	} else if r.crowded {
+		d.spared[table].Add(1)
 	}
 }
 
@@ -80,7 +84,8 @@ func (g *group) loadTables() error {
 	for _, table := range partial {
 		size, err := g.diskBytes(tableSpan(table))
 		seeks := &g.demand.seeks[table]
-		if err == nil && size <= tinyTableBytes+int64(seeks.Load())*loadBytesPerSeek && g.db.memory.hasRoomFor(size, g.demand.wasScanned(table)) {
+		if err == nil && (seeks.Load() > 0 || !g.db.memory.crowded()) &&
+			size <= tinyTableBytes+int64(seeks.Load())*loadBytesPerSeek && g.db.memory.hasRoomFor(size, g.demand.wasScanned(table)) {
 			seeks.Store(0)
 			err = g.load(table)
 		}
