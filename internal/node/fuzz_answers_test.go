@@ -49,6 +49,8 @@ type liar struct {
 type tappedCall struct {
 	kind transport.Kind
 	root bool
+	// bare is set for a Get whose answer is only bytes.
+	bare bool
 }
 
 // answerTo returns the message that answers a call. For the meta role that is the one within a Reply.
@@ -80,6 +82,11 @@ func (l *liar) edit(c tappedCall, payload []byte) []byte {
 	if answer == nil || l.users.Load()&(1<<(c.kind/16)) == 0 || s.Byte()%2 == 0 {
 		return payload
 	}
+	if c.bare {
+		// They are cut short, or go on with other bytes to the same length or beyond.
+		cut := len(payload) * int(s.Byte()) / 256
+		return append(payload[:cut], make([]byte, int(s.Byte()%3)*(len(payload)-cut))...)
+	}
 	if c.kind == transport.KindStore+1 {
 		// Pieces lies between its length and its bytes.
 		end := 4 + binary.LittleEndian.Uint32(payload)
@@ -103,7 +110,9 @@ func (l *liar) tap(conn net.Conn) net.Conn {
 	go relay(conn, far, "GET /peer/link", func(header, payload []byte) []byte {
 		if request := new(metapb.Request); header[4] == frameCall {
 			_ = request.UnmarshalVT(payload) // It is looked at only for the kinds that it is.
-			calls.Store(string(header[6:14]), tappedCall{transport.Kind(header[5]), request.Group == cluster.RootGroup})
+			kind, get := transport.Kind(header[5]), new(storepb.Get)
+			bare := kind == transport.KindStore+1 && get.UnmarshalVT(payload) == nil && get.Bare
+			calls.Store(string(header[6:14]), tappedCall{kind, request.Group == cluster.RootGroup, bare})
 		}
 		return payload
 	})
