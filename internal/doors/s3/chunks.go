@@ -99,6 +99,9 @@ func (c *chunks) Read(buffer []byte) (n int, err error) {
 	for n == 0 && err == nil && len(buffer) > 0 {
 		n, err = c.decoder.Read(buffer)
 	}
-	c.left -= int64(n)
+	if c.left -= int64(n); errors.Is(err, io.EOF) {
+		// The decoder stops at its trailer. Unless the request's own end is read too, the server closes the connection.
+		_, _ = io.CopyN(io.Discard, c.encoded, framingBytes)
+	}
 	return n, err
 }
