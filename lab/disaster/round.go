@@ -80,12 +80,22 @@ func (r *run) round(ctx context.Context) error {
 	if time.Sleep(r.upTo(2 * r.DownAfter)); r.dice.IntN(3) == 0 {
 		err = errors.Join(err, each(survivors, r.crash, r.site.Start))
 	}
-	if err = cmp.Or(err, r.recoverAll(ctx, victims, survivors)); err != nil {
+	if err = cmp.Or(err, r.recoverAll(ctx, victims, survivors)); err != nil && r.rootWaits(ctx, victims) {
+		// It has its majority, so no recovery is due. The guide has the operator start the others, be it on empty disks.
+		r.counts["waits of the root"]++
+		return cmp.Or(fate.undo(victims), r.recoverAll(ctx, nil, survivors), r.awaitWhole(ctx))
+	} else if err != nil {
 		return err
 	}
 	time.Sleep(r.upTo(2 * r.DownAfter))
 	r.Log.Info("the majority comes back", "victims", victims)
 	return cmp.Or(fate.undo(victims), r.awaitWhole(ctx))
+}
+
+func (r *run) rootWaits(ctx context.Context, victims []string) bool {
+	status, err := r.client(r.nodesBut(victims...)).Status(ctx)
+	r.Log.Info("status", "problems", status.Problems, "error", err)
+	return slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code == "GROUP_WAITING" && strings.Contains(fmt.Sprint(p), rootName) })
 }
 
 // aim draws a majority of a group that leaves every namespace a replica.
