@@ -16,7 +16,7 @@ func TestNoWebPageOfAnotherSiteChangesAnythingOnANodeWithoutKeys(t *testing.T) {
 		page = append(page, "Content-Type", "text/plain")
 		d.want(403, "POST /tiles?delete", "<Delete><Object><Key>a</Key></Object></Delete>", page...)
 		d.want(403, "POST /_console/ns/tiles/pin?name=paper", "", page...)
-		for _, path := range []string{"/v1/publish/tiles", "/v1/Init", "/peer/join", "/peer/greet", "/peer/stream"} {
+		for _, path := range []string{"/v1/publish/tiles", "/v1/Init", "/v1/RecoverRoot", "/peer/join", "/peer/greet", "/peer/stream"} {
 			d.want(403, "POST "+path, "", page...)
 		}
 		d.want(403, "POST /v1/DeleteNamespace", `{"name": "tiles"}`, page...)

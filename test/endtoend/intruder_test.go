@@ -77,7 +77,7 @@ func TestWithoutACertificateNothingBetweenNodesCanBeReached(t *testing.T) {
 			t.Errorf("with %s, the read gives %v, and %v are heard", how, read, heard)
 		}
 	}
-	for _, path := range []string{"/peer/link", "/peer/stream", "/peer/greet", "/peer/join", "/v1/Init"} {
+	for _, path := range []string{"/peer/link", "/peer/stream", "/peer/greet", "/peer/join", "/v1/Init", "/v1/RecoverRoot"} {
 		for _, endpoint := range []string{holder.Endpoint, "http://" + holder.Address()} {
 			scene.WantCode(t, path+" with an admin's key", sendAs(t, harness.Admin(), http.MethodPost, endpoint+path, nil).Failure(), client.Denied)
 		}

@@ -49,7 +49,7 @@ func HTTP() *http.Client {
 type almighty struct{ client, node *http.Transport }
 
 func (a almighty) RoundTrip(r *http.Request) (*http.Response, error) {
-	if !strings.HasPrefix(r.URL.Path, "/peer/") && r.URL.Path != "/v1/Init" {
+	if !strings.HasPrefix(r.URL.Path, "/peer/") && r.URL.Path != "/v1/Init" && r.URL.Path != "/v1/RecoverRoot" {
 		return Admin().WithKey(a.client).RoundTrip(r)
 	}
 	r = r.Clone(r.Context())
