@@ -104,6 +104,8 @@ func TestARootWithNoSurvivorIsRecoveredFromTheMapsOfMostOtherNodes(t *testing.T)
 		t.Errorf("the report is %+v", recovered)
 	}
 	s.awaitSettled(others)
+	_, err = c.RemoveNodes(t.Context(), recovered.Silent, client.RemoveOptions{Force: true})
+	must(t, err)
 	created, err := c.CreateNamespace(t.Context(), "later", copiesOn(2))
 	if must(t, err); !era.Begins(created.Head) {
 		t.Errorf("a namespace whose name the lost root may have given begins at version %d", created.Head)

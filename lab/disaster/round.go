@@ -95,7 +95,9 @@ func (r *run) round(ctx context.Context) error {
 func (r *run) rootWaits(ctx context.Context, victims []string) bool {
 	status, err := r.client(r.nodesBut(victims...)).Status(ctx)
 	r.Log.Info("status", "problems", status.Problems, "error", err)
-	return slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code == "GROUP_WAITING" && strings.Contains(fmt.Sprint(p), rootName) })
+	return slices.ContainsFunc(status.Problems, func(p client.Problem) bool {
+		return p.Code == "GROUP_WAITING" && strings.Contains(fmt.Sprint(p), rootName)
+	})
 }
 
 // aim draws a majority of a group that leaves every namespace a replica.

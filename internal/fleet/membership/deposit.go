@@ -76,7 +76,8 @@ func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 		}
 	}
 	if needed > 0 {
-		return errs.New(errs.Unknown, "the root group has made the change, but too few other nodes have saved it to outlast the root's loss. It is safe to ask again")
+		return errs.New(errs.Unknown, "the root group has made the change, but too few other nodes have saved it to outlast the root's loss; "+
+			"start those that are down, or `varve node rm` them. It is safe to ask again")
 	}
 	return nil
 }
