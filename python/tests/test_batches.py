@@ -5,6 +5,7 @@ import json
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
@@ -113,10 +114,12 @@ def test_only_an_open_file_of_a_snapshot_spares_the_requests_for_its_size(client
                 ask()
 
 
-def test_parts_that_are_read_out_of_order_are_not_fetched_again_and_again(client, fs, proxy, ns):
+@pytest.mark.parametrize("threads", [1, 20])
+def test_parts_that_are_read_out_of_order_are_not_fetched_again_and_again(client, fs, proxy, ns, threads):
     client.put(f"{ns}/a", data := os.urandom(1_500_000))
-    with fs.open(f"{ns}/a") as file:
-        for start in random.Random(1).sample(range(0, len(data), 15_000), 100):
-            file.seek(start)
-            assert file.read(20_000) == data[start : start + 20_000]
-    assert proxy.routes.count("files") < 15
+    starts = random.Random(1).sample(range(0, len(data), 15_000), 100)
+    with fs.open(f"{ns}/a") as file, ThreadPoolExecutor(threads) as pool:
+        parts = pool.map(lambda start: file.cache._fetch(start, start + 20_000), starts)
+        assert list(parts) == [data[start : start + 20_000] for start in starts]
+        assert proxy.routes.count("files") < 15
+        assert file.read() == data and file.read(2 << 20) == b""

@@ -40,8 +40,16 @@ class _Extents(fsspec.caching.ReadAheadCache):
     def __init__(self, blocksize: int, fetcher: Callable[[int, int], bytes], size: int) -> None:
         super().__init__(blocksize, fetcher, size)
         self._earlier: deque[tuple[int, bytes]] = deque(maxlen=self._KEPT)
+        self._locks: dict[int, threading.Lock] = {}  # By process, since a fork would copy one that is held.
 
     def _fetch(self, start: int, end: int) -> Any:
+        """DuckDB reads one open file from many threads at once, each of which would fetch the same megabyte."""
+        if end - start >= self.blocksize and not self.start <= start < self.end:
+            return self.fetcher(start, end)  # Large reads gain nothing from the others, and go side by side.
+        with self._locks.setdefault(os.getpid(), threading.Lock()):
+            return self._fetch_in_turn(start, end)
+
+    def _fetch_in_turn(self, start: int, end: int) -> Any:
         for begins, data in self._earlier:
             if begins <= start and min(end, self.size) <= begins + len(data):
                 return data[start - begins : end - begins]
