@@ -103,6 +103,9 @@ type Config struct {
 	// That lets many nodes run in one process; no gain was measured. It is off because a real node must bound its memory.
 	// Turn it on only in tests and in the simulation (journal 36).
 	SharesProcess bool
+
+	// connections lies beneath the Listener, once the node runs.
+	connections *connections
 }
 
 func (c Config) withDefaults() (Config, error) {

@@ -35,6 +35,7 @@ type connections struct {
 	// admitting is held from the look at the counts until they are raised, so that no place is given twice.
 	admitting sync.Mutex
 	busy      atomic.Int64
+	refused   atomic.Uint64
 	// busyByKey has an *atomic.Int64 for each of the cluster's access keys that has been used.
 	busyByKey sync.Map
 
@@ -123,8 +124,10 @@ func (c *connection) countFor(accessKey string) error {
 	own, free := share.(*atomic.Int64), c.of.free()
 	switch had := own.Load(); {
 	case free <= 0:
+		c.of.refused.Add(1)
 		return errs.New(errs.Overloaded, "this node has too many requests under way; nothing was applied")
 	case c.of.keyed && had > 0 && had >= requestsForEachFree*(free-c.of.limit.Load()/firstRequestsShare):
+		c.of.refused.Add(1)
 		return errs.New(errs.Overloaded, "this key has too many requests under way at this node; nothing was applied")
 	}
 	c.share = own

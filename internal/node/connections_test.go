@@ -59,6 +59,9 @@ func TestAClusterWithoutKeysKeepsNoPlacesForThem(t *testing.T) {
 	for admitted <= 400 && requestAt(l).countFor("") == nil {
 		admitted++
 	}
+	if l.refused.Load() != 1 {
+		t.Errorf("%d refusals were counted", l.refused.Load())
+	}
 	if admitted != 300 {
 		t.Errorf("%d requests were admitted, not three quarters of 400", admitted)
 	}

@@ -58,16 +58,17 @@ type front struct {
 
 // running is what a member serves with.
 type running struct {
-	manager *replicas.Manager // nil without the meta role
-	server  *host.Server      // likewise
-	member  *membership.Member
-	parts   membership.Parts
-	upkeep  *collect.Upkeep
-	witness *rollback.Witness
-	repair  *repair.Repair
-	salvage *salvage.Salvage
-	disks   []*watchedFS
-	guard   *access.Guard
+	manager     *replicas.Manager // nil without the meta role
+	server      *host.Server      // likewise
+	member      *membership.Member
+	parts       membership.Parts
+	upkeep      *collect.Upkeep
+	witness     *rollback.Witness
+	repair      *repair.Repair
+	salvage     *salvage.Salvage
+	disks       []*watchedFS
+	guard       *access.Guard
+	connections *connections
 	// The doors are nil without the gateway role.
 	api, s3, console http.Handler
 	gateway          *gateway.Gateway

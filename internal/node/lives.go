@@ -45,7 +45,8 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	config.Listener = limitConnections(config.Listener, config.Token != "")
+	config.connections = limitConnections(config.Listener, config.Token != "")
+	config.Listener = config.connections
 	if err := config.secure(); err != nil {
 		return cannotStart(errors.Join(err, config.Listener.Close()))
 	}

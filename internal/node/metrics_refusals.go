@@ -25,6 +25,7 @@ func (r *running) refusals() map[string]uint64 {
 	counts := map[string]uint64{}
 	if r != nil && r.gateway != nil {
 		counts = r.gateway.Limits.Refusals()
+		counts["connections"] = r.connections.refused.Load()
 	}
 	if r != nil && r.server != nil {
 		counts["leader_queue"] = r.server.RefusedBatches()

@@ -205,6 +205,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		parts.MayBeOutgrown = func() bool { return n.server.CheckLone(cluster.RootGroup) != nil }
 	}
 	running := &running{manager: n.manager, member: membership.NewMember(n.members, parts), parts: parts, witness: n.witness, server: n.server}
+	running.connections = n.connections
 	running.upkeep = collect.Start(collect.Config{
 		Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta.ForUpkeep(), Store: n.store, Server: n.server,
 		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
