@@ -12,6 +12,7 @@ and so did a node's first lead of a namespace. That is 700,000 shards of full bl
 | Read for half a second, and go by what that finds | The old tests would pass, since their nodes hold little. At full size it reads nothing of note, and its answer would depend on the load. |
 | Go by the rows, the known faults and the scrub | Chosen. The sounding that outlasted a request, and the client's choice of one gateway for it, are deleted. |
 
+On twelve real nodes with 200 namespaces and 1.7 GB, on a crowded machine, three answers took 105 to 112 ms.
 This changes P40: a loss that nothing has met yet forbids no stop. A stop erases nothing, so the file reads again when the node is back. `node rm` reads as before.
 A store whose pass has taken over two periods is not counted on, like one that is not yet checked. The pass's own clock forgives a slow disk, so its real time is kept beside it.
 
