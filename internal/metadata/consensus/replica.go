@@ -71,6 +71,7 @@ type replica struct {
 	waiting   []*proposal // not yet in the log
 	proposed  []*proposal // in the log, in order
 	reads     reads
+	gathered  gathered
 	checks    crossCheck
 	followers map[ReplicaID]*follower
 	caughtUp  []ReplicaID
@@ -241,6 +242,7 @@ func (r *replica) advance() {
 	r.propose()
 	r.askReadIndex()
 	r.drain()
+	r.applyGathered()
 	r.dropFloorIfReached()
 	r.publish()
 }
@@ -262,8 +264,7 @@ func (r *replica) drain() {
 			case raftpb.MsgStorageAppend: // It follows all the messages to peers.
 				r.persist(m, slices.Insert(m.GetResponses(), 0, candidacy...))
 			case raftpb.MsgStorageApply:
-				r.applies.begin(r.host.loop.ticks)
-				r.host.appliers.add(r, m)
+				r.gathered.add(m)
 			case raftpb.MsgSnap:
 				r.sendSnapshot(m)
 			default:
