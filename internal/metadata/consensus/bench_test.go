@@ -123,3 +123,30 @@ func BenchmarkHash(b *testing.B) {
 	}
 	b.ReportMetric(float64(cpuTime(b)-before)/float64(b.N)/count, "cpu-ns/row")
 }
+
+// BenchmarkBeat is what one entry costs, on three replicas, when each of many groups has one in every beat.
+func BenchmarkBeat(b *testing.B) {
+	c := newCluster(b, 3, Config{Tick: defaultTick, Beat: time.Millisecond, MaxLogBytes: defaultMaxLogBytes, Dir: b.TempDir()})
+	var leaders []*Host
+	for _, group := range c.foundMany(50) {
+		leaders = append(leaders, c.host(c.leader(group)))
+	}
+	var answers sync.WaitGroup
+	command, cpu := append([]byte{1}, make([]byte, 400)...), cpuTime(b)
+	done := func(_ any, err error) {
+		if answers.Done(); err != nil {
+			b.Error(err)
+		}
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	for i := range b.N {
+		g := i % len(leaders)
+		answers.Add(1)
+		if leaders[g].Propose(uint64(g+1), command, done); g == len(leaders)-1 {
+			answers.Wait()
+		}
+	}
+	answers.Wait()
+	b.ReportMetric(float64((cpuTime(b)-cpu).Microseconds())/float64(b.N), "cpu-µs/op")
+}
