@@ -22,7 +22,7 @@ The check moved from `host` into the loop of `consensus`, which has the proposal
 
 | case | now |
 | --- | --- |
-| The sum is lost, or goes to a new leader | A result that has waited half a tick is asked about at each tick. A replica keeps its sums for 10 s. |
+| The sum is lost, or goes to a new leader | A result that has waited two ticks is asked about at every other tick. A replica keeps its sums for 10 s. |
 | The follower has restarted or taken a snapshot, and has no sum | Each list names its range of entries. A gap in it is "no opinion", so the caller hears `unknown` at once, and not after 6.5 s. |
 | The follower applies first | Its sums wait at the leader. |
 | The follower's rows are a copy of the leader's, and one of them is in doubt | Each list names the origin of its rows, and such a sum does not count. |

@@ -111,7 +111,6 @@ func (m *Message) CloneVT() *Message {
 	r.LagTicks = m.LagTicks
 	r.Full = m.Full
 	r.Announcement = m.Announcement
-	r.Relaxed = m.Relaxed
 	r.Sums = m.Sums.CloneVT()
 	r.Probe = m.Probe.CloneVT()
 	r.Answer = m.Answer.CloneVT()
@@ -872,18 +871,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
-	}
-	if m.Relaxed {
-		i--
-		if m.Relaxed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.Sums != nil {
 		size, err := m.Sums.MarshalToSizedBufferVT(dAtA[:i])
@@ -2349,9 +2336,6 @@ func (m *Message) SizeVT() (n int) {
 		l = m.Sums.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Relaxed {
-		n += 3
-	}
 	if m.Probe != nil {
 		l = m.Probe.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3561,26 +3545,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Relaxed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Relaxed = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)

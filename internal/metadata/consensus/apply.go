@@ -33,10 +33,10 @@ type appliers struct {
 	closed bool
 }
 
-func (a *appliers) add(r *replica, requests []*raftpb.Message) {
+func (a *appliers) add(r *replica, request *raftpb.Message) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r.toApply = append(r.toApply, requests...)
+	r.toApply = append(r.toApply, request)
 	if !r.scheduled {
 		r.scheduled = true
 		a.queue = append(a.queue, r)

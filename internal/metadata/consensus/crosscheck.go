@@ -19,6 +19,8 @@ const (
 	UnaidedWait = 250 * time.Millisecond
 	// keptSums is for how long a replica can be asked again.
 	keptSums = 10 * time.Second
+	// askTicks lie between two requests for sums that are late.
+	askTicks = 2
 )
 
 // Checked is what a Machine's Apply returns for a command whose result the replicas are to compare. The proposer gets only Result.
@@ -51,6 +53,7 @@ type crossCheck struct {
 
 // verdicts are what a held proposal has heard.
 type verdicts struct {
+	heldAt   uint64      // the tick
 	passed   []ReplicaID // those that have not confirmed it, and will not
 	differed bool
 	unaided  bool // the leader was, when it applied the entry
@@ -117,7 +120,6 @@ func (c *crossCheck) from(index uint64) (at int, found bool) {
 func (r *replica) hearSums(from ReplicaID, sums *consensuspb.Sums) {
 	c := &r.checks
 	if sums.Asks {
-		r.gathered.relaxed = false
 		if last := min(sums.Last, r.seen.Index); sums.First <= last {
 			begin, _ := c.from(sums.First)
 			end, _ := c.from(last + 1)
@@ -183,7 +185,7 @@ func (r *replica) answerOrHold(p *proposal) {
 		l.answers = append(l.answers, p)
 		return
 	}
-	p.verdicts = verdicts{unaided: r.unaided}
+	p.verdicts = verdicts{heldAt: l.ticks, unaided: r.unaided}
 	p.deadline = l.now.Add(CheckWait)
 	r.checks.held = append(r.checks.held, p)
 }
@@ -196,10 +198,9 @@ func (r *replica) allOthers(test func(ReplicaID) bool) bool {
 func (r *replica) tickChecks(now time.Time) {
 	c, l := &r.checks, &r.host.loop
 	c.held = slices.DeleteFunc(c.held, func(p *proposal) bool { return r.endUnconfirmed(p, now) })
-	if len(c.held) == 0 || CheckWait-c.held[0].deadline.Sub(now) < r.host.config.Tick/2 {
+	if len(c.held) == 0 || l.ticks-c.held[0].heldAt < askTicks || l.ticks%askTicks != 0 {
 		return
 	}
-	l.hurryUntil = l.ticks + hurryTicks
 	for _, id := range r.seen.Voters {
 		if ReplicaID(id) != r.id {
 			r.post(ReplicaID(id), &consensuspb.Sums{Asks: true, First: c.held[0].index, Last: c.held[len(c.held)-1].index})

@@ -29,7 +29,7 @@ func TestAResultWaitsForASumAndOneThatWasLostIsAskedFor(t *testing.T) {
 	s, leader, _, _ := newCheckedStage(t)
 	s.deliver(func(l letter) bool { return l.message.Sums == nil })
 	done := s.beginChecked(leader)
-	if s.passTicks(leader, 8); len(done) > 0 {
+	if s.passTicks(leader, 4*askTicks); len(done) > 0 {
 		t.Fatalf("with no sum from a follower, the proposal ended with %v", <-done)
 	}
 	s.deliverAll()
@@ -59,30 +59,4 @@ func TestACopyOfRowsThatAreInDoubtConfirmsNothing(t *testing.T) {
 		}
 		disputed.Store(false)
 	}
-}
-
-func TestAFollowerThatGathersEntriesStandsInForTheOneThatChecks(t *testing.T) {
-	s, leader, checker, other := newCheckedStage(t)
-	if h := s.host(leader); h.Rank(id(other)) < h.Rank(id(checker)) {
-		checker, other = other, checker
-	}
-	beat := func() {
-		var answers []<-chan error
-		for range 4 * busyBeat {
-			answers = append(answers, s.beginChecked(leader))
-		}
-		for _, answer := range answers {
-			must(t, <-answer)
-		}
-	}
-	gathers := func() (does bool) {
-		beat()
-		s.inside(other, func(r *replica) { does = len(r.gathered.requests) > 0 })
-		return does
-	}
-	s.eventually("the other follower gathers entries", gathers)
-	s.eventually("it applies them unasked", func() bool { return s.applied(other) == s.applied(leader) })
-	s.eventually("it gathers again", gathers)
-	defer s.hangApplies(checker)()
-	beat()
 }

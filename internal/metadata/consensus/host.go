@@ -51,7 +51,6 @@ type Host struct {
 	pinned    atomic.Bool // reclaiming cannot shrink the log until entries commit
 	elections atomic.Uint64
 	handOvers atomic.Uint64
-	lateNode  atomic.Uint32
 	stretch   stretch
 	opened    atomic.Bool // the replicas on the disk have been started
 	integrity integrity

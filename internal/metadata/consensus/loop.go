@@ -68,11 +68,6 @@ type loop struct {
 	// unsavedCommits are the replicas whose commit index the log may not have been given.
 	unsavedCommits []*replica
 
-	// These are for gather.go.
-	gathering  []gathering // soonest first
-	busy       bool
-	hurryUntil uint64 // a tick
-
 	outgoing outgoing
 	heard    slab[raftpb.Message]
 	locals   slab[local]
@@ -104,14 +99,12 @@ func (l *loop) run() {
 		}
 		work, suspects := h.inbox.take(spare, false)
 		l.catchUp, l.now = catchUp{}, time.Now()
-		l.busy = h.inbox.beat.lastSize >= busyBeat // Only the loop writes that.
 		for _, do := range work {
 			do()
 		}
 		clear(work)
 		spare = work
 		l.suspect(suspects)
-		l.markGathered()
 		// Messages come first, so that a loop that was held up does not mistake its own delay for silence.
 		if l.advance(); tick {
 			l.tick()

@@ -32,9 +32,8 @@ type Mark struct {
 
 // marks are those of a replica that wait, in the order of their entries. They are for any goroutine.
 type marks struct {
-	mu        sync.Mutex
-	waiting   []*Mark
-	gathering bool // the loop may be keeping entries from the applier, and must hear of the next mark
+	mu      sync.Mutex
+	waiting []*Mark
 }
 
 // Mark never blocks.
@@ -70,10 +69,7 @@ func (h *Host) set(m *Mark, group uint64, timeout time.Duration) (waits bool, er
 	case timeout > 0:
 		m.expiry = time.AfterFunc(timeout, m.expire)
 	}
-	if r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(m.index), m); r.marks.gathering {
-		r.marks.gathering = false
-		h.inbox.post(func() { h.loop.mark(r) })
-	}
+	r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(m.index), m)
 	return true, nil
 }
 
@@ -139,14 +135,6 @@ func (ms *marks) remove(m *Mark) bool {
 		ms.waiting = slices.Delete(ms.waiting, at, at+1)
 	}
 	return at >= 0
-}
-
-// allowGathering reports whether no mark waits, and then has the next one wake the loop.
-func (ms *marks) allowGathering() bool {
-	ms.mu.Lock()
-	defer ms.mu.Unlock()
-	ms.gathering = len(ms.waiting) == 0
-	return ms.gathering
 }
 
 func (ms *marks) wantRowsAt(index uint64) bool {

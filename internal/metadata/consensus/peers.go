@@ -112,7 +112,7 @@ func (r *replica) send(m *raftpb.Message) {
 	r.tellCommit(out)
 	var f *follower
 	if m.GetType() == raftpb.MsgApp && r.leads() {
-		f, out.Relaxed = r.follower(ReplicaID(out.To)), r.mayRelax(ReplicaID(out.To))
+		f = r.follower(ReplicaID(out.To))
 	}
 	r.host.loop.enqueue(out, f)
 }
@@ -311,9 +311,6 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 	}
 	if raftpb.MessageType(m.Type) == raftpb.MsgTimeoutNow {
 		r.offeredTerm = m.Term + 1
-	}
-	if raftpb.MessageType(m.Type) == raftpb.MsgApp {
-		r.gathered.relaxed = m.Relaxed
 	}
 	if m.Announcement {
 		r.hearAnnouncement(m)

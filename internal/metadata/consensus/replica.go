@@ -71,7 +71,6 @@ type replica struct {
 	waiting   []*proposal // not yet in the log
 	proposed  []*proposal // in the log, in order
 	reads     reads
-	gathered  gathered
 	checks    crossCheck
 	followers map[ReplicaID]*follower
 	caughtUp  []ReplicaID
@@ -242,7 +241,6 @@ func (r *replica) advance() {
 	r.propose()
 	r.askReadIndex()
 	r.drain()
-	r.applyGathered()
 	r.dropFloorIfReached()
 	r.publish()
 }
@@ -264,7 +262,8 @@ func (r *replica) drain() {
 			case raftpb.MsgStorageAppend: // It follows all the messages to peers.
 				r.persist(m, slices.Insert(m.GetResponses(), 0, candidacy...))
 			case raftpb.MsgStorageApply:
-				r.gathered.add(m)
+				r.applies.begin(r.host.loop.ticks)
+				r.host.appliers.add(r, m)
 			case raftpb.MsgSnap:
 				r.sendSnapshot(m)
 			default:

@@ -100,16 +100,20 @@ func (q *checkedQuery) begin(err error) {
 	q.send(voters)
 }
 
-// rankOf is lowest for the voter to ask first: of those that are likely to answer, the one that checks the results too.
+// rankOf is lowest for the voter to ask first. Of those that are likely to answer, a node keeps to the next one above it. So the
+// motions of all its groups share a message, and the nodes of a home share the work.
 func (s *Server) rankOf(status *consensus.Status, voter consensus.ReplicaID) uint64 {
-	rank := s.host.Rank(voter)
+	node := voter.Peer().Node
+	above := uint64(node - status.Self.Peer().Node)
 	switch {
-	case s.net.Suspect(voter.Peer().Node):
-		return 2<<33 + rank
+	case s.net.Suspect(node):
+		return 3<<32 + above
+	case node == s.lateNode.Load():
+		return 2<<32 + above
 	case !slices.Contains(status.CaughtUp, voter):
-		return 1<<33 + rank
+		return 1<<32 + above
 	}
-	return rank
+	return above
 }
 
 func (q *checkedQuery) send(voters []consensus.ReplicaID) {
@@ -144,7 +148,7 @@ func (q *checkedQuery) tick() {
 	var rest []consensus.ReplicaID
 	q.step(func() func() {
 		if rest = q.takeUnasked(); len(rest) > 0 && q.mine != nil {
-			q.server.host.NoteLate(consensus.ReplicaID(q.motion.Replica).Peer().Node)
+			q.server.lateNode.Store(consensus.ReplicaID(q.motion.Replica).Peer().Node)
 		}
 		q.timer.Reset(unaidedWait)
 		return q.decide()

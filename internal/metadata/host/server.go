@@ -81,6 +81,8 @@ type Server struct {
 	batches  *admission.Limiter
 	room     room
 	root     rootMaps
+	// lateNode is the last whose opinion of a query was late. It is not asked first.
+	lateNode atomic.Uint32
 	// withdrawals are the removals that this node has been told of, beside its logs.
 	withdrawals *Withdrawals
 	// mayBeOutgrown and trustFor are those of Config.
