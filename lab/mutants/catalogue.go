@@ -16,15 +16,15 @@ func lostCommit() []sign {
 // catalogue lists the mutants, by the rule of docs/design.md that each breaks.
 func catalogue() []mutant {
 	return []mutant{
-		nameByHash(),                                                            // 1
-		receiptBeforeSync(),                                                     // 2
-		oneShardShort(),                                                         // 2
-		noLeaseCheck(),                                                          // 3
-		noIncarnationCheck(),                                                    // 3
-		batchIgnoresGate(),                                                      // 3
-		eraseOnNoAnswer(),                                                       // 5
-		expiryIgnoresPins(),                                                     // 5
-		evictedTableStaysWhole(), redoForgetsDeletions(), startSkipsOlderTail(), // 5
+		nameByHash(),                                     // 1
+		receiptBeforeSync(),                              // 2
+		oneShardShort(),                                  // 2
+		noLeaseCheck(),                                   // 3
+		noIncarnationCheck(),                             // 3
+		batchIgnoresGate(),                               // 3
+		eraseOnNoAnswer(),                                // 5
+		expiryIgnoresPins(),                              // 5
+		evictedTableStaysWhole(), redoForgetsDeletions(), // 5
 		swapWithoutComparing(), // 6
 		sliceWithoutProof(),    // 6
 		slicesGoEarly(),        // 6
@@ -187,22 +187,15 @@ func forgetOutcome() mutant {
 
 // evictedTableStaysWhole has readers take a row that memory has dropped for one that does not exist.
 func evictedTableStaysWhole() mutant {
-	return mutant{"miss-evicted-rows", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
+	return mutant{"miss-evicted-rows", slices.Concat(lostBytes(), lostShard(), lostCommit(), []sign{{"replicas-agree", ""}}), []edit{
 		{"internal/metadata/tables/memory.go", "\t\t\te.forest.setWhole(t, false)\n", ""},
 	}}
 }
 
 // redoForgetsDeletions has a start replay only the puts of the tables' redo log, so that deleted rows come back.
 func redoForgetsDeletions() mutant {
-	return mutant{"redo-forgets-deletions", slices.Concat(lostBytes(), lostShard(), lostCommit()), []edit{
+	return mutant{"redo-forgets-deletions", slices.Concat(lostBytes(), lostShard(), lostCommit(), []sign{{"replicas-agree", ""}}), []edit{
 		{"internal/metadata/tables/redo.go", "\t\t\te.add(&waiting, first, rest[:secondBytes])\n", "if secondBytes > 0 {\n§}\n"},
-	}}
-}
-
-// startSkipsOlderTail has a store's start read on from only one of its log's two ends.
-func startSkipsOlderTail() mutant {
-	return mutant{"start-skips-the-older-tail", slices.Concat(lostBytes(), lostShard()), []edit{
-		{"internal/storage/store/replay.go", "return c.older, true", "return c.older, false"},
 	}}
 }
 

@@ -27,7 +27,9 @@ func without(name, test, file, find, with string) clause {
 	return clause{mutant{name: name, edits: []edit{{consensusFolder + file, find, with}}}, test}
 }
 
-func clauses() []clause { return slices.Concat(notaryClauses(), eraClauses(), lapseClauses()) }
+func clauses() []clause {
+	return slices.Concat(notaryClauses(), eraClauses(), lapseClauses(), storeClauses())
+}
 
 func (c clause) folder() string { return "./" + filepath.Dir(c.edits[0].file) }
 
@@ -85,4 +87,10 @@ func (c clause) caught(ctx context.Context, dir string) (bool, error) {
 		return false, fmt.Errorf("mutant %s: %w\n%s", c.name, err, output)
 	}
 	return failed, os.WriteFile(filepath.Join(dir, c.name, "test.txt"), output, 0o600)
+}
+
+// storeClauses are those of a store's start. A simulated store seldom has a checkpoint.
+func storeClauses() []clause {
+	skip := edit{"internal/storage/store/replay.go", "return c.older, true", "return c.older, false"}
+	return []clause{{mutant{name: "start-skips-the-older-tail", edits: []edit{skip}}, "TestPowerLossKeepsWhatBothEndsOfTheLogHaveTakenSinceAnyCheckpoint"}}
 }
