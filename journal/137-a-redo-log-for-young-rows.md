@@ -9,7 +9,7 @@
 | A log of changes in files of our own | On paper only. It needs its own checksums, scrubbing and rules for a full disk, and could not change together with Pebble. |
 | **The same log as values in Pebble's files, beyond all rows** | Chosen. Such a file overlaps no other, so no compaction reads it. One ingestion adds rows, adds to the log and cuts its oldest part. |
 
-A row is written back once it has not changed for 30 to 60 s, or sooner if the log passes half of the tables' memory, or 1 GiB. Pebble's rows are therefore of no one moment; with the log replayed over them, they are.
+A row is written back once it has not changed for 30 to 60 s, or sooner if the log passes half of the tables' memory, 256 MiB a core, or 1 GiB. Pebble's rows are therefore of no one moment; with the log replayed over them, they are.
 
 **The write-back takes no view**, since commits would then copy every leaf that they touch for a second. It walks the live trees, and may miss a row that is overwritten before its turn.
 So the generation ends *after* the walk, and whatever took that row's place is in the same ingestion. An import voids the group's part of the log by a note in the same step.
@@ -28,6 +28,8 @@ The log costs 2 KB a commit on each replica. Pack rows are 22% of it, files and 
 nearly all for the first touch of new pages. Go's collector took 9. So the budget of 15 µs for all of these is missed by half or more.
 
 Flushes come every 16 MiB and rest 2 ms after each 128 KiB, since the three replicas of a home otherwise write 64 MiB each at the same moment. That was not measured by itself.
+
+**Replay is slower than we guessed**: 99 MB/s on one core (`BenchmarkReplay`), and not 300. The groups are therefore shared among the cores, which gave 167 MB/s on four crowded ones. One hot group still has one core, so its full log takes about 10 s.
 
 ## Checks
 

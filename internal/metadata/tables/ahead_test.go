@@ -31,6 +31,7 @@ func TestABatchWaitsForTheDiskOnceForManyRowsThatItExpects(t *testing.T) {
 			return nil
 		}))})
 		db.warming.Store(true)
+		db.sharesLookups = false
 		var pairs []string
 		for i := range rows {
 			pairs = append(pairs, string(name(i))+"="+strings.Repeat("x", 5000))

@@ -193,3 +193,20 @@ func BenchmarkOneCore(b *testing.B) {
 		b.ReportMetric(waits[int(share*float64(len(waits)-1))].Seconds()*1000, unit)
 	}
 }
+
+// BenchmarkReplay is a start with a long redo log.
+func BenchmarkReplay(b *testing.B) {
+	options := Options{Dir: b.TempDir(), MemoryBytes: 4 << 30}
+	db, groups := open(b, options), make([]churn, 50)
+	for i := range groups {
+		groups[i] = churn{random: rand.New(rand.NewPCG(1, uint64(i))), paths: 5000, kept: 1000}
+	}
+	for turn := range 100_000 {
+		groups[turn%len(groups)].apply(b, db, uint64(1+turn%len(groups)), 4)
+	}
+	must(b, db.Flush(b.Context()))
+	b.SetBytes(db.pebble.Metrics().Total().TablesSize)
+	for must(b, db.Close()); b.Loop(); {
+		must(b, open(b, options).Close())
+	}
+}

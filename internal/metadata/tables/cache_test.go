@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -191,4 +193,30 @@ func TestAScanOfColdRowsIsOneSeek(t *testing.T) {
 	if reads, _ := db.Operations(); reads-readsBefore < 20 || db.Seeks()-seeksBefore != 1 {
 		t.Fatalf("%d reads, of which %d seeks", reads-readsBefore, db.Seeks()-seeksBefore)
 	}
+}
+
+func TestAFlushThatHasNoRoomToWriteBackStillAddsToTheRedoLog(t *testing.T) {
+	t.Parallel()
+	fs := disktest.New()
+	db := open(t, Options{FS: fs, MemoryBytes: 64 << 20})
+	large := "a=" + strings.Repeat("x", 4*sliceBytes)
+	put(t, db, 1, large, "b"+large[1:], "c"+large[1:])
+	must(t, db.Flush(t.Context()))
+	var written sync.Map
+	fs.SetHook(func(op disktest.Op, path string) error {
+		if op != disktest.Write || !isTable(path) {
+			return nil
+		}
+		if _, again := written.LoadOrStore(path, true); again {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	put(t, db, 2, "small=1")
+	db.writer.wantsAll.Store(true)
+	must(t, db.Flush(t.Context()))
+	if _, writes := db.Operations(); writes != 0 {
+		t.Fatalf("%d rows were written back, so the disk was not full", writes)
+	}
+	wantRows(t, open(t, Options{FS: fs.PowerLoss(0, 0)}), 2, "small=1")
 }

@@ -33,8 +33,8 @@ const (
 	leastBlockCacheBytes = 8 << 20
 	// Commits wait while maxUnsavedGenerations are not durable.
 	generationShare, maxGenerationBytes, maxUnsavedGenerations = 32, 64 << 20, 4
-	// The redo log is on the disk, but a start replays it into memory, at about 300 MB a second.
-	redoShare, maxRedoBytes = 2, 1 << 30
+	// The redo log is on the disk, but a start replays it into memory, at about 100 MB a second on each core.
+	redoShare, redoBytesPerCore, maxRedoBytes = 2, 256 << 20, 1 << 30
 	// Changes of under one part in leastRedoShare of a generation are written back at once.
 	leastRedoShare = 16
 

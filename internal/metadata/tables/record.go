@@ -15,6 +15,9 @@ const (
 // generation is the tables' clock. Each flush ends one.
 type generation uint32
 
+// lastGeneration leaves some slack in a stamp. The highest load takes over ten years to reach it, and a start with no redo log begins anew.
+const lastGeneration = 1<<(32-flagBits) - 1<<20
+
 // stamp has the generation in which a record was made, and two flags.
 type stamp uint32
 

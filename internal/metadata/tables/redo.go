@@ -2,13 +2,16 @@ package tables
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 )
 
 // The redo log makes changes durable in the order in which they were made, which costs little more than a copy. Each flush
@@ -88,37 +91,65 @@ func (r *redo) dropUpTo(g generation) (droppedBytes int) {
 }
 
 // replay makes again the changes that the redo log has. Pebble's rows may have some of them already, which does no harm.
+// Each core takes some of the groups.
 func (w *writer) replay() error {
+	var workers errgroup.Group
+	queues := make([]chan loggedChunk, runtime.GOMAXPROCS(0))
+	for i := range queues {
+		queues[i] = make(chan loggedChunk, queuedChunks/len(queues))
+		workers.Go(func() (err error) {
+			for c := range queues[i] {
+				err = cmp.Or(err, c.replay())
+			}
+			return err
+		})
+	}
+	err := w.readRedo(func(c loggedChunk) { queues[c.group.id%uint64(len(queues))] <- c })
+	for _, queue := range queues {
+		close(queue)
+	}
+	err = errors.Join(err, workers.Wait())
+	w.endGeneration()
+	return err
+}
+
+// queuedChunks are a few flushes' worth. In one flush a group's chunks lie together, so with fewer only one core would have work.
+const queuedChunks = 1024
+
+type loggedChunk struct {
+	chunk
+	group *group
+}
+
+// readRedo yields the log's chunks in order, and notes its flushes.
+func (w *writer) readRedo(yield func(loggedChunk)) error {
 	iter, err := w.db.pebble.NewIter(&pebble.IterOptions{LowerBound: redoKey(0, 0, 0)})
 	if err != nil {
 		return err
 	}
-	for valid := iter.First(); valid && err == nil; valid = iter.Next() {
-		var data []byte
-		if data, err = iter.ValueAndErr(); err == nil {
-			err = w.replayChunk(iter.Key(), data)
+	for valid := iter.First(); valid; valid = iter.Next() {
+		key := iter.Key()
+		data, err := iter.ValueAndErr()
+		if err != nil || len(key) != redoKeyBytes || len(data) == 0 || data[0] != changesChunk && data[0] != replacedChunk {
+			return errors.Join(cmp.Or(err, fmt.Errorf("chunk %x of the redo log has an unknown format", key)), iter.Close())
 		}
+		saved := generation(binary.BigEndian.Uint32(key[redoPrefixBytes:]))
+		w.generation.Store(uint32(saved))
+		w.logged(saved, len(data))
+		yield(loggedChunk{chunk{saved, bytes.Clone(data)}, w.db.groupOf(binary.BigEndian.Uint64(key[redoPrefixBytes+4:]))})
 	}
-	w.endGeneration()
-	return errors.Join(err, iter.Close())
+	return iter.Close()
 }
 
-func (w *writer) replayChunk(key, data []byte) error {
-	if len(key) != redoKeyBytes || len(data) == 0 || data[0] != changesChunk && data[0] != replacedChunk {
-		return fmt.Errorf("chunk %x of the redo log has an unknown format", key)
-	}
-	saved := generation(binary.BigEndian.Uint32(key[redoPrefixBytes:]))
-	w.generation.Store(uint32(saved))
-	w.logged(saved, len(data))
-	g := w.db.groupOf(binary.BigEndian.Uint64(key[redoPrefixBytes+4:]))
-	if data[0] == replacedChunk {
-		g.forget()
+func (c loggedChunk) replay() error {
+	if c.data[0] == replacedChunk {
+		c.group.forget()
 		return nil
 	}
-	e := g.edit()
+	e := c.group.edit()
 	defer e.done()
-	g.redo.saved = saved
-	return e.replay(data[1:])
+	e.generation, e.redo.saved = c.generation, c.generation
+	return e.replay(c.data[1:])
 }
 
 func (e *editor) replay(data []byte) error {

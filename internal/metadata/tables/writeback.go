@@ -2,6 +2,7 @@ package tables
 
 import (
 	"bytes"
+	"fmt"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,9 @@ const (
 // Commits go on beside it, and may overwrite such a record before its turn has come. That is why the rows go first: the
 // generation ends only afterwards, so the log has whatever took that record's place.
 func (w *writer) save(upTo generation) error {
+	if w.now() >= lastGeneration {
+		w.db.disk.fail(fmt.Errorf("%w: they have used up their generations", ErrDamaged))
+	}
 	files := &newFiles{db: w.db, folder: writeBackFolder, category: writeBackCategory}
 	defer files.close()
 	var rewritten []*group

@@ -3,6 +3,7 @@ package tables
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,8 +50,9 @@ type flushed struct {
 
 func newWriter(db *DB, memoryBytes int64, parts []string) *writer {
 	return &writer{
-		db: db, parts: parts, generationBytes: min(memoryBytes/generationShare, maxGenerationBytes), maxRedoBytes: min(memoryBytes/redoShare, maxRedoBytes),
-		wake: make(chan struct{}, 1), token: make(chan struct{}, 1), stop: make(chan struct{}), next: make(chan struct{}), lastFlush: time.Now(),
+		db: db, parts: parts, generationBytes: min(memoryBytes/generationShare, maxGenerationBytes),
+		maxRedoBytes: min(memoryBytes/redoShare, int64(runtime.GOMAXPROCS(0))*redoBytesPerCore, maxRedoBytes),
+		wake:         make(chan struct{}, 1), token: make(chan struct{}, 1), stop: make(chan struct{}), next: make(chan struct{}), lastFlush: time.Now(),
 	}
 }
 
@@ -175,9 +177,15 @@ func (w *writer) run() {
 // is in the way can be erased.
 func (w *writer) keepSaving() bool {
 	all := w.wantsAll.Swap(false)
-	for d := w.db.disk; ; time.Sleep(retryPause) {
+	for d, tries := w.db.disk, 0; ; time.Sleep(retryPause) {
 		w.awaitCompactions()
-		err := w.alone(func() error { return w.save(w.dueForWriteBack(all)) })
+		err := w.alone(func() error {
+			// On a full disk, adding to the redo log needs the least room and emptying it gives the most, so they take turns.
+			if tries++; d.full() && tries%2 == 0 {
+				return w.save(w.written)
+			}
+			return w.save(w.dueForWriteBack(all || d.full()))
+		})
 		if err == nil {
 			d.layBallast()
 			return true
@@ -196,7 +204,7 @@ func (w *writer) dueForWriteBack(all bool) generation {
 		redoBytes += f.bytes
 	}
 	// The log would save nothing on changes that are few, or old already.
-	if all || redoBytes < w.generationBytes/leastRedoShare || time.Since(w.lastFlush) >= 2*youth || w.db.disk.full() {
+	if all || redoBytes < w.generationBytes/leastRedoShare || time.Since(w.lastFlush) >= 2*youth {
 		return w.endGeneration()
 	}
 	upTo := w.written
