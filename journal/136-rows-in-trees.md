@@ -38,6 +38,8 @@ In the rows for flat writes and for the summary, the side on one of the two core
 On the cluster the first change took seeks from 4.07 a commit to 0.01, and the last 8 s of the run from 108 s of CPU to 83. **The whole run of 28 s hardly changed** (1,988 and 1,940 µs a commit):
 the old tables had not yet run out of memory for most of it.
 
+Collecting 1,000 blocks at a million files now takes 1.12 times as long as at 10,000 (5.9 and 5.3 ms). That test had failed since entry 53, at 2.1 to 2.5 against its limit of 2.
+
 ## Wrong guesses
 
 - **"A get or a put will cost tens of nanoseconds."** It allocates nothing, but on the cluster it cost about 1.2 µs before the flat writes: 44 µs a commit on each replica. A group gets a batch of two commits every 20 ms,
