@@ -38,12 +38,11 @@ func (f seenFile) open(ctx context.Context, c *client.Client) (io.ReadCloser, er
 	if f.content != nil {
 		return io.NopCloser(bytes.NewReader(f.content.Data)), f.content.Err
 	}
-	seen := f.stat
-	r, err := c.OpenVerified(ctx, f.Pin(seen.At))
+	r, err := c.OpenVerified(ctx, f.Pin(f.stat.At))
 	if err != nil {
 		return nil, err
 	}
-	if r.ETag != seen.ETag || r.ContentType != seen.ContentType || !maps.Equal(r.Metadata, seen.Metadata) || !maps.Equal(r.S3Headers, seen.S3Headers) {
+	if !r.IsSameWrite(f.stat.File) {
 		_ = r.Close()
 		return nil, replacedMeanwhile(f.Address)
 	}

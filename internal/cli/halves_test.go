@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -52,6 +53,8 @@ func TestAFolderOfABranchIsReadAsItWasListedOrNotAtAll(t *testing.T) {
 	replace := func() error { write("one/a"); return nil }
 	s.before("Stat", 1, replace).want(3, "cp", "-r", "varve://tiles@work/one/", "varve://tiles/one/")
 	s.before("files", 1, replace).want(3, "get", "-r", "varve://tiles@work/one/", t.TempDir())
+	s.want(0, "cp", "-r", "varve://tiles@work/one/", "varve://tiles/one/")
+	s.want(0, "get", "-r", "varve://tiles@work/one/", t.TempDir())
 }
 
 func TestACopyWhoseSourceHasGoneOwnsUpToItsKey(t *testing.T) {
@@ -154,4 +157,31 @@ func TestAWriteInPartsNoticesThatItsBranchWasMadeAnew(t *testing.T) {
 		}
 	}).want(6, "put", "-r", dir, "varve://tiles@work/")
 	s.want(0, "put", "-r", dir, "varve://tiles@work/")
+}
+
+func TestAFolderOfSmallAndLargeFilesTakesFewRequests(t *testing.T) {
+	s := newShell(t)
+	s.want(0, "ns", "create", "other")
+	files := map[string]string{"5/large": blocksOf("abcde"), "empty": ""}
+	for i := range 3000 {
+		files[fmt.Sprint(i%10, "/", i)] = strings.Repeat(fmt.Sprint(i), 100)
+	}
+	source, copied := folderOf(t, files), t.TempDir()
+	s.want(0, "put", "-r", source, "varve://tiles/")
+	for _, test := range []struct {
+		most    int32
+		command []string
+	}{
+		{40, []string{"cp", "-r", "varve://tiles/", "varve://other/"}},
+		{25, []string{"verify", "varve://other/"}},
+		{25, []string{"get", "-r", "varve://other/", copied}},
+		{5, []string{"sync", "varve://other/", copied}},
+	} {
+		var requests atomic.Int32
+		s.meddled(func(string) { requests.Add(1) }).want(0, test.command...)
+		if requests.Load() > test.most {
+			t.Errorf("%s took %d requests", test.command[0], requests.Load())
+		}
+	}
+	wantContents(t, copied, strings.Join(contents(t, source), " "))
 }
