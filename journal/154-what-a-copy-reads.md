@@ -31,6 +31,7 @@ The price: in a namespace that keeps very few versions, the one that was meant c
 | `NoLargeCommitIsPublishedOnRotInItsLastFile`, `ALargeCopyIsRefusedIfItsLastFileHasRottedUnseen` | `ALargeWriteIsRefusedForAnyMissingPackAndForRotThatIsEarlyOrAtStake`: nine kinds of write, each with no harm and three kinds of it |
 | `ALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit`, `ALargeRollbackReadsTheFilesThatItComesToPutBackWhileItWaits`, `AReadingOutlastsTheIDOfANamedWriteAndServesNoOther` | The same, over bytes that nothing else keeps |
 | `AWriteToABranchFromTheNewestVersionReadsWhatHasComeThereSince`, `ACopyFromARefThatMovesIsNotAcknowledged…`, `ASourceThatSlidesWithTheHeadIsNotPublishedUnread`, `SourcesThatAreFarBackAreReadWhereverTheySlide`, the copy in `AnOvertakenWriteIsNotCalledDamaged…` | `AWriteFromARefThatMovesTakesWhatThatNamedWhenItArrived` |
+| S3's `AnObjectThatIsReadBackInTheLog…`, with rot at 69 MiB | The same with rot in the first 64 MiB, and with rot at 69 MiB over bytes that nothing else keeps |
 | `ASmallCommitFromASlidingSourceCountsBackFromItsOwnVersion` | `AllTheSourcesOfOneCommitCountBackFromOneVersionAndItsKeyGoesByTheRefs` |
 | `ALargeCommitPublishesWhatItsRefNamesThenOrNothing` | `ALargeCommitPublishesWhatItsRefNamedWhenItArrived`, `ADateThatNamedNoVersionOnArrivalTakesNoLaterOne` |
 | `AWriteToABranchFromASlidingSourceEndsWhileTheHeadMoves` | `ALargeWriteToABranchKeepsTheVersionOfItsFirstAttemptWhileTheHeadMoves` |

@@ -36,8 +36,16 @@ func rotEnds(t *testing.T, c *harness.Cluster, data []byte) {
 
 func TestAnObjectThatIsReadBackInTheLogIsCompletedOnceAndCopiedOnlyWhileItIsSound(t *testing.T) {
 	t.Parallel()
+	t.Run("rot in its first 64 MiB", func(t *testing.T) { copyRotten(t, client.Settings{Protection: "replicated"}, 0, "rotten") })
+	t.Run("later rot, over bytes that nothing else keeps", func(t *testing.T) {
+		copyRotten(t, client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}, 1, "copy")
+	})
+}
+
+func copyRotten(t *testing.T, settings client.Settings, rottenPart int, to string) {
+	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m", "--scrub-every", "1000h"}})
-	scene.Create(t, c.Client(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
+	scene.Create(t, c.Client(), "tiles", client.CreateOptions{Settings: settings})
 	u, first, last := admin(t, c), randomBytes(1, 64*mib), randomBytes(2, 5*mib)
 	upload, complete := u.beginUpload("/tiles/large", first, last)
 	u.ok("POST "+upload, complete)
@@ -49,8 +57,8 @@ func TestAnObjectThatIsReadBackInTheLogIsCompletedOnceAndCopiedOnlyWhileItIsSoun
 	if got := u.ok("GET /tiles/copy", nil).body; !bytes.Equal(got, append(first, last...)) {
 		t.Fatalf("the copy reads as %d other bytes", len(got))
 	}
-	rotEnds(t, c, last)
-	if a := u.do("PUT /tiles/rotten", nil, "X-Amz-Copy-Source", "/tiles/large"); a.code() != "ObjectDamaged" || head(t, c, "tiles") != 2 {
+	rotEnds(t, c, [][]byte{first, last}[rottenPart])
+	if a := u.do("PUT /tiles/"+to, nil, "X-Amz-Copy-Source", "/tiles/large"); a.code() != "ObjectDamaged" || head(t, c, "tiles") != 2 {
 		t.Fatalf("got %v, and the head is %d", a, head(t, c, "tiles"))
 	}
 }
