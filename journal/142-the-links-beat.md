@@ -45,6 +45,10 @@ A handler's `reply` is still a closure of 32 bytes. One that was used again woul
 | a beat that grows ten times as fast | 12,500/s | 3.0 → 2.4; with the next row, 2.5 → 2.3 | within the noise; p99 65 → 74 ms |
 | answers with their company | 12,500/s | 3.0 → 2.5; answers to cross-checks 3,990 → 780 a second | not measured apart |
 
+On 32 cores, at 23,000 a second, switched within each of two runs: 2.0 and 2.1 writes a commit with no beat, 1.4 and 1.3 with it, and 1.2 and 1.3 with one that grows six times as fast. The CPU differed by less than the noise.
+
+A lone job in a loop, with journals 143 to 145 and the other layers' changes, three runs in turn: a median of 1.9, 2.2 and 2.4 ms before, and 1.4, 1.9 and 1.3 after.
+
 ## What was guessed wrong
 
 That the beat would do most of the work. Gets, puts and questions go from every gateway to every store, so at 12,500 commits a second a link has one in about 10 ms.
