@@ -26,6 +26,8 @@ func (l *Limits) Admit(flow admission.Flow, kind Kind) (Ticket, error) {
 	switch kind {
 	case Ending:
 		return t, nil
+	case Read:
+		t.queue = l.reads
 	}
 	return t, t.queue.Check(t.Flow)
 }
