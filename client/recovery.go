@@ -61,7 +61,7 @@ func (c *Client) RecoverNamespace(ctx context.Context, name string) (RecoveredNa
 
 // RecoverRootOptions are the options of RecoverRoot.
 type RecoverRootOptions struct {
-	// Force goes on although half of the nodes outside the root, or more, do not answer.
+	// Force goes on without an answer from most of the nodes outside the root, or where there are none.
 	// A cluster that has lost most of its machines then goes on; no gain was measured. It is off because those may be the cluster, and
 	// this node cut off (journal 171). Turn it on only when they are known to be gone.
 	Force bool

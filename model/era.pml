@@ -2,6 +2,7 @@
  * A namespace goes on from one survivor in a new era, while its old majority may still run (rules 1, 5 and 11).
  *
  * The survivor may have the old log's first entry, not know that it is committed, or have one that a later leader has replaced.
+ * Its disk may go back to an image from before it acknowledged an entry.
  * The other two voters commit without it, on the notes of two notaries in three. Their second entry lets go of a shard that the
  * survivor's rows name. Its store may be marked down, come back and restart. An entry's index is also its version and its lease.
  *
@@ -9,6 +10,8 @@
  * check: progress -DSHOW_PROGRESS
  * check: oneMeaning -DNO_NEW_NUMBERS
  * check: oneMeaning -DNO_TAIL_PROOF
+ * check: oneMeaning -DNO_DISK_DOUBT
+ * check: nothingLost -DNO_DISK_DOUBT
  * check: nothingLost -DNO_RETIRING
  * check: nothingLost -DNO_NOTARY_FENCE
  * check: lossIsTold -DNO_STORE_FENCE
@@ -30,7 +33,7 @@ mtype told[NEW + 1]; /* what clients have been told that each number means */
 byte acknowledged;   /* by the old group */
 
 byte last, commit; /* the survivor's log, all of term 1 */
-bool retired;
+bool retired, restarted;
 
 byte notedTerm[3], notedIndex[3], fencedNotaries;
 
@@ -75,6 +78,8 @@ active proctype oldGroup() {
 	fi;
 	if
 	:: last == 1 /* Every voter has it. */
+	:: d_step { !retired; restarted = true } /* Every voter has had it, or its rival, and the survivor has gone back since. */
+	:: d_step { !retired; restarted = true; term = 2; entry = rival }
 	:: note(1, 1); agreed >= 2
 	:: d_step { term = 2; entry = rival }; note(2, 1); agreed >= 2
 	fi;
@@ -158,6 +163,9 @@ active proctype operator() {
 		kept = (term > 1 -> commit : kept);
 #endif
 		complete = term <= 1 && index <= kept;
+#ifndef NO_DISK_DOUBT
+		if :: restarted -> kept = commit; complete = false :: else fi;
+#endif
 		if :: kept == 1 -> tell(1, first) :: else fi;
 #ifndef NO_LEASES_END
 		leaseOpen = false;

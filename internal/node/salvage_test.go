@@ -74,7 +74,7 @@ func TestTheLastNodeOfThreeServesAndTakesTheOthersBackOnEmptyDisks(t *testing.T)
 	s := newSalvaging(t, "abc", 3)
 	s.lose(s.nodes[:2]...)
 	c := s.client(s.nodes[2])
-	recovered, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	recovered, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	if must(t, err); !slices.Equal(recovered.Silent, []string{"n1", "n2"}) || !strings.Contains(fmt.Sprint(recovered.Notes), "tiles") {
 		t.Errorf("the report is %+v", recovered)
 	}
@@ -86,6 +86,60 @@ func TestTheLastNodeOfThreeServesAndTakesTheOthersBackOnEmptyDisks(t *testing.T)
 	s.await("the cluster is whole", func() bool { status, _ := c.Status(t.Context()); return status.Health == "ok" })
 	s.lose(s.nodes[2])
 	s.expectFile(s.client(s.nodes[0]))
+}
+
+// Each would take the same era, and so give the same versions.
+func TestTwoNodesThatAreEachAloneDoNotBothRecoverTheRoot(t *testing.T) {
+	s := newSalvaging(t, "abc", 3)
+	s.partition(func(from, to string) bool { return from != to })
+	for _, p := range s.nodes[:2] {
+		_, err := s.client(p).RecoverRoot(t.Context(), client.RecoverRootOptions{})
+		s.expectConflict(err, "--force")
+	}
+}
+
+func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T) {
+	s := newSalvaging(t, "abcdefghijkl", 3)
+	replicasAt := func(via *process) []*process {
+		ns, err := s.client(via).GetNamespace(t.Context(), "tiles")
+		must(t, err)
+		return slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return !slices.Contains(ns.Replicas, p.Name) })
+	}
+	anyBut := func(some ...[]*process) *process {
+		return s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return !slices.Contains(slices.Concat(some...), p) })]
+	}
+	recoverAt := func(via *process) (recovery *client.Recovery) {
+		s.await("the namespace is recovered", func() bool {
+			recovered, err := s.client(via).RecoverNamespace(t.Context(), "tiles")
+			recovery = recovered.Recovery
+			return err == nil
+		})
+		return recovery
+	}
+	first := replicasAt(s.nodes[0])
+	s.partition(func(from, to string) bool { return (from == first[0].Advertise) != (to == first[0].Advertise) })
+	s.lose(first[1])
+	if recovery := recoverAt(first[2]); !recovery.Complete {
+		t.Fatalf("the first recovery is %+v", recovery)
+	}
+	_, err := s.client(first[2]).Publish(t.Context(), "tiles", []client.Change{client.Put("b", client.Bytes(nil))}, client.PublishOptions{})
+	must(t, err)
+
+	// A new root lets no node drop a replica of a namespace that it has yet to hear from.
+	second, running := replicasAt(first[2]), slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return slices.Contains(first[:2], p) })
+	via := anyBut(first, second)
+	s.lose(slices.DeleteFunc(slices.Clone(running), func(p *process) bool { return p == via })...)
+	_, err = s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
+	must(t, err)
+	for _, p := range running {
+		if p != via && !slices.Contains(second, p) {
+			s.start(p.Config)
+		}
+	}
+	s.heal()
+	if recovery := recoverAt(via); recovery.Complete || recovery.LastVersion != 1 {
+		t.Fatalf("the second recovery is %+v", recovery)
+	}
 }
 
 func TestARootWithNoSurvivorIsRecoveredFromTheMapsOfMostOtherNodes(t *testing.T) {
@@ -118,7 +172,7 @@ func TestANodeThatOnlyTheLostRootHadAdmittedJoinsAgain(t *testing.T) {
 	s.partition(func(from, to string) bool { return (from == last.Advertise) != (to == last.Advertise) })
 	late := s.start(blank("late", "c", "n1:1", "n2:1"))
 	s.await("the old root admits a node", func() bool { return s.mapAt(late).NodeNamed("late") != nil })
-	_, err := s.client(last).RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	_, err := s.client(last).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
 	s.heal()
 	s.awaitSettled(append(s.nodes, late))

@@ -75,7 +75,10 @@ func checkRootLost(m *cluster.Map, found findings, force bool) error {
 	// Two recoveries on two sides of a cut cannot both have most of these.
 	outside := found.where(func(f finding) bool { return !holdsOneOf(f.node, voters) })
 	switch away := outside.where(silent); {
-	case len(outside) > 0 && 2*len(away) >= len(outside) && !force:
+	case len(outside) == 0 && !force:
+		return errs.New(errs.Conflict, "there is no answer from %v, and no node outside the root to show that it is not this one that is cut off; "+
+			"make sure that they have stopped, and give --force", found.where(silent))
+	case 2*len(away) >= len(outside) && !force:
 		return errs.New(errs.Conflict, "most of the nodes outside the root must answer, or it may be this node that is cut off, and there is no answer from %v; "+
 			"start them, or give --force if they are gone for good too", away)
 	case !slices.ContainsFunc(found.where(answered).nodes(), (*clusterpb.Node).GetMeta):

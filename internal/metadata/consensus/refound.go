@@ -39,7 +39,7 @@ type Refounding struct {
 	Era  uint32
 	// Command returns the era's first entry.
 	Command func(Loss) []byte
-	// OnlyCommitted leaves out every entry that the survivor does not itself know to be committed.
+	// OnlyCommitted leaves out every entry that the survivor does not itself know to be committed, and so the loss is never None.
 	OnlyCommitted bool
 	// Seed, unless it is nil, writes the rows to go on from if the node has no remains.
 	Seed func(*tables.Batch)
@@ -119,11 +119,9 @@ func (h *Host) inherit(ctx context.Context, group uint64, next Refounding) error
 	if err := h.replay(group, machine, applied, h.log.State(group).Commit); err != nil {
 		return err
 	}
-	keep, loss := h.weighTail(ctx, group, applied, next.Era)
-	if !next.OnlyCommitted {
-		if err := h.replay(group, machine, applied, keep); err != nil {
-			return err
-		}
+	keep, loss := h.weighTail(ctx, group, applied, next)
+	if err := h.replay(group, machine, applied, keep); err != nil {
+		return err
 	}
 	if err := h.log.Update(group, func(s *raftlog.State) bool { s.Heir = uint64(next.Heir); return false }); err != nil {
 		return err

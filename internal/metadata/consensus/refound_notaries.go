@@ -43,12 +43,14 @@ func (r *replica) fencedOut(answer *consensuspb.Note) bool {
 // weighTail returns the last entry to keep of a survivor that has applied all that it knows to be committed.
 //
 // The entries after that were, as a rule, committed too. But a later leader may have replaced them, and given their versions to other
-// commits. So they are kept only if the notaries show that none has.
-func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (keep uint64, loss Loss) {
+// commits. So they are kept only if the notaries show that none has. Those hear nothing of what the survivor acknowledged,
+// so they show nothing for one whose disk may be old.
+func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb.Applied, next Refounding) (keep uint64, loss Loss) {
 	remains, _ := h.remains(group)
-	noted, known := h.fenceNotaries(ctx, group, applied.Notaries, next)
+	noted, known := h.fenceNotaries(ctx, group, applied.Notaries, next.Era)
 	keep = applied.Index
-	if known && noted.term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
+	mayBeOld := next.OnlyCommitted || h.replica(group).unsettled.Load()
+	if known && !mayBeOld && noted.term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
 		keep = remains.LastIndex
 		loss.None = !position{remains.LastTerm, keep}.before(noted)
 	}

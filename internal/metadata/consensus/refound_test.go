@@ -106,3 +106,38 @@ func TestALossOfPowerAtAnyStepLeavesTheSurvivorOrItsHeir(t *testing.T) {
 		})
 	}
 }
+
+// Every voter had the later commits, so no notary has heard of them.
+func TestASurvivorOnAnOldDiskDoesNotSayThatNothingIsLost(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	image := s.image(3)
+	s.commit(1, 5, 0)
+	s.stop(1)
+	s.stop(2)
+	s.stop(3)
+	s.rollBack(3, image, true)
+	if loss, err := s.refound(3); err != nil || loss.None {
+		t.Fatalf("the loss is %+v: %v", loss, err)
+	}
+}
+
+func TestASurvivorThatMayBeOldKeepsNoEntryThatMayHaveBeenReplaced(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	known := s.lastIndex(1)
+	s.cutOff(1)
+	s.stop(2)
+	s.stop(3)
+	s.begin(1, 1, 0)
+	doubtful := binary.BigEndian.AppendUint64([]byte("n"), s.last.Load())
+	s.eventually("the survivor has the entry", func() bool { left, _ := s.host(1).Remains(1); return left.LastIndex > known })
+	s.stop(1)
+	s.restart(1, true)
+	_, err := s.refound(1)
+	must(t, err)
+	rows, err := s.host(1).View(1)
+	must(t, err)
+	defer rows.Close()
+	if rows.Get(doubtful, &consensuspb.Entry{}) {
+		t.Fatal("the heir has applied an entry whose version another may have had")
+	}
+}

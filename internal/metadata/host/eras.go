@@ -24,6 +24,9 @@ import (
 func (s *Server) RetireIfDue(group uint64) bool {
 	retired := func(id consensus.ReplicaID) bool { return s.maps.Retired(group, id) }
 	status, hosted := s.host.Status(group)
+	if m := s.maps.Map(); hosted && m.BetweenEras(group) && cluster.ReplicaOf(m.ReplicaSet(group), status.Self) != nil {
+		s.listedUntil.Store(group, m.ReplicaSet(group).EraGeneration)
+	}
 	return hosted && retired(status.Self) && s.host.RetireReplica(group, retired)
 }
 
@@ -48,12 +51,16 @@ func (s *Server) refoundNamespace(ctx context.Context, group uint64, heir consen
 	if m.Heir(group) != heir {
 		return nil
 	}
-	return s.refound(ctx, group, consensus.Refounding{Heir: heir, Era: m.NamespaceByID(group).Era, Command: func(loss consensus.Loss) []byte {
+	command := func(loss consensus.Loss) []byte {
 		begin := &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{Complete: loss.None, MissingEntries: loss.Entries}}
 		entry := namespace.NewEntry(level.Newest, 0, route.Encode(&pb.Command{Op: begin}))
 		entry.Clock, entry.UnixMs = rand.Uint64(), time.Now().UnixMilli()
 		return route.Encode(entry)
-	}})
+	}
+	// A replica that an earlier recovery did without has missed a whole era, and so have its notaries.
+	until, _ := s.listedUntil.Load(group)
+	outlived := until != heir.Generation()
+	return s.refound(ctx, group, consensus.Refounding{Heir: heir, Era: m.NamespaceByID(group).Era, Command: command, OnlyCommitted: outlived})
 }
 
 // RefoundRoot makes this node the root's only voter, in the era that it has promised.

@@ -90,6 +90,8 @@ type Server struct {
 	trustFor      time.Duration
 	// refounded has the groups whose new eras this Server has begun.
 	refounded sync.Map
+	// listedUntil has the next era's first generation, for each group that listed this node's replica when its era ended.
+	listedUntil sync.Map
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	ctx     context.Context // it ends with Close
