@@ -50,8 +50,10 @@ Collecting 1,000 blocks at a million files now takes 1.12 times as long as at 10
 ## Cold rows
 
 700,000 files with `--table-memory 96MiB`, at 7,900 commits a second: 5.4 seeks and 1,356 µs a commit, p50 18 ms and p99 61. Warm runs of that hour, at about that rate and with less data, took 990 to 1,100.
-So cold rows cost about 300 µs a commit: lookups 190, compactions 60, writing back 40. That was before eviction went by worth, and **30 million files have not been run**.
-A lookup in Pebble takes 30 µs when the processor's cache is cold, mostly to open each level. That does not shrink as the warm path does, so below 700 µs a warm commit, 70% of the warm rate is out of reach at this share of misses.
+So cold rows cost about 300 µs a commit: lookups 190, compactions 60, writing back 40.
+With eviction by worth, on 32 quiet cores at 20,400 a second, one run of 25 s each: warm 878 µs and a p99 of 34 ms; cold 1,018 µs, 3.8 seeks and 45 ms. Both held, and by CPU cold is 86% of warm.
+The highest cold rate was not sought, and **30 million files have not been run**.
+A lookup in Pebble takes 30 µs when the processor's cache is cold, mostly to open each level. That does not shrink as the warm path does, so at this share of misses, 70% of the warm rate holds only while a warm commit takes over 330 µs.
 The scaled run is harsher than the real one in one way: the young rows do not shrink with the data, and fill most of so little memory.
 
 **Reading ahead.** Looking an entry's keys up when it is appended would hide the disk, but does each lookup twice, and knows nothing of what expiry will read (on paper only).

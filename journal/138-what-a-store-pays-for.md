@@ -30,6 +30,18 @@ A gateway already sent each store one message a beat, with one context and timer
 Twelve writers of 128 KiB, each synced, get 1,020 MB/s from this disk into new files and 1,490 over old ones. At 8,500 commits a second the cluster wrote 260 to 500 MB/s with 4,000 flushes, and held, with a p99 of 32 ms.
 At 12,700 offered it did not (11,200 a second, p50 297 ms); but those 16 cores did not hold that load with the data in memory either.
 
+On 32 quiet cores with a slower disk, one run each of 20 to 35 s, with a tenth of the preload:
+
+| offered | done, a second | p99, ms | syncs a commit | the disk wrote, MB/s |
+| --- | --- | --- | --- | --- |
+| `--load 1.1` | 10,500 | 32 | 0.47 | 310 to 530 |
+| 1.5 | 14,000 | 39 | 0.34 | 340 to 530 |
+| 2.1 | 17,700 | **819** | 0.17 | 470 to 710, and was 93 to 99% busy |
+| 2.1, data in memory | 19,500 | 32 | 0.32 | |
+
+**So 20,000 a second on one disk is missed**, and the disk binds it; the host also took two cores from that run. A commit writes about 35 KB: 15 of copies, 9 of stripes, 6 of the tables' redo log, and the rest for Raft's log, the indexes and partial pages.
+Next to try: compress the redo log, and write no zeros ahead once a store is busy, which is probably why the lightest run wrote as much as the second.
+
 ## Large blocks
 
 Not improved. With 64 MiB blocks, system calls were 49% of the CPU on the way in and 38% on the way out, most of that for sockets; TLS's cipher was 17% and 29%, and all copies in Go 5% and 9%.
