@@ -26,8 +26,10 @@ Two columns of 80 Parquet files of 1.5 MB, in a snapshot.
 | an open file answers `size` and `modified`, and keeps its last few extents | 3.6 s; 1,405; none | 15.3 s; 3,130 |
 | reading ahead backwards too (dropped) | 4.9 s; 1,465 | 12.9 s; 3,217 |
 | one fetch at a time for a file's small reads | 5.3 s; 1,508 | 3.3 s; 582 |
+| `size` and `modified` ask again, and a file keeps its last four aligned blocks (chosen) | 12.7 s; 10,253; 8,646 | 2.6 s; 809 |
 
-The older DuckDB asks for the size at every read. To cache `info` for snapshots would have `exists` say yes after a removal. So only `size` and `modified` are spared, only while that file is open,
-and a `Stat` confirms it once a second. P78 says so. Every `open`, `info` and fetch still asks.
+**The older DuckDB is as slow as it was.** It asks for the size at every read. In "python: move small files in batches" an open file of a snapshot answered that by itself, and was confirmed once a second.
+But `size` then outlasted a removed snapshot by that second, which breaks P78, and no cache that spares the question can avoid it. So it was taken out. With that DuckDB, use the S3 door.
 
 The newer one was guessed to read backwards. In fact it reads one open file from dozens of threads at once, and each fetched its own megabyte ahead.
+To keep the last few extents depended on the threads' order, and its test failed with 17 fetches for 1.5 MB. Aligned blocks take 3 in any order.

@@ -4,7 +4,6 @@ import base64
 import json
 import os
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -94,24 +93,15 @@ def test_a_spoilt_reply_gives_the_right_bytes_or_an_error(client, behind, proxy,
     assert failed > 50
 
 
-def test_only_an_open_file_of_a_snapshot_spares_the_requests_for_its_size(client, fs, proxy, ns):
+def test_an_open_file_does_not_answer_for_its_removed_snapshot(client, fs, ns):
     client.put(f"{ns}/a", b"old")
     client.create_snapshot(ns, "cited")
-    client.create_branch(ns, "work")
-    cited, changing = f"{ns}@cited/a", [f"{ns}/a", f"{ns}@work/a"]
-    with fs.open(cited) as file, fs.open(changing[0]), fs.open(changing[1]):
-        for path in changing:
-            assert fs.size(path) == 3
-            client.put(path, b"newer")
-            assert fs.size(path) == 5
-        proxy.routes, began = [], time.monotonic()
-        assert {(fs.size(cited), fs.modified(cited)) for _ in range(100)} == {(3, client.stat(cited).modified)}
-        assert len(proxy.routes) <= 2 + time.monotonic() - began
-
+    with fs.open(cited := f"{ns}@cited/a"):
+        assert fs.size(cited) == 3
         client.delete_snapshot(ns, "cited")
-        for ask in (file.read, lambda: fs.info(cited), lambda: fs.open(cited), lambda: (time.sleep(1.1), fs.size(cited))):
+        for ask in (fs.size, fs.modified, fs.info, fs.open):
             with pytest.raises(varve.NotFound):
-                ask()
+                ask(cited)
 
 
 @pytest.mark.parametrize("threads", [1, 20])
@@ -121,5 +111,5 @@ def test_parts_that_are_read_out_of_order_are_not_fetched_again_and_again(client
     with fs.open(f"{ns}/a") as file, ThreadPoolExecutor(threads) as pool:
         parts = pool.map(lambda start: file.cache._fetch(start, start + 20_000), starts)
         assert list(parts) == [data[start : start + 20_000] for start in starts]
-        assert proxy.routes.count("files") < 15
+        assert proxy.routes.count("files") == 3
         assert file.read() == data and file.read(2 << 20) == b""

@@ -1,9 +1,7 @@
 """The file system's entries, its files for reading, and its transaction."""
 
-import math
 import os
 import threading
-from collections import deque
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -32,30 +30,36 @@ def folder(name: str) -> dict[str, Any]:
     return {"name": name, "type": "directory", "size": 0}
 
 
-class _Extents(fsspec.caching.ReadAheadCache):
-    """Also keeps what it had read ahead before its last few jumps, since a reader's threads take a file's parts out of order."""
+class _RecentBlocks(fsspec.caching.BaseCache):
+    """Keeps the last few blocks that small reads have touched. DuckDB reads one open file out of order, from many threads
+    at once, and fsspec's own read-ahead would fetch a megabyte for each of them."""
 
     _KEPT = 4
+    #: The end of a file is a block by itself, since many readers want only its footer.
+    _TAIL_BYTES = 64 << 10
 
     def __init__(self, blocksize: int, fetcher: Callable[[int, int], bytes], size: int) -> None:
         super().__init__(blocksize, fetcher, size)
-        self._earlier: deque[tuple[int, bytes]] = deque(maxlen=self._KEPT)
+        self._blocks: dict[int, bytes] = {}  # By their starts, the last used last.
         self._locks: dict[int, threading.Lock] = {}  # By process, since a fork would copy one that is held.
 
-    def _fetch(self, start: int, end: int) -> Any:
-        """DuckDB reads one open file from many threads at once, each of which would fetch the same megabyte."""
-        if end - start >= self.blocksize and not self.start <= start < self.end:
-            return self.fetcher(start, end)  # Large reads gain nothing from the others, and go side by side.
+    def _fetch(self, start: int, end: int) -> bytes:
+        if (end := min(end, self.size)) - start >= self.blocksize:
+            return bytes(self.fetcher(start, end))
+        data = b""
         with self._locks.setdefault(os.getpid(), threading.Lock()):
-            return self._fetch_in_turn(start, end)
+            while start < end and (part := self._from_one_block(start, end)):
+                data, start = data + part, start + len(part)
+        return data
 
-    def _fetch_in_turn(self, start: int, end: int) -> Any:
-        for begins, data in self._earlier:
-            if begins <= start and min(end, self.size) <= begins + len(data):
-                return data[start - begins : end - begins]
-        if not self.start <= start <= self.end and 0 < len(self.cache) <= 2 * self.blocksize:
-            self._earlier.append((self.start, self.cache))
-        return super()._fetch(start, end)
+    def _from_one_block(self, start: int, end: int) -> bytes:
+        tail = self.size - self._TAIL_BYTES if self.size > max(self.blocksize, self._TAIL_BYTES) else self.size
+        first = tail if start >= tail else start - start % self.blocksize
+        last = self.size if start >= tail else min(first + self.blocksize, tail)
+        self._blocks[first] = self._blocks.pop(first, b"") or self.fetcher(first, last)
+        if len(self._blocks) > self._KEPT:
+            del self._blocks[next(iter(self._blocks))]
+        return self._blocks[first][start - first : end - first]
 
 
 class FileToRead(fsspec.spec.AbstractBufferedFile):
@@ -68,10 +72,8 @@ class FileToRead(fsspec.spec.AbstractBufferedFile):
         file, self._found = look_up(fs.client._session, address)
         super().__init__(fs, path, "rb", **{**options, "size": file.size})
         if "cache_type" not in options:
-            self.cache = _Extents(self.blocksize, self._fetch_range, file.size)
+            self.cache = _RecentBlocks(self.blocksize, self._fetch_range, file.size)
         self.details = {**describe(address, file), "name": path}
-        #: What its address held when the file system last confirmed that.
-        self.file, self.confirmed = file, -math.inf
 
     def __reduce__(self) -> tuple[Any, ...]:
         # A worker must get the same contents, and not whatever is newest by then.

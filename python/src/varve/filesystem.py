@@ -1,12 +1,10 @@
-"""The fsspec file system for varve://NAMESPACE[@REF]/PATH. It caches no listing, so it sees every write at once."""
+"""The fsspec file system for varve://NAMESPACE[@REF]/PATH. It caches no listing, so every answer is fresh."""
 
 import errno
 import io
-import math
 import os
 import shutil
 import threading
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
@@ -16,7 +14,6 @@ from functools import partial
 from glob import has_magic
 from pathlib import Path
 from typing import Any
-from weakref import WeakValueDictionary
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -47,8 +44,6 @@ from .transfers import Progress
 _READS = 4
 #: What a file that no listing has shown is taken to hold, until it is read.
 _GUESSED_BYTES = 16 << 10
-#: For so long an open file of a snapshot or a version answers for its own size and time.
-_OPEN_SECONDS = 1
 #: Metadata that an append makes false: the time, and the checksums of rclone and s3cmd.
 _OF_OLD_BYTES = ("mtime", "md5chksum", "s3cmd-attrs")
 
@@ -101,9 +96,6 @@ class VarveFileSystem(AbstractFileSystem):
         given = {field.name: options[field.name] for field in fields(Config) if field.name in options}
         self.client, self._workers = Client(replace(Config.load(config, given.get("endpoints", ())), **given)), workers
         self._local = threading.local()
-        self._reading: WeakValueDictionary[str, FileToRead] = WeakValueDictionary()
-        #: The snapshots and versions that those were found in. Such a name never comes to mean another.
-        self._fixed: set[str] = set()
 
     def to_dict(self, *, include_password: bool = True) -> dict[str, Any]:
         """fsspec's own would leave out only an option that is named `password`."""
@@ -171,26 +163,8 @@ class VarveFileSystem(AbstractFileSystem):
             self._call.sources = names
         return names
 
-    def size(self, path: str) -> Any:
-        return file.size if (file := self._open_and_fixed(path)) else super().size(path)
-
     def modified(self, path: str) -> datetime | None:
-        return (self._open_and_fixed(path) or self.client.stat(self._locate(path))).modified
-
-    def _open_and_fixed(self, path: str) -> File | None:
-        """DuckDB asks for the size of a file that it has open at each read. In a snapshot or a version that cannot change,
-        and the reads themselves find out if it has been removed."""
-        name = self._strip_protocol(path)
-        if (opened := self._reading.get(name)) is None or opened.closed:
-            return None
-        if (at := self._locate(name)).host not in self._fixed:
-            if self.client._may_change(at):
-                self._reading.pop(name, None)
-                return None
-            self._fixed.add(at.host)
-        if time.monotonic() - opened.confirmed > _OPEN_SECONDS:
-            opened.file, opened.confirmed = self.client.stat(at), time.monotonic()
-        return opened.file
+        return self.client.stat(self._locate(path)).modified
 
     def ukey(self, path: str) -> str:
         return self.client.stat(self._locate(path)).etag
@@ -438,12 +412,7 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> Any:
         if mode == "rb":
-            at, name = self._locate(path), self._strip_protocol(path)
-            confirmed = time.monotonic() if at.host in self._fixed else -math.inf
-            opened = FileToRead(self, path, at, **options)
-            if not (at.moving or at.in_transaction) and name.startswith(f"{at.host}/"):
-                opened.confirmed, self._reading[name] = confirmed, opened
-            return opened
+            return FileToRead(self, path, self._locate(path), **options)
         if mode not in ("wb", "w+b", "xb", "ab"):
             raise NotImplementedError(f"a file cannot be opened with the mode {mode!r}")
         at = self._locate(path, write=True)
