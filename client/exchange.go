@@ -16,6 +16,9 @@ import (
 // maxReplyBytes bounds a message from a gateway. The largest is the Stat of a file with very many blocks.
 const maxReplyBytes = 256 << 20
 
+// A reply of up to shortReplyBytes arrives in time over any link, and so is spared a timer.
+const shortReplyBytes = 16 << 10
+
 type request interface{ MarshalVT() ([]byte, error) }
 
 type reply interface{ UnmarshalVT([]byte) error }
@@ -94,8 +97,8 @@ func receive(w *watchdog, a *incoming) ([]byte, *failure) {
 		return nil, foreign()
 	}
 	var from io.Reader = a.body
-	if a.length < 0 {
-		from = io.LimitReader(from, maxReplyBytes+1)
+	if a.length < 0 || a.length > shortReplyBytes {
+		from = io.LimitReader(watchedReader{from, w}, maxReplyBytes+1)
 	}
 	body, err := readAll(from, a.length)
 	switch {
@@ -112,6 +115,17 @@ func receive(w *watchdog, a *incoming) ([]byte, *failure) {
 		return nil, foreign()
 	}
 	return nil, &failure{err: refusal.Error, answered: true, doubt: refusal.Error.Code == Unknown && !refusal.Error.StaleRequest}
+}
+
+// watchedReader begins the wait anew at each read, since a long reply over a slow link is no stall.
+type watchedReader struct {
+	body     io.Reader
+	watchdog *watchdog
+}
+
+func (r watchedReader) Read(into []byte) (int, error) {
+	r.watchdog.wait()
+	return r.body.Read(into)
 }
 
 // readAll reads `size` bytes in one allocation. If the size is unknown, or too large to take on trust,
