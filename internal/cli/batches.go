@@ -114,7 +114,7 @@ func readBatch(ctx context.Context, c *client.Client, files []seenFile) ([]seenF
 	read := make([]seenFile, len(contents))
 	for i := range contents {
 		content := &contents[i]
-		if content.Err == nil && !content.IsSameWrite(files[i].stat.File) {
+		if hasGrown(content) || content.Err == nil && !content.IsSameWrite(files[i].stat.File) {
 			content.Err = replacedMeanwhile(files[i].Address)
 		}
 		read[i] = files[i]
@@ -122,6 +122,9 @@ func readBatch(ctx context.Context, c *client.Client, files []seenFile) ([]seenF
 	}
 	return read, err
 }
+
+// hasGrown reports whether a file that was small has become too large for a batch, as one in a branch or a transaction can.
+func hasGrown(content *client.Content) bool { return errs.Is(content.Err, errs.Invalid) }
 
 // readAhead serves an upload, which opens its sources one by one, and may begin again. It holds only the next few batches.
 type readAhead struct {

@@ -126,3 +126,20 @@ func TestASnapshotIsNotRemovedUnasked(t *testing.T) {
 	s.want(0, "snapshot", "rm", "tiles", "paper", "--yes")
 	s.want(4, "ls", "varve://tiles@paper")
 }
+
+func TestAFileOfABranchThatOutgrowsItsBatchIsReplacedAndNotInvalid(t *testing.T) {
+	s := newShell(t)
+	branch, err := s.client.Begin(t.Context(), "tiles", client.BeginOptions{Branch: "b"})
+	must(t, err)
+	write := func(size int) error {
+		_, err := branch.Publish(t.Context(), []client.Change{client.Put("a", client.Bytes(make([]byte, size)))}, client.PublishOptions{})
+		return err
+	}
+	growing := func() shell {
+		must(t, write(1))
+		return s.before("ReadFiles", 1, func() error { return write(client.MaxBatchedBytes + 1) })
+	}
+	growing().want(0, "verify", "varve://tiles@b/")
+	growing().want(3, "get", "-r", "varve://tiles@b/", t.TempDir())
+	growing().want(3, "cp", "varve://tiles@b/a", "varve://tiles/copy")
+}

@@ -67,16 +67,18 @@ func verifyFile(ctx context.Context, c *client.Client, file client.Address, bar 
 
 // verifyAlone reads even one small file as a batch, since a gateway answers that only from the stores.
 func verifyAlone(ctx context.Context, c *client.Client, file seenFile, bar *progress) error {
-	if !file.small() {
-		_, err := c.Download(ctx, file.Address, countingWriter{discard{}, bar})
-		return err
+	if file.small() {
+		contents, err := c.ReadFiles(ctx, file.Address, []string{file.Path})
+		if err != nil {
+			return err
+		}
+		if !hasGrown(&contents[0]) {
+			bar.done.Add(contents[0].Size)
+			return contents[0].Err
+		}
 	}
-	contents, err := c.ReadFiles(ctx, file.Address, []string{file.Path})
-	if err != nil {
-		return err
-	}
-	bar.done.Add(contents[0].Size)
-	return contents[0].Err
+	_, err := c.Download(ctx, file.Address, countingWriter{discard{}, bar})
+	return err
 }
 
 // verifier reads a folder's files, and goes on past those that fail.
