@@ -3,12 +3,14 @@ package endtoend
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
+	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
 
@@ -71,5 +73,21 @@ func TestAFileThatCannotBeReadFailsNoOtherOfItsBatch(t *testing.T) {
 		{&varvepb.ReadFilesRequest{Namespace: "other", Paths: []string{"sound"}}, client.NotFound},
 	} {
 		scene.WantCode(t, fmt.Sprintf("%.80v", test.request), s.Call("ReadFiles", test.request, &reply), test.code)
+	}
+}
+
+func TestSlowReadersOfOneKeyGetShorterRepliesAndNoRefusals(t *testing.T) {
+	s := scene.New(t, 1, client.Settings{})
+	scene.Put(t, s.C, "tiles/a", scene.Content("a", 8*kib))
+	body := `{"namespace": "tiles", "paths": [` + strings.Repeat(`"a", `, 999) + `"a"]}`
+	for i := range 30 {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.Endpoint()+"/v1/ReadFiles", strings.NewReader(body))
+		must(t, err)
+		unread, err := harness.HTTP().Do(request)
+		must(t, err)
+		t.Cleanup(func() { _ = unread.Body.Close() })
+		if unread.StatusCode != http.StatusOK {
+			t.Fatalf("request %d was answered with %s", i, unread.Status)
+		}
 	}
 }

@@ -86,6 +86,13 @@ func (s *Shares) take(f Flow, bytes int64) bool {
 	return true
 }
 
+// Room returns how much more a flow is sure to be given just now.
+func (s *Shares) Room(f Flow) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(0, heldPerFree*s.freeBytes-s.heldBytes[f]) / (heldPerFree + 1)
+}
+
 func (s *Shares) refuse() error {
 	s.refused, s.refusedAt = s.refused+1, time.Now()
 	return errs.New(errs.Overloaded, "the gateway has no more memory for this key's %s; nothing was applied", s.what)

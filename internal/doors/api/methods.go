@@ -56,7 +56,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"GetNamespace":   method(g.Namespaces.GetNamespace, named[*varvepb.GetNamespaceRequest](access.Read)),
 		"Stat":           method(g.Reads.Stat, readerAtRef),
 		"List":           method(g.Reads.List, readerAtRef),
-		"ReadFiles":      method(g.Reads.ReadFiles, readerAtRef),
+		"ReadFiles":      method(d.readFiles, readerAtRef),
 		"Log":            method(g.Reads.Log, readerAtRef),
 		"Diff":           method(g.Reads.Diff, readerAtBothRefs),
 		"ListSnapshots":  method(g.Reads.ListSnapshots, reader),

@@ -11,6 +11,8 @@ const (
 	// A reply of up to smallReplyBytes is bounded by its connection.
 	smallReplyBytes = 32 << 10
 	replyBytesHeld  = 48 << 20
+	// A reply that can end early takes one of so many parts of its key's room.
+	roomParts = 8
 )
 
 // Replies bounds the memory of one door's replies that have been made, and that their clients have not taken yet.
@@ -18,6 +20,11 @@ type Replies struct{ shares *admission.Shares }
 
 // NewReplies returns a bound of which nothing is used.
 func NewReplies() *Replies { return &Replies{admission.NewShares("replies", replyBytesHeld)} }
+
+// Advise returns the size for a reply that can end early. Many slow clients of one key then each get short ones, and not refusals.
+func (r *Replies) Advise(key string) (bytes int) {
+	return max(smallReplyBytes/2, int(r.shares.Room(admission.Flow{Key: key})/roomParts))
+}
 
 // Hold sets room aside for a reply that is written some other way, or refuses at once.
 func (r *Replies) Hold(ctx context.Context, key string, bytes int) (release func(), err error) {

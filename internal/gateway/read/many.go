@@ -18,6 +18,8 @@ const (
 	maxBatchPaths     = 1000
 	maxBatchFileBytes = 1 << 20
 	maxBatchBytes     = 4 << 20
+	// framingBytes is about what a file's block and the names of its fields add to a reply.
+	framingBytes = 256
 	// batchTimeout ends a reply with the files that it has, well before a client gives up.
 	batchTimeout = 5 * time.Second
 )
@@ -37,7 +39,8 @@ type batchFile struct {
 }
 
 // ReadFiles returns small files whole. One query finds them all, and each store is asked once for all that it is to give.
-func (rd *Reader) ReadFiles(ctx context.Context, r *varvepb.ReadFilesRequest) (*varvepb.ReadFilesResponse, error) {
+// The reply ends at about replyBytes, though never before its first file.
+func (rd *Reader) ReadFiles(ctx context.Context, r *varvepb.ReadFilesRequest, replyBytes int) (*varvepb.ReadFilesResponse, error) {
 	if len(r.Paths) == 0 || len(r.Paths) > maxBatchPaths {
 		return nil, errs.New(errs.Invalid, "ask for 1 to %d paths at once", maxBatchPaths)
 	}
@@ -54,7 +57,7 @@ func (rd *Reader) ReadFiles(ctx context.Context, r *varvepb.ReadFilesRequest) (*
 		return nil, err
 	}
 	like := Download{rd: rd, ns: ns, flow: admit.FlowOf(ctx, ns), address: Address{Namespace: r.Namespace, Ref: r.Ref}}
-	b := planBatch(like, answer)
+	b := planBatch(like, answer, min(replyBytes, maxBatchBytes))
 	if err := rd.limits.Fetched.Take(ctx, like.flow, int64(b.bytes), admit.MemoryTimeout); err != nil {
 		return nil, err
 	}
@@ -68,15 +71,15 @@ func (rd *Reader) ReadFiles(ctx context.Context, r *varvepb.ReadFilesRequest) (*
 }
 
 // planBatch takes as many of the files that were found as fit in a reply.
-func planBatch(like Download, answer *pb.Answer) (b batch) {
-	for _, found := range answer.Many {
-		switch {
+func planBatch(like Download, answer *pb.Answer, leftBytes int) (b batch) {
+	for i, found := range answer.Many {
+		switch leftBytes -= bytesInReply(found); {
+		case leftBytes < 0 && i > 0:
+			return b
 		case found.Error != nil:
 			b.files = append(b.files, batchFile{refusal: found.Error})
 		case found.File.Size > maxBatchFileBytes:
 			b.files = append(b.files, batchFile{refusal: errs.New(errs.Invalid, "%q has over %d bytes, so it must be read by itself", found.File.Path, maxBatchFileBytes)})
-		case b.bytes+int(found.Length) > maxBatchBytes:
-			return b
 		default:
 			d := like
 			d.take(found, answer.Branch)
@@ -84,6 +87,14 @@ func planBatch(like Download, answer *pb.Answer) (b batch) {
 		}
 	}
 	return b
+}
+
+func bytesInReply(found *pb.Located) int {
+	bytes := found.File.SizeVT() + found.Error.SizeVT() + framingBytes
+	if found.File.GetSize() <= maxBatchFileBytes {
+		bytes += int(found.Length)
+	}
+	return bytes
 }
 
 // read ends the reply before a file that may yet be read, so that the client asks for it again. If that is the first, it fails.
