@@ -57,7 +57,7 @@ func layers() [][]string {
 // Nor must the audit.
 func only() map[string][]string {
 	return map[string][]string{
-		"client": {"internal/base/errs", "internal/base/era", "internal/base/era", "internal/base/names", "internal/base/recycle", "internal/base/textfile", "proto/varvepb"},
+		"client": {"internal/base/errs", "internal/base/era", "internal/base/names", "internal/base/recycle", "internal/base/textfile", "proto/varvepb"},
 		"lab/":   {"client", "internal/base/errs", "internal/base/hugepages", "internal/base/names", "internal/base/textfile", "internal/base/trust", "internal/cli/dev", "proto/"},
 		"internal/upkeep/audit": {
 			"internal/metadata/cluster", "internal/metadata/consensus", "internal/storage/store", "internal/base/transport", "internal/metadata/tables", "internal/base/block", "internal/base/errs",

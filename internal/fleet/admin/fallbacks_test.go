@@ -87,6 +87,19 @@ func TestOkToStopSeesEachLossThatIsKnown(t *testing.T) {
 	r.wantLeaveToStop(pack.Shards[0])
 }
 
+func TestOkToStopDoesNotGiveUpALastCopyThatItsStoreFailsToAnswerFor(t *testing.T) {
+	r := newRig(t)
+	old := r.publish("cited")
+	r.loseKnown(r.supersede("cited", old), 0, 1, 2)
+	r.loseKnown(old, 1, 2)
+	last := old.Shards[0].Node
+	stop := removal{Fleet: r.Fleet, nodes: []uint32{last}, answered: r.callOut(r.maps.Map()).answered}
+	r.mesh.Stop(last)
+	if count, err := stop.lastFallbacks(t.Context(), r.ns); count == 0 {
+		t.Fatalf("no pack needs the node (%v)", err)
+	}
+}
+
 func TestOkToStopSeesALastCopyInAFallback(t *testing.T) {
 	r := newRig(t)
 	old := r.publish("cited")

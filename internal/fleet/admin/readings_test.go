@@ -24,6 +24,21 @@ func TestOkToStopReadsNoShard(t *testing.T) {
 	r.wantLeaveToStop(pack.Shards[0])
 }
 
+func TestARemovalsReadingIsNotLostToANamespaceThatIsDeletedMeanwhile(t *testing.T) {
+	r := newRig(t)
+	m := r.maps.Map()
+	reading := removal{Fleet: r.Fleet, nodes: []uint32{r.publish("cited").Shards[0].Node}, answered: r.callOut(m).answered}
+	_, err := r.gateway.DeleteNamespace(t.Context(), &varvepb.DeleteNamespaceRequest{Name: r.ns.Name, Id: r.ns.Id})
+	must(t, err)
+	r.eventually("the namespace has stopped answering", func() bool {
+		_, err := r.settings(t.Context(), r.ns)
+		return err != nil
+	})
+	if why := reading.objections(t.Context(), m, orderPatience); len(why) > 0 {
+		t.Fatal(why)
+	}
+}
+
 func TestARemovalLeavesMostOfAStoresReadersToItsClients(t *testing.T) {
 	r := newRig(t)
 	r.wantFewReadings(func(shard *blockpb.Shard) {

@@ -153,7 +153,18 @@ func (r removal) lastFallbacks(ctx context.Context, ns *clusterpb.Namespace) (co
 			return countFunc(pack.Shards, r.ruledOut) > int(pack.Scheme.GetParity())
 		})
 		needy := r.unreadable(ctx, ns.Id, fallbacksOf(page, lost))
-		count, list.From = count+uint64(len(needy)-len(withAll.unreadable(ctx, ns.Id, needy))), answer.Held.Next
+		count, list.From = count+uint64(withAll.countNotLost(ctx, ns.Id, needy)), answer.Held.Next
 	}
 	return count, ctx.Err()
+}
+
+// countNotLost counts the packs that may still read. Silence is not absence.
+func (r removal) countNotLost(ctx context.Context, group uint64, packs []*blockpb.Pack) int {
+	present := r.present(ctx, group, packs)
+	return countFunc(packs, func(pack *blockpb.Pack) bool {
+		return int(pack.Scheme.GetParity()) >= countFunc(pack.Shards, func(shard *blockpb.Shard) bool {
+			there, known := present[block.NameOf(group, pack, shard)]
+			return known && !there
+		})
+	})
 }
