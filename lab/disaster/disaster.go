@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -31,6 +32,8 @@ const (
 // Config shapes a run.
 type Config struct {
 	Seed uint64
+	// Harsh has two operators recover at once, and a survivor that restarts do so on an old disk.
+	Harsh bool
 	// TokenHolder reaches the nodes as `varve root recover` does. Nil means the site's own transport, for nodes without a token.
 	TokenHolder http.RoundTripper
 	Log         *slog.Logger
@@ -43,6 +46,9 @@ type run struct {
 	dice   *rand.Rand
 	loads  []*load
 	counts map[string]int
+	// restarted says that a survivor has in this round. Nothing else excuses a root that waits.
+	restarted      bool
+	rootRecoveries atomic.Int64
 }
 
 // Run plays a few disasters, and returns what it counted. The site needs LeastNodes, in one zone or each in its own.
@@ -58,6 +64,7 @@ func Run(ctx context.Context, site faults.Site, config Config) (map[string]int, 
 	}
 	stop()
 	writers.Wait()
+	r.counts["recoveries of the root"] = int(r.rootRecoveries.Load())
 	for _, l := range r.loads {
 		if err == nil {
 			err = r.judge(ctx, l)

@@ -61,11 +61,17 @@ func accountOf(ctx context.Context, reader *client.Client, name string) (a accou
 		}
 	}
 	audit, err := reader.Audit(ctx, name)
-	ofLostFiles := regexp.MustCompile("has not been rebuilt yet$|is absent$|its disk [0-9]+ has been replaced$").MatchString
-	if err == nil && !audit.Clean && (len(a.lost) == 0 || len(slices.DeleteFunc(slices.Clone(audit.Faults), ofLostFiles)) > 0) {
-		err = fmt.Errorf("the audit finds %v", audit.Faults)
+	if err == nil && !audit.Clean && !explains(uint64(len(a.lost)), audit) {
+		err = fmt.Errorf("beside %d lost files, the audit finds %d faults: %v", len(a.lost), audit.FaultCount, audit.Faults)
 	}
 	return a, err
+}
+
+// explains reports whether some lost files account for all that an audit finds. Each has one pack, which is a fault, as is each copy of that.
+func explains(lostFiles uint64, audit client.Audit) bool {
+	ofALoss := regexp.MustCompile("has not been rebuilt yet$|is absent$|its disk [0-9]+ has been replaced$")
+	return audit.MissingShards <= copies*lostFiles && audit.FaultCount <= (1+copies)*lostFiles &&
+		!slices.ContainsFunc(audit.Faults, func(fault string) bool { return !ofALoss.MatchString(fault) })
 }
 
 func (a account) gapOf(version uint64) *client.Recovery {

@@ -76,11 +76,23 @@ func (r *run) round(ctx context.Context) error {
 		time.Sleep(r.upTo(r.DownAfter + r.ReplaceAfter/2))
 		err = errors.Join(err, r.part(survivors, rig.Link{}))
 	}
-	err = errors.Join(err, fate.strike(victims))
-	if time.Sleep(r.upTo(2 * r.DownAfter)); r.dice.IntN(3) == 0 {
-		err = errors.Join(err, each(survivors, r.crash, r.site.Start))
+	restart := []func(string) error{r.crash, r.site.Start}
+	if r.Harsh { // The survivor's watchers may not be able to tell so recent an image.
+		err = errors.Join(err, each(survivors, r.site.Image))
+		restart = slices.Insert(restart, 1, r.site.Restore)
+		time.Sleep(r.upTo(time.Second / 2))
 	}
-	if err = cmp.Or(err, r.recoverAll(ctx, victims, survivors)); err != nil && r.rootWaits(ctx, victims) {
+	err = errors.Join(err, fate.strike(victims))
+	if !r.Harsh {
+		time.Sleep(r.upTo(2 * r.DownAfter))
+	}
+	if r.restarted = r.dice.IntN(3) == 0; r.restarted {
+		err = errors.Join(err, each(survivors, restart...))
+	}
+	if err != nil {
+		return err
+	}
+	if err = r.recoverAll(ctx, victims, survivors); err != nil && r.restarted && group != rootName && r.rootWaits(ctx, victims) {
 		// It has its majority, so no recovery is due. The guide has the operator start the others, be it on empty disks.
 		r.counts["waits of the root"]++
 		return cmp.Or(fate.undo(victims), r.recoverAll(ctx, nil, survivors), r.awaitWhole(ctx))
@@ -126,21 +138,42 @@ func (r *run) aim(ctx context.Context, group string) (victims, survivors []strin
 func (r *run) recoverAll(ctx context.Context, victims, survivors []string) error {
 	crashed := make(chan error, 1)
 	if after, node := r.upTo(12*time.Second), survivors[r.dice.IntN(len(survivors))]; r.dice.IntN(3) == 0 {
+		r.restarted = true
 		time.AfterFunc(after, func() { crashed <- each([]string{node}, r.crash, r.site.Start) })
 	} else {
 		crashed <- nil
 	}
 	operator := r.client(r.nodesBut(victims...))
 	err := r.await(ctx, "the groups are not recovered", func() error {
-		err := r.recoverRoot(ctx, operator, victims)
-		for _, l := range r.loads {
-			if err == nil {
-				err = r.recoverNamespace(ctx, operator, l.namespace)
-			}
+		if !r.Harsh {
+			return r.recoverEach(ctx, operator, victims)
+		}
+		rival := make(chan error)
+		time.AfterFunc(r.upTo(time.Second>>r.dice.IntN(10)), func() { rival <- r.recoverEach(ctx, r.client(r.nodesBut(victims...)), victims) })
+		err := errors.Join(r.recoverEach(ctx, operator, victims), <-rival)
+		if client.Code(err) == client.Damaged && len(crashed) > 0 {
+			r.counts["old disks taken back"]++
+			return errors.Join(err, each(survivors, r.crash, r.removeLedger, r.site.Start))
 		}
 		return err
 	})
 	return cmp.Or(err, <-crashed)
+}
+
+// removeLedger is the guide's step for a survivor whose disk is known to be old.
+func (r *run) removeLedger(node string) error {
+	files, dir := r.site.Files(node)
+	return files.RemoveAll(files.PathJoin(dir, "ledger"))
+}
+
+func (r *run) recoverEach(ctx context.Context, operator *client.Client, victims []string) error {
+	err := r.recoverRoot(ctx, operator, victims)
+	for _, l := range r.loads {
+		if err == nil {
+			err = r.recoverNamespace(ctx, operator, l.namespace)
+		}
+	}
+	return err
 }
 
 // recoverRoot takes a conflict for an answer, as recoverNamespace does: a majority that waits under rule 8 goes on when the rest return.
@@ -150,7 +183,7 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	}
 	recovered, err := operator.RecoverRoot(ctx, client.RecoverRootOptions{})
 	if r.Log.Info("root recover", "result", fmt.Sprintf("%+v", recovered), "error", err); err == nil {
-		r.counts["recoveries of the root"]++
+		r.rootRecoveries.Add(1)
 	}
 	return unlessConflict(err)
 }

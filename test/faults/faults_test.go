@@ -31,6 +31,7 @@ func TestOnRealProcesses(t *testing.T) {
 		"a node that ends unasked fails the run": unaskedEnd,
 		"a wait that does not end fails the run": endlessWait,
 		"lost majorities are recovered":          lostMajorities,
+		"two operators recover at once":          rivalRecoveries,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -60,7 +60,8 @@ func (s *Salvage) checkLost(ctx context.Context, m *cluster.Map, ns *clusterpb.N
 		return errs.New(errs.Unavailable, "there is no answer from %v, which other nodes may still hear; a recovery does without only those that are marked down", unmarked)
 	}
 	if len(found.where(survives)) == 0 {
-		return errs.New(errs.Damaged, "no node that answers has a replica of %[1]s; bring one back, with its disk. If all are gone for good, "+
+		return errs.New(errs.Damaged, "no node that answers has a replica of %[1]s; bring one back, with its disk. "+
+			"If its node says that the disk is old, start it without the file `ledger`. If all are gone for good, "+
 			"remove their nodes with `varve node rm --force`, and then the namespace with `varve ns rm %[1]s --yes`", ns.Name)
 	}
 	return nil
