@@ -2,6 +2,7 @@ package mutants
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -16,6 +17,8 @@ const consensusFolder = "internal/metadata/consensus/"
 type clause struct {
 	mutant
 	test string
+	// testFolder is set if the test is in another package.
+	testFolder string
 }
 
 type stagedClause struct {
@@ -24,14 +27,14 @@ type stagedClause struct {
 }
 
 func without(name, test, file, find, with string) clause {
-	return clause{mutant{name: name, edits: []edit{{consensusFolder + file, find, with}}}, test}
+	return clause{mutant: mutant{name: name, edits: []edit{{consensusFolder + file, find, with}}}, test: test}
 }
 
 func clauses() []clause {
 	return slices.Concat(notaryClauses(), eraClauses(), lapseClauses(), storeClauses())
 }
 
-func (c clause) folder() string { return "./" + filepath.Dir(c.edits[0].file) }
+func (c clause) folder() string { return "./" + cmp.Or(c.testFolder, filepath.Dir(c.edits[0].file)) }
 
 // notaryClauses are those of going on without a silent voter (rule 8).
 func notaryClauses() []clause {
@@ -92,5 +95,5 @@ func (c clause) caught(ctx context.Context, dir string) (bool, error) {
 // storeClauses are those of a store's start. A simulated store seldom has a checkpoint.
 func storeClauses() []clause {
 	skip := edit{"internal/storage/store/replay.go", "return c.older, true", "return c.older, false"}
-	return []clause{{mutant{name: "start-skips-the-older-tail", edits: []edit{skip}}, "TestPowerLossKeepsWhatBothEndsOfTheLogHaveTakenSinceAnyCheckpoint"}}
+	return []clause{{mutant: mutant{name: "start-skips-the-older-tail", edits: []edit{skip}}, test: "TestPowerLossKeepsWhatBothEndsOfTheLogHaveTakenSinceAnyCheckpoint"}}
 }

@@ -1,7 +1,14 @@
 package mutants
 
 func inFile(name, test, file, find, with string) clause {
-	return clause{mutant{name: name, edits: []edit{{"internal/" + file, find, with}}}, test}
+	return clause{mutant: mutant{name: name, edits: []edit{{"internal/" + file, find, with}}}, test: test}
+}
+
+// inCluster is inFile for a rule that only whole nodes can show.
+func inCluster(name, test, file, find, with string) clause {
+	c := inFile(name, test, file, find, with)
+	c.testFolder = "internal/node"
+	return c
 }
 
 // eraClauses are those of recovering a group whose majority is gone (rule 11).
@@ -13,9 +20,9 @@ func eraClauses() []clause {
 			"metadata/consensus/refound_notaries.go", " && noted.term <= remains.LastTerm", ""),
 		inFile("trust-a-survivors-disk", "TestASurvivorOnAnOldDiskDoesNotSayThatNothingIsLost",
 			"metadata/consensus/refound_notaries.go", " || h.replica(group).unsettled.Load()", ""),
-		inFile("recover-with-nobody-outside", "TestTwoNodesThatAreEachAloneDoNotBothRecoverTheRoot",
+		inCluster("recover-with-nobody-outside", "TestTwoNodesThatAreEachAloneDoNotBothRecoverTheRoot",
 			"fleet/salvage/root.go", "found, r.Force)", "found, r.Force || len(found) == len(newest.Map().Root()))"),
-		inFile("trust-a-survivor-of-an-earlier-era", "TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost",
+		inCluster("trust-a-survivor-of-an-earlier-era", "TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost",
 			"metadata/host/eras.go", "OnlyCommitted: outlived", "OnlyCommitted: outlived && false"),
 		inFile("obey-an-ended-era", "TestAStoreErasesNothingOnTheWordOfAnEraThatHasEnded",
 			"upkeep/collect/fence.go", "c.fence.eras[name.Namespace] > orderedIn", "false"),
