@@ -34,4 +34,6 @@ Flushes come every 16 MiB and rest 2 ms after each 128 KiB, since the three repl
 ## Checks
 
 Random changes, scans, old views, imports, erasures and power cuts are compared with a plain map, with as little as 32 KiB of memory. Two simulated runs in three have 256 KiB or 2 MiB.
+A test of damage failed about one time in fifty: a commit during a flush leaves a tiny file of the log, and damage to that cost the node all its replicas. A file with one group's changes now costs only that group.
+One with several groups' still costs all, though memory has every change in it; writing those back instead is not built.
 The mutants are `miss-evicted-rows` and `redo-forgets-deletions`.

@@ -254,7 +254,13 @@ func (db *DB) Erase(group uint64) error {
 		if db.disk.full() {
 			_ = db.disk.Remove(db.disk.ballast) // The redo log may need room for a note.
 		}
-		return db.writer.alone(empty.replace)
+		return db.writer.alone(func() error {
+			err := empty.replace()
+			if err == nil {
+				db.writer.emptyRedo() // The file may be one of those.
+			}
+			return err
+		})
 	}
 	db.groupOf(group).erase()
 	// The space returns only after a write-back, which a node that has given its replicas away might never need.

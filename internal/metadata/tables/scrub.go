@@ -73,6 +73,10 @@ func (d *disk) report(path string, first, last []byte, err error) {
 }
 
 func soleGroup(first, last []byte) uint64 {
+	const group, number = redoPrefixBytes + 4, redoKeyBytes - 4
+	if isRedoKey(first) && len(first) == redoKeyBytes && len(last) == redoKeyBytes && slices.Equal(first[:number], last[:number]) {
+		return binary.BigEndian.Uint64(first[group:])
+	}
 	if len(first) < prefixBytes || len(last) < prefixBytes || isRedoKey(last) || !slices.Equal(first[:prefixBytes], last[:prefixBytes]) {
 		return 0
 	}

@@ -197,6 +197,14 @@ func (w *writer) keepSaving() bool {
 	}
 }
 
+// emptyRedo writes every change back now, or failing that, with the next flush. It needs the token.
+func (w *writer) emptyRedo() {
+	if len(w.flushes) > 0 && w.save(w.endGeneration()) != nil {
+		w.wantsAll.Store(true)
+		w.want()
+	}
+}
+
 // dueForWriteBack returns the last generation whose changes Pebble's rows should have after this flush.
 func (w *writer) dueForWriteBack(all bool) generation {
 	redoBytes := w.unsavedBytes.Load()
