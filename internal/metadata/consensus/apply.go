@@ -228,7 +228,9 @@ func (r *replica) finishBatch(o *outcome) {
 	if r.leads() && (len(o.changes) > 0 || o.named || r.seen.Term != term) {
 		r.host.config.Directory.Leads(r.group)
 	}
-	r.deliver(o.responses)
+	if r.deliver(o.responses); len(o.responses) > 0 {
+		r.settled.Store(o.rows.Index)
+	}
 	r.noteSums(o)
 	r.settle(o.entries, o.results)
 	r.weighEarly()

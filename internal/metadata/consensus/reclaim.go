@@ -87,7 +87,7 @@ func (h *Host) reclaimDownTo(keepBytes, carryBytes int64) (total raftlog.Carried
 	marks := make(map[uint64]raftlog.Mark, len(replicas))
 	// What is applied before the flush is durable after it. Pebble's own log is off, so nothing else is.
 	for _, r := range replicas {
-		marks[r.group] = raftlog.Mark{Replica: uint64(r.id), Flushed: r.applied.Load()}
+		marks[r.group] = raftlog.Mark{Replica: uint64(r.id), Flushed: r.settled.Load()}
 	}
 	h.unflushedWork.Store(0)
 	if err := h.db.Flush(h.ctx); err != nil {

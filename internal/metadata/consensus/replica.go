@@ -36,6 +36,7 @@ type replica struct {
 	// For any goroutine.
 	reason   atomic.Pointer[error] // why it has stopped
 	applied  atomic.Uint64
+	settled  atomic.Uint64 // Raft has heard that the entries up to this one are applied, and reads the others when it campaigns
 	wanted   atomic.Uint64 // a follower that is catching up needs the entries after this one
 	fed      atomic.Uint64
 	headway  headway
@@ -108,6 +109,7 @@ func (r *replica) load(campaign bool) error {
 		return err
 	}
 	r.applied.Store(applied.Index)
+	r.settled.Store(applied.Index)
 	if r.id.Peer() != h.config.Net.Self() {
 		return errors.New("it belongs to another node or incarnation")
 	}
