@@ -46,6 +46,8 @@ type run struct {
 	dice   *rand.Rand
 	loads  []*load
 	counts map[string]int
+	// entries are the namespaces as this round found them.
+	entries []client.NamespaceEntry
 	// restarted says that a survivor has in this round. Nothing else excuses a root that waits.
 	restarted      bool
 	rootRecoveries atomic.Int64

@@ -77,7 +77,7 @@ func (r *run) round(ctx context.Context) error {
 		err = errors.Join(err, r.part(survivors, rig.Link{}))
 	}
 	restart := []func(string) error{r.crash, r.site.Start}
-	if r.Harsh { // The survivor's watchers may not be able to tell so recent an image.
+	if r.Harsh && (fate.name != "wiped" || !r.hidesALoss(victims, survivors)) { // The survivor's watchers may not be able to tell so recent an image.
 		err = errors.Join(err, each(survivors, r.site.Image))
 		restart = slices.Insert(restart, 1, r.site.Restore)
 		time.Sleep(r.upTo(time.Second / 2))
@@ -104,6 +104,17 @@ func (r *run) round(ctx context.Context) error {
 	return cmp.Or(fate.undo(victims), r.awaitWhole(ctx))
 }
 
+// hidesALoss reports whether a namespace that needs no recovery would have an old disk beside an emptied one.
+// No rule can tell that from one emptied disk (docs/limits.md).
+func (r *run) hidesALoss(emptied, old []string) bool {
+	return slices.ContainsFunc(r.entries, func(e client.NamespaceEntry) bool {
+		among := func(nodes []string) int {
+			return len(slices.DeleteFunc(slices.Clone(e.Replicas), func(node string) bool { return !slices.Contains(nodes, node) }))
+		}
+		return among(old) > 0 && among(emptied) > 0 && 2*among(emptied) < len(e.Replicas)
+	})
+}
+
 func (r *run) rootWaits(ctx context.Context, victims []string) bool {
 	status, err := r.client(r.nodesBut(victims...)).Status(ctx)
 	r.Log.Info("status", "problems", status.Problems, "error", err)
@@ -120,6 +131,7 @@ func (r *run) aim(ctx context.Context, group string) (victims, survivors []strin
 	if err = cmp.Or(err, listErr); err != nil {
 		return nil, nil, err
 	}
+	r.entries = entries
 	voters := status.RootReplicas
 	if i := slices.IndexFunc(entries, func(e client.NamespaceEntry) bool { return e.Name == group }); i >= 0 {
 		voters = slices.Clone(entries[i].Replicas)
