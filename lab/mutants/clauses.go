@@ -31,7 +31,7 @@ func without(name, test, file, find, with string) clause {
 }
 
 func clauses() []clause {
-	return slices.Concat(notaryClauses(), eraClauses(), lapseClauses(), storeClauses())
+	return slices.Concat(notaryClauses(), moveClauses(), sumClauses(), eraClauses(), lapseClauses(), storeClauses())
 }
 
 func (c clause) folder() string { return "./" + cmp.Or(c.testFolder, filepath.Dir(c.edits[0].file)) }
@@ -71,6 +71,26 @@ func notaryClauses() []clause {
 			"starts.go", "r.changing() || ", ""),
 		without("trust-a-leaver", "TestAVoterThatIsLeavingDoesNotAnswerForTheRest",
 			"passover.go", " && isMajority(staying)", ""),
+	}
+}
+
+// moveClauses keep a group going while it gains a voter.
+func moveClauses() []clause {
+	const file, test = "fleet/rollback/notary_moves.go", "TestNoSilentVoterOrLostZoneStopsAGroupThatGainsAFourthVoter"
+	return []clause{
+		inFile("move-beside-one-notary", test, file, "p.fiveMachines(five)", "false"),
+		inFile("promote-into-the-notaries-zone", test, file, "len(grown) <= maxVoters", "false"),
+	}
+}
+
+// sumClauses are those of confirming a result by another voter's sum. No simulated fault spoils rows under a good checksum.
+func sumClauses() []clause {
+	const file, waits = "crosscheck.go", "TestAResultWaitsForASumAndOneThatWasLostIsAskedFor"
+	return []clause{
+		without("answer-without-a-sum", waits, file, "!p.checked ||", "true ||"),
+		without("never-ask-for-a-lost-sum", waits, file, "l.ticks%askTicks != 0", "true"),
+		without("take-any-sum", "TestAResultNeedsOneVoterThatAgrees", file, "own.sum == o.sum", "true"),
+		without("take-a-copys-sum", "TestACopyOfRowsThatAreInDoubtConfirmsNothing", file, "|| dependent", "§ && false"),
 	}
 }
 

@@ -83,12 +83,13 @@ func (w *Witness) poolAfter(pool *notaryPool) *notaryPool {
 	return pool.follow(w.Maps.Map(), jammed)
 }
 
-// StillANotary reports whether a learner must not vote yet, since its group is about to name other notaries in its place.
+// StillANotary reports whether a learner must not vote yet, since its group is about to name notaries that suit it better then.
 func (w *Witness) StillANotary(status consensus.Status, learner consensus.ReplicaID) bool {
-	if !cannotSpare(status.Notaries, learner.Peer()) {
+	pool, voters := w.poolAfter(nil), append(convert(status.Voters, consensus.ReplicaID.Peer), learner.Peer())
+	if len(status.Notaries) == 0 || pool.suits(status.Notaries, voters) {
 		return false
 	}
-	_, due := w.poolAfter(nil).betterFor(status)
+	_, due := pool.betterFor(status)
 	return due
 }
 

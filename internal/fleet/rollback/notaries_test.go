@@ -127,7 +127,7 @@ func TestNoNotaryCanGoBackWithAVotersMachine(t *testing.T) {
 
 // A root stays at four when one of five meta nodes is retired. Any other group has four only while a replica moves.
 func TestFourVotersKeepTheirNotariesUnlessOneIsUnfit(t *testing.T) {
-	voters, had := nodes(1, 2, 3, 4), nodes(4, 5)
+	voters, had := nodes(1, 2, 3, 4), nodes(4, 5, 6)
 	if _, due := poolOf("abcdabcd", asItIs).betterPlain(voters, had); due {
 		t.Error("they are named anew in the middle of a move")
 	}
@@ -199,7 +199,7 @@ func TestALearnerCeasesToBeOneOfFewNotariesBeforeItVotes(t *testing.T) {
 		down      uint32
 		has, want []transport.Peer
 	}{
-		{"aaaaa", 0, nodes(4, 5), nodes(5)}, {"abcd", 3, nodes(4), nodes(1, 2, 4)},
+		{"aaaaa", 0, nodes(4, 5), nodes(1, 2, 3, 4, 5)}, {"abcd", 3, nodes(4), nodes(1, 2, 4)},
 		{"abcd", 0, nodes(4), nodes(4)}, {"abcabc", 0, nodes(4, 5, 6), nodes(4, 5, 6)},
 	} {
 		pool, ids := poolOf(c.zones, func(n *clusterpb.Node) { n.Down = n.Id == c.down }), consensus.PlainNotaries

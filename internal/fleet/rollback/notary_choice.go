@@ -46,23 +46,19 @@ func (p *notaryPool) follow(m *cluster.Map, jammed []transport.Peer) *notaryPool
 }
 
 // better returns other notaries, if those that a group has are unfit or too few. Four voters are mostly three of which one
-// is moving, so they keep what they have for as long as that is fit.
+// is moving, so they keep what they have for as long as that is fit, and suits them as well as any.
 func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
-	var key [maxVoters]transport.Peer
 	has := convert(named, consensus.ReplicaID.Peer)
 	lapsed := func(peer transport.Peer) bool {
 		return (!slices.Contains(p.fit, peer) || slices.Contains(p.jammed, peer)) && (!named.Wide() || !slices.Contains(voters, peer))
 	}
-	if len(voters) < 3 || len(voters) > len(key) || len(voters) == 4 && len(has) > 0 && !slices.ContainsFunc(has, lapsed) {
+	if len(voters) < 3 || len(voters) > maxVoters {
 		return nil, false
 	}
-	copy(key[:], voters)
-	set, known := p.chosen[key]
-	if !known {
-		set = p.choose(voters)
-		p.chosen[key] = set
+	if len(voters) == 4 && len(has) > 0 && !slices.ContainsFunc(has, lapsed) && (p.suits(named, voters) || !p.suits(p.chosenFor(voters), voters)) {
+		return nil, false
 	}
-	if set.Wide() || named.Wide() {
+	if set = p.chosenFor(voters); set.Wide() || named.Wide() {
 		return set, !slices.Equal(set, named)
 	}
 	peers := convert(set, consensus.ReplicaID.Peer)
@@ -73,32 +69,26 @@ func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (
 		p.mostInAZone(has) > p.mostInAZone(peers) || p.rootVoters(has...) > p.rootVoters(peers...)
 }
 
-// betterFor is better for a group that may have learners. It counts on none of them where a voter could not be a notary.
-func (p *notaryPool) betterFor(status consensus.Status) (set consensus.Notaries, due bool) {
-	voters, learners := convert(status.Voters, consensus.ReplicaID.Peer), convert(status.Learners, consensus.ReplicaID.Peer)
-	if set, due = p.better(voters, status.Notaries); !due {
-		set = status.Notaries
-	}
-	if !slices.ContainsFunc(learners, func(learner transport.Peer) bool { return cannotSpare(set, learner) }) {
-		return set, due
-	}
-	others := slices.DeleteFunc(p.others(voters), func(peer transport.Peer) bool { return p.onMachineOf(peer, learners) > 0 })
-	peers := p.choosePlain(voters, others)
-	if len(peers) == 0 {
-		// The learner is the only other node. If it takes the place of a voter that is down, the three that are left can pass over that one.
-		peers = slices.DeleteFunc(slices.Concat(voters, learners), func(peer transport.Peer) bool { return !p.up(peer) })
-		if len(peers) != 3 || slices.ContainsFunc(peers, func(peer transport.Peer) bool { return p.onMachineOf(peer, peers) > 1 }) {
-			return set, due
-		}
-	}
-	set = consensus.PlainNotaries(peers)
-	return set, !slices.Equal(set, status.Notaries)
+// fiveMachines reports whether these can be notaries whichever of them vote: any three can note, and any four can restart.
+func (p *notaryPool) fiveMachines(peers []transport.Peer) bool {
+	return len(peers) == 5 && p.apart(peers)
 }
 
-// cannotSpare reports whether a peer is one of so few notaries that a restart needs them all. As a voter it could then
-// pass over nobody, since its own word does not count, and nobody could pass over it.
-func cannotSpare(set consensus.Notaries, peer transport.Peer) bool {
-	return len(set) > 0 && !set.CanAnswer(peer, func(transport.Peer) bool { return true })
+// apart reports whether no two share a machine.
+func (p *notaryPool) apart(peers []transport.Peer) bool {
+	return !slices.ContainsFunc(peers, func(peer transport.Peer) bool { return p.onMachineOf(peer, peers) > 1 })
+}
+
+// chosenFor remembers what choose returns.
+func (p *notaryPool) chosenFor(voters []transport.Peer) consensus.Notaries {
+	var key [maxVoters]transport.Peer
+	copy(key[:], voters)
+	set, known := p.chosen[key]
+	if !known {
+		set = p.choose(voters)
+		p.chosen[key] = set
+	}
+	return set
 }
 
 // choose gives groups with the same voters the same notaries, so that their notes share messages and syncs.
@@ -137,7 +127,7 @@ func (p *notaryPool) chooseWide(voters, others []transport.Peer) consensus.Notar
 	oldDisks := (len(voters) - 1) / 2
 	chosen := p.addBest(voters, others, voters, len(voters)+maxWide+oldDisks-1)
 	for ; len(chosen) >= len(voters)+minWide; chosen = chosen[:len(chosen)-1] {
-		if slices.ContainsFunc(chosen, func(peer transport.Peer) bool { return p.onMachineOf(peer, chosen) > 1 }) {
+		if !p.apart(chosen) {
 			continue
 		}
 		zoned := consensus.WideNotaries(chosen, oldDisks, p.zone)
@@ -161,7 +151,7 @@ func (p *notaryPool) outlastZones(set consensus.Notaries, voters []transport.Pee
 }
 
 // choosePlain is for a small cluster. Three voters with no node beside them can have no notaries. Five can be their own, which
-// bears one old disk beside a silent voter and not two. They do that rather than depend on a single other node.
+// bears one old disk beside a silent voter and not two. They do that rather than depend on a single other node, and four join that node.
 func (p *notaryPool) choosePlain(voters, others []transport.Peer) []transport.Peer {
 	chosen := p.addBest(nil, others, voters, maxPlain)
 	// Fewer are better if only so a voter can restart beside a lost zone, or else if only so the group outlasts the loss.
@@ -170,23 +160,26 @@ func (p *notaryPool) choosePlain(voters, others []transport.Peer) []transport.Pe
 			return chosen[:n]
 		}
 	}
-	for n := len(chosen); n > 1 || n == 1 && len(voters) < 5; n-- {
+	for n := len(chosen); n > 1; n-- {
 		if p.bearZoneLoss(voters, chosen[:n]) {
 			return chosen[:n]
 		}
 	}
+	if all := slices.Concat(voters, chosen); len(voters) >= 4 && len(all) >= 5 && p.fiveMachines(all[:5]) {
+		return all[:5]
+	}
+	if len(voters) == 5 || len(chosen) == 0 {
+		return nil
+	}
+	if p.bearZoneLoss(voters, chosen[:1]) {
+		return chosen[:1]
+	}
 	return p.chooseAmongVoters(voters, chosen)
 }
 
-// chooseAmongVoters is for a group with too few nodes beside it, or with all of those in a zone that it must be able to lose.
+// chooseAmongVoters is for a group with all the nodes beside it in a zone that it must be able to lose.
 // Two voters outside that zone then join one of them. A restart can pass over the voter in that zone, and no other.
 func (p *notaryPool) chooseAmongVoters(voters, others []transport.Peer) []transport.Peer {
-	if len(voters) == 5 && !slices.ContainsFunc(voters, func(voter transport.Peer) bool { return p.onMachineOf(voter, voters) > 1 }) {
-		return voters
-	}
-	if len(voters) == 5 || len(others) == 0 {
-		return nil
-	}
 	chosen := others[:1:1]
 	for _, voter := range voters {
 		if len(chosen) < 3 && p.up(voter) && p.zone(voter) != p.zone(others[0]) && p.onMachineOf(voter, voters) == 1 {
