@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
@@ -241,12 +243,33 @@ func (h *history) recover(t *testing.T, db *DB, group uint64) {
 }
 
 func TestTablesAgreeWithAMapThroughWriteBacksAndCrashes(t *testing.T) {
+	agreeWithAMap(t, func(disktest.Op, string) error { return nil })
+}
+
+// A write-back that fails has marked its groups already, and the next may cover less than it did.
+func TestTablesAgreeWithAMapThoughFlushesRunOutOfRoomHalfWay(t *testing.T) {
+	var writes atomic.Int64
+	agreeWithAMap(t, func(op disktest.Op, path string) error {
+		if op == disktest.Write && strings.Contains(path, writeBackFolder) && writes.Add(1)%23 == 0 {
+			return disktest.Full(op, path)
+		}
+		return nil
+	})
+	t.Cleanup(func() {
+		if writes.Load() < 1000 {
+			t.Errorf("only %d writes could have failed", writes.Load())
+		}
+	})
+}
+
+func agreeWithAMap(t *testing.T, hook disktest.Hook) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			fs, random := disktest.New(), rand.New(rand.NewPCG(seed, 0))
 			groups := []*history{{states: []model{{}}}, {states: []model{{}}}}
 			for range 4 {
+				fs.SetHook(hook)
 				db := open(t, Options{FS: fs, MemoryBytes: 32 << 10 << (2 * (seed % 4)), Parts: []string{string(modelKey(100)), string(modelKey(101)), string(modelKey(400))}})
 				for group, h := range groups {
 					h.recover(t, db, uint64(group))
