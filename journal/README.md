@@ -94,6 +94,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [93](93-the-level.md) What an entry does goes by a level
 - [94](94-the-model-tests-what-ships.md) The model tests what ships
 - [95](95-what-is-left-of-older-formats.md) What is left of formats 2.10 and 3.10
+- [96](96-notaries.md) Notaries: going on without a silent voter
 - [99](99-the-s3-door-and-what-has-gone.md) The S3 door, and what has gone
 - [100](100-what-each-sdk-sends.md) What each SDK sends
 - [101](101-an-idempotency-key-and-s3s-headers.md) An idempotency key and S3's headers
@@ -113,6 +114,45 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [116](116-a-lone-voter-serves-nobody.md) A lone voter that has restarted serves nobody, unless it is set never to grow
 - [117](117-a-tables-footer.md) A table's footer is compared with what it must be
 - [118](118-the-consoles-comparisons.md) The console's comparisons
+- [119](119-the-generator-and-the-client.md) What the generator and the Go client cost
+- [120](120-a-door-with-few-allocations.md) A door with few allocations
+- [121](121-a-home-for-the-commit.md) A home for the commit
+- [122](122-the-clients-fixes-tried-by-another.md) The clients' fixes, tried by another
+- [123](123-where-notaries-may-lie.md) Where notaries may lie
+- [124](124-testing-the-doors-and-the-machines.md) Testing the fixes to the S3 door and the state machines
+- [125](125-machines-that-stay-dead.md) The promise check leaves machines dead, and `node rm` takes several
+- [126](126-what-the-documents-once-said.md) The list of promises loses its diary, and its changed rows are audited
+- [127](127-the-tests-that-notaries-changed.md) The tests that notaries changed
+- [130](130-applying-without-allocating.md) Applying a commit without allocating
+- [131](131-one-question-for-a-copy.md) One question for a small copy, and none for full blocks
+- [132](132-a-beat-that-follows-the-load.md) A beat that follows the load
+- [136](136-rows-in-trees.md) A tree in memory for each table
+- [137](137-a-redo-log-for-young-rows.md) A redo log, so that young rows never reach Pebble
+- [138](138-what-a-store-pays-for.md) Recent rows in memory, and two ends to a store's log
+- [142](142-the-links-beat.md) One write for each link and beat
+- [143](143-followers-push-their-sums.md) Followers push the sums of their results
+- [144](144-a-cheaper-beat-of-raft.md) A cheaper beat of Raft
+- [145](145-writing-without-a-hand-off.md) Writing to a link without a hand-off
+- [146](146-a-follower-that-applies-late.md) A follower that applies late
+- [147](147-light-load-on-fewer-homes.md) Light load on fewer homes, and admission at the leader
+- [148](148-jobs-behind-a-backlog.md) Jobs keep to their namespaces behind a backlog
+- [149](149-overload.md) What lowered the rate under overload
+- [150](150-a-slow-gateway.md) Leaving a slow gateway
+- [152](152-re-coding-by-the-pack.md) Re-coding by the pack, and previous copies without a scan
+- [153](153-pacing-re-coding.md) Pacing re-coding
+- [154](154-what-a-copy-reads.md) What a copy has the stores read, and what its refs mean
+- [158](158-checking-a-read-with-one-follower.md) Checking a read with one follower
+- [159](159-sharing-a-query.md) Reads that wait together share a query
+- [160](160-a-cache-that-always-asks.md) A cache that always asks
+- [161](161-small-files-in-batches.md) Small files come back in batches
+- [162](162-a-copied-part-shares-its-blocks.md) A copied part shares its source's blocks
+- [163](163-every-operation-through-every-interface.md) Every operation through every interface
+- [164](164-wide-sets-of-notaries.md) Wide sets of notaries, and a clock that stops
+- [165](165-what-notaries-left-failing.md) What the notaries left failing
+- [166](166-routine-restarts.md) A restart reads next to nothing
+- [170](170-eras.md) A namespace goes on from one survivor
+- [171](171-a-root-from-the-maps.md) A root from the nodes' maps
+- [172](172-the-hour.md) A node that is cut off trusts itself for an hour
 
 ## Bugs
 
