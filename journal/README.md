@@ -129,6 +129,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [136](136-rows-in-trees.md) A tree in memory for each table
 - [137](137-a-redo-log-for-young-rows.md) A redo log, so that young rows never reach Pebble
 - [138](138-what-a-store-pays-for.md) Recent rows in memory, and two ends to a store's log
+- [139](139-a-log-trimmed-ahead-of-raft.md) A log that was trimmed ahead of Raft
 - [142](142-the-links-beat.md) One write for each link and beat
 - [143](143-followers-push-their-sums.md) Followers push the sums of their results
 - [144](144-a-cheaper-beat-of-raft.md) A cheaper beat of Raft
@@ -153,6 +154,8 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [170](170-eras.md) A namespace goes on from one survivor
 - [171](171-a-root-from-the-maps.md) A root from the nodes' maps
 - [172](172-the-hour.md) A node that is cut off trusts itself for an hour
+- [178](178-batches-over-slow-links.md) Batches over slow links
+- [180](180-a-survivor-that-may-be-old.md) A survivor that may be old
 
 ## Bugs
 
