@@ -56,14 +56,15 @@ func (s *spares) add(path string) {
 	signal(s.ready)
 }
 
+// take asks for another only if it finds one. With none, spareLoop is at work already, and must keep its pause on a full disk.
 func (s *spares) take() (path string, ok bool) {
-	defer signal(s.wanted)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.paths) == 0 {
 		return "", false
 	}
 	path, s.paths = s.paths[0], s.paths[1:]
+	signal(s.wanted)
 	return path, true
 }
 
