@@ -51,11 +51,11 @@ class LossFault(RareFault):
 
     @fault
     def rot_then_copy(self):
-        """Every copy of a file rots unseen, and each kind of request then names it anew. It may lie behind 64 MiB of sound ones."""
+        """Every copy of a file rots unseen, and each kind of request then names it anew. In a large folder it lies first, or last if it replaces a branch's own write."""
         client, told = self.scratch(CommandJob, protection="replicated"), []
         self.store(client, "ballast/a", content(f"{self.rng.random()}:{64 * MIB}"))
-        for how in ("cp", "mv", "rollback", "txn", "put", "cp -r", "mv -r"):
-            data, path = content(f"{self.rng.random()}:{100 * KIB}"), f"ballast/z{len(told)}" if "-r" in how else f"{how}/f"
+        for how in ("cp", "mv", "rollback", "txn", "put", "branch -r", "cp -r", "mv -r"):
+            data, path = content(f"{self.rng.random()}:{100 * KIB}"), f"ballast/{'z' if 'branch' in how else 0}{len(told)}" if "-r" in how else f"{how}/f"
             version, base, to = self.store(client, path, data), f"varve://{client.ns}", f"to{len(told)}/f"
             holders = self.holders(client, path)
             if how == "rollback":
@@ -69,11 +69,15 @@ class LossFault(RareFault):
                 order = {"rollback": ["rollback", f"{base}@v{version}/{how}/"], "txn": how == "txn" and ["txn", "commit", txn], "put": ["put", file, f"{base}/{to}"]}
                 if "-r" in how:
                     order[how], to = [*how.split(), f"{base}/ballast/", f"{base}/to{len(told)}/"], f"to{len(told)}/{path[8:]}"
+                if "branch" in how:
+                    file.write_bytes(b"sound")
+                    assert [client.varve(*step)[0]["code"] for step in (["branch", "create", base, "work"], ["put", file, f"{base}@work/{to}"])] == ["ok"] * 2
+                    order[how] = ["cp", "-r", f"{base}/ballast/", f"{base}@work/to{len(told)}/"]
                 call, _ = client.varve(*order.get(how) or [how, f"{base}/{path}", f"{base}/{to}"])
             client.expect("P21", "a copy of lost bytes is refused as damaged", call, "ok", "damaged")
             if call["code"] == "ok":
-                what = "a commit names no bytes that have rotted" + ", behind 64 MiB of sound ones" * ("-r" in how)
-                self.run.observe("P3", what, self.fetch(client, path if how == "rollback" else to, data), ["ok"], how)
+                what = "a commit names no bytes that have rotted" + ", in a large folder" * ("-r" in how)
+                self.run.observe("P3", what, self.fetch(client, path if how == "rollback" else to, data, "work" * ("branch" in how)), ["ok"], how)
             elif how == "txn":
                 client.varve("txn", "abort", txn)
             self.store(client, f"healed{len(told)}", data)
