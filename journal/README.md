@@ -156,6 +156,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [172](172-the-hour.md) A node that is cut off trusts itself for an hour
 - [178](178-batches-over-slow-links.md) Batches over slow links
 - [180](180-a-survivor-that-may-be-old.md) A survivor that may be old
+- [184](184-the-figures-on-32-cores.md) The figures on 32 cores
 
 ## Bugs
 
