@@ -93,7 +93,7 @@ class RareFault(Fault):
         slow, delay = self.rng.choice([self.followers, self.group, [self.leader]]), self.rng.choice([.4, 1.7, 1.7, 2.5])
         with syncs(slow, f"delay_exit={int(delay * 1e6)}"):
             time.sleep(3)
-            self.run.carry_on("P36", self.rng.sample(self.net.rest(slow), 3), [self.ns])
+            self.run.carry_on("P36", self.rng.sample(self.net.rest(slow), 3), [self.ns], sync_delay=delay)
         return f"of {delay} s on {slow}"
 
     @fault

@@ -27,6 +27,7 @@ from wire import NO_ANSWER, now
 MAX_LOG, GO_ON_WITHIN = 16 * MIB, 30
 PARTS = "writes reads pins layouts lives sightings revoked faults outages probes emptied observed ends stalls operator harness".split()
 KEEP_ON_TIMES, KEEP_ON_WITHIN = 10, 20
+SYNCS_WAITED_FOR = 4  # by a commit: the stores' and the log's, each behind one that has begun
 
 
 class Run:
@@ -178,14 +179,15 @@ class Run:
         self.rec["probes"].append({"promise": promise, "ns": ns, "node": node.name, "t0": t0, "t1": now(), "ok": ok, "last": last})
         return ok
 
-    def carry_on(self, promise, gateways, spaces=BUSY, read=True):
+    def carry_on(self, promise, gateways, spaces=BUSY, read=True, sync_delay=0):
         """Each gateway must take new bytes for each namespace, and give a fresh answer. Once is not going on, so it must then keep doing so."""
         def succeeds(client):
             write = client.plan(["put", "d/b", f"{client.rng.getrandbits(48):x}:3000"])
             return client.attempt(write)["code"] == "ok" and (client.get("", "d/b") if read else client.list())["code"] in ("ok", "not_found")
 
         def goes_on(node, ns):
-            return self.probe(promise, node, ns, succeeds) and self.probe(promise, node, ns, succeeds, KEEP_ON_WITHIN, KEEP_ON_TIMES)
+            within = KEEP_ON_WITHIN + KEEP_ON_TIMES * SYNCS_WAITED_FOR * sync_delay
+            return self.probe(promise, node, ns, succeeds) and self.probe(promise, node, ns, succeeds, within, KEEP_ON_TIMES)
         together(*[functools.partial(goes_on, node, ns) for node in gateways for ns in spaces])
 
     def mend(self):
