@@ -20,4 +20,14 @@ A node takes a map of a later era only whole, since its own may have records tha
 
 `model/root_era.pml` holds in 3,624,008 states, and breaks without each of its 7 clauses. On 12 real nodes the command takes 4.7 s. Twelve simulated runs recovered the root 11 times, with old voters that were wiped, down or only paused.
 
+## A replica that was dropped all the same
+
+Under the race detector `TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost` failed about once in 12 runs: a node had erased the namespace's last replica.
+It came back from a cut, and first heard the lost root's last map, from nodes that had just restarted. There the namespace had three voters, so its retired replica was of no use.
+It asked the root to second that, but only whether the replica had left. The new root said yes, although it had yet to hear from the namespace.
+
+Now the root must also second that no retired replica is needed. With a pause of 150 ms before the question, the old rule erased the replica in 1 run of 12, and the new one in none of 18.
+The first fix changed `isUnwanted`, which also makes such a replica refuse reads; dropping now has a check of its own.
+Two voters of the lost root that have not heard of the new one can still second the drop, as they could have before the loss.
+
 **Left.** A cluster of fewer than nine nodes asks for no such deposit, so its last changes can be lost with the root. The report names the nodes that alone could have known.

@@ -109,8 +109,13 @@ func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T)
 		return s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return !slices.Contains(slices.Concat(some...), p) })]
 	}
 	recoverAt := func(via *process) (recovery *client.Recovery) {
+		var last string
 		s.await("the namespace is recovered", func() bool {
 			recovered, err := s.client(via).RecoverNamespace(t.Context(), "tiles")
+			if err != nil && err.Error() != last {
+				last = err.Error()
+				t.Logf("the recovery at %s gives: %s", via.Name, last)
+			}
 			recovery = recovered.Recovery
 			return err == nil
 		})

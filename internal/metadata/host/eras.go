@@ -39,7 +39,11 @@ func (s *Server) followEra(ctx context.Context, m *cluster.Map, group uint64) (k
 	if heir := m.Heir(group); heir.Peer() == s.net.Self() {
 		return true, s.refoundNamespace(ctx, group, heir)
 	}
-	return m.ReplicaSet(group).GetUnconfirmed() || len(m.Leaders(group)) < 2, nil
+	return needsRetired(m, group), nil
+}
+
+func needsRetired(m *cluster.Map, group uint64) bool {
+	return m.ReplicaSet(group).GetUnconfirmed() || len(m.Leaders(group)) < 2
 }
 
 // refoundNamespace asks the root first. This disk and its map may be an image from before the heir was made, and that may have served since.

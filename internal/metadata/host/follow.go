@@ -90,11 +90,17 @@ func (s *Server) dropIfSeconded(ctx context.Context, group uint64) error {
 	status, hosted := s.host.Status(group)
 	r := s.replica(group)
 	sealed := r != nil && r.now().SealIndex != 0 && route.IsDeleted(s.maps.Map(), group)
-	unwanted := func(m *cluster.Map) bool { return isUnwanted(m, group, status.Self) }
+	unwanted := func(m *cluster.Map) bool { return mayDrop(m, group, status.Self) }
 	if hosted && !sealed && !route.NewClient(s.net, s.maps).RootSeconds(ctx, group, unwanted) {
 		return fmt.Errorf("the map has no use for the replica of group %x, which is kept until two of the root's replicas say so", group)
 	}
 	return s.drop(group)
+}
+
+// mayDrop spares what a namespace may yet be recovered from. The node's own map may be a lost root's, and show voters that are gone.
+func mayDrop(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
+	spared := group != cluster.RootGroup && !route.IsDeleted(m, group) && m.Retired(group, id) && needsRetired(m, group)
+	return isUnwanted(m, group, id) && !spared
 }
 
 func isUnwanted(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
