@@ -15,7 +15,7 @@ It now puts the rot first in such a folder, and last where the copy replaces a b
 **P38, seed 18010.** After `starve`, one probe made nine commits in 20 s, where ten are due. Each succeeded, and plain reads took a second too, so the crowd is the likely cause. The limit stays.
 
 **P36, seeds 18015 and 18031.** With syncs delayed by 0.4 s, three probes made nine of ten. With 1.7 s, most commits took 6.7 s, which is four syncs: the stores' and the log's, each behind one that had begun.
-Even at two syncs, ten commits in turn need 34 s, so no system could meet the new pace there. The probe now gets four delays for each commit on top of its 20 s.
+Even at two syncs, ten commits in turn need 34 s, so no system could meet the new pace there. The probe now gets four delays for each commit on top of its 20 s. The first fault of seed 18031 then passed.
 Once, three gateways were each told `unavailable` after 8.1 s while four followers of five were slow. That was not explained.
 
 `full_batches` reached only 4,145 commits a second, so batches were less full than at the main job's rate.
