@@ -5,7 +5,7 @@ These have all the data and every default: twelve new nodes and the generator on
 
 ## Every run
 
-In the order in which they ran, for 20 s and in memory unless the row says otherwise. No report shows a wrong answer, a failed operation or an election.
+In the order in which they ran, for 20 s and in memory unless the row says otherwise. No report shows a wrong answer or an election. The last six are from a second such machine.
 The p99 is of `small` or `hot`. Costs are the servers', for a commit. "Holds" is the generator's verdict, which judges publishes and upkeep only.
 
 | build | run | commits/s | p50; p99, ms | p99 of reads, copies, deletes | overdue, s | holds | µs | messages | allocations | generator, µs |
@@ -18,6 +18,12 @@ The p99 is of `small` or `hot`. Costs are the servers', for a commit. "Holds" is
 | f68191e | hot 2, `--rest 10s` | 21,287 | 14; 27 | | 1.9 | yes | 449 | 0.81 | | |
 | e70f86ef | publish 2.4 | 23,454 | 23; 39 | 31, 60, 34 | 5.7 | no | 827 | 1.72 | 273 | 171 |
 | e70f86ef | publish 1.45, on the disk | 13,863 | 627; 4,022 | 32, 3,721, 3,627 | 14.3 | no | 1,069 | 2.39 | 333 | 217 |
+| e70f86ef | publish 2 | 19,589 | 22; 46 | 35, 69, 41 | 1.0 | yes | 977 | 1.92 | 284 | 197 |
+| e70f86ef | hot 4 | 41,944 | 18; 31 | | 0.6 | yes | 346 | 0.54 | 48 | 125 |
+| e70f86ef | publish 2 | 19,622 | 20; 32 | 26, 49.9, 30 | 5.6 | no | 917 | 2.04 | 295 | 186 |
+| e70f86ef | publish 2 | 19,626 | 19; 31 | 25, 48, 29 | 4.8 | yes | 916 | 2.03 | 294 | 187 |
+| e70f86ef | hot 4 | 41,974 | 17; 35 | | 0.9 | yes | 337 | 0.55 | 47 | 122 |
+| e70f86ef | publish 1, on the disk | 9,779 | 21; 1,871 | 27, 1,535, 1,057 | 13.5 | no | 1,356 | 3.47 | 396 | 238 |
 
 Earlier that day f68191e ran publish 1.2 three times without `--rest`, and the re-coding of the preload stalled it: 11,428, 11,682 and 11,781 a second; p99 7,750, 3,838 and 2,810 ms; 2,384, 2,179 and 2,007 µs; 6.0 to 6.2 messages.
 
@@ -25,6 +31,10 @@ Earlier that day f68191e ran publish 1.2 three times without `--rest`, and the r
 So the tail across a write-back is still unknown, and so is how that memory divides between files and processes. After 20 s the files took 18 GiB, and the largest node 1.0.
 
 **Load 2.4 was a wrong guess.** Load 3 had held for 10 s with a fifth of the data. With all of it, upkeep and copies miss before publishes do.
+Upkeep ended about 5 s behind in four runs of five, at loads 2 and 2.4 alike, so the load may not be the cause. The preload's backlog is a guess; no run with `--rest` has tested it.
+
+**Both runs on the disk stalled**, while their reads stayed quick. [Journal 138](138-what-a-store-pays-for.md) has a run that held 14,000, and the release has held 9,700.
+The disk was not watched and the release was not run on it, so these runs do not tell a regression from a slow disk or the preload's backlog.
 
 ## A trial that gained nothing
 
