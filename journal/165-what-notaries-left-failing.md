@@ -34,3 +34,9 @@ Each now also takes notaries from the group, so the wait is real. Their assertio
 ## A test that lost its own race
 
 `TestAPausedVoterConfirmsNoRead…` hung about once in a hundred runs. In those the leader had heard of the copy before any voter answered, and had rightly refused the read. The test now ends then too, with the same assertion.
+
+## A test that jammed one notary twice
+
+`TestOkToStopCountsNoNotaryWhoseDiskTakesNoWrites` failed about one run in six under the race detector on crowded cores. The first guess was that the leader had replaced the first jammed notary by two voters,
+so that the third could rightly stop. Allowing for that alone left 8 failures in 48. Printing what `ok-to-stop` saw showed one jammed node, and not two: the test took its two notaries from two walks of a map.
+It now takes the list once, asks about every voter, and lets one stop only if the other two have become notaries. 78 runs of 78 then passed.

@@ -196,15 +196,24 @@ func TestOkToStopCountsNoNotaryWhoseDiskTakesNoWrites(t *testing.T) {
 	o := newOutage(t, "abcab")
 	o.awaitNotaries("n1", o.nonVoters())
 	c := o.client(o.nodes[o.voters[1]])
-	objects := func() bool {
-		answer, err := c.OkToStop(t.Context(), o.voters[0])
-		must(t, err)
-		return slices.ContainsFunc(answer.Reasons, func(why string) bool { return strings.Contains(why, "notaries") && strings.Contains(why, "tiles") })
+	needed := func() []string {
+		return slices.DeleteFunc(slices.Clone(o.voters), func(voter string) bool {
+			answer, err := c.OkToStop(t.Context(), voter)
+			must(t, err)
+			return !slices.ContainsFunc(answer.Reasons, func(why string) bool { return strings.Contains(why, "notaries") && strings.Contains(why, "tiles") })
+		})
 	}
-	jamNotaries([]node.Config{o.nodes[o.nonVoters()[0]].Config})
-	if objects() {
-		t.Error("one notary of two is enough")
+	notaries := o.nonVoters() // Each call gives another order.
+	jamNotaries([]node.Config{o.nodes[notaries[0]].Config})
+	if voters := needed(); len(voters) > 0 {
+		t.Errorf("one notary of two is enough, but %v may not stop", voters)
 	}
-	jamNotaries([]node.Config{o.nodes[o.nonVoters()[1]].Config})
-	o.await("it refuses to stop a voter", objects)
+	jamNotaries([]node.Config{o.nodes[notaries[1]].Config})
+	var voters []string
+	o.await("it refuses to stop the voters", func() bool { voters = needed(); return len(voters) >= 2 })
+	// A leader that has met the first jam has named two voters beside the other node. Only then may the third stop.
+	if len(voters) < len(o.voters) {
+		t.Logf("only %v are needed, so they must be notaries", voters)
+		o.awaitNotaries("n1", voters)
+	}
 }
