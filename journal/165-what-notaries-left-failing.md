@@ -40,3 +40,8 @@ Each now also takes notaries from the group, so the wait is real. Their assertio
 `TestOkToStopCountsNoNotaryWhoseDiskTakesNoWrites` failed about one run in six under the race detector on crowded cores. The first guess was that the leader had replaced the first jammed notary by two voters,
 so that the third could rightly stop. Allowing for that alone left 8 failures in 48. Printing what `ok-to-stop` saw showed one jammed node, and not two: the test took its two notaries from two walks of a map.
 It now takes the list once, asks about every voter, and lets one stop only if the other two have become notaries. 78 runs of 78 then passed.
+
+## A failed store that `status` did not name
+
+Simulation seed 5000342, at b1ac3bb0, did not heal. A store had failed while the root was down, and `status` went by the root's map, so it named no failed store and nobody restarted it.
+`status` now takes a node's own word too. A unit test covers that. The seed passes, but the fix changes how it runs, so that proves little.

@@ -151,11 +151,16 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [164](164-wide-sets-of-notaries.md) Wide sets of notaries, and a clock that stops
 - [165](165-what-notaries-left-failing.md) What the notaries left failing
 - [166](166-routine-restarts.md) A restart reads next to nothing
+- [167](167-notaries-while-a-replica-moves.md) Notaries while a replica moves
+- [168](168-a-log-that-spun-on-a-full-disk.md) A log that spun on a full disk
+- [169](169-mutants-for-the-sums.md) Mutants for the followers' sums
 - [170](170-eras.md) A namespace goes on from one survivor
 - [171](171-a-root-from-the-maps.md) A root from the nodes' maps
 - [172](172-the-hour.md) A node that is cut off trusts itself for an hour
+- [176](176-checking-what-keeps-data.md) An independent check of what keeps data
 - [178](178-batches-over-slow-links.md) Batches over slow links
 - [180](180-a-survivor-that-may-be-old.md) A survivor that may be old
+- [181](181-the-promises-after-the-new-pipeline.md) The promises after the new pipeline
 - [184](184-the-figures-on-32-cores.md) The figures on 32 cores
 
 ## Bugs
