@@ -53,3 +53,6 @@ A lone job in a loop, with journals 143 to 145 and the other layers' changes, th
 
 That the beat would do most of the work. Gets, puts and questions go from every gateway to every store, so at 12,500 commits a second a link has one in about 10 ms.
 No beat that fits the 50 ms can gather those. They fall only when fewer are sent, or when the load is higher.
+
+The beat also made `TestAnswersBeyondTheBoundAreDroppedAndTheCallerIsTold` a race. It ended the caller's deafness once every goroutine rested, when most calls were still waiting for the beat.
+It now waits until all have been answered, with the same limits.

@@ -44,4 +44,5 @@ It now takes the list once, asks about every voter, and lets one stop only if th
 ## A failed store that `status` did not name
 
 Simulation seed 5000342, at b1ac3bb0, did not heal. A store had failed while the root was down, and `status` went by the root's map, so it named no failed store and nobody restarted it.
-`status` now takes a node's own word too. A unit test covers that. The seed passes, but the fix changes how it runs, so that proves little.
+ab1f6ed5 had `status` take a node's own word too, and was reverted. Its count of packs, and `ok-to-stop`, still went by the map, so for a moment it named the disk and counted its shards as present.
+A whole fix gives the node's word to all three.

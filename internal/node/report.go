@@ -69,9 +69,6 @@ func (p *reporter) report() *fleetpb.Report {
 		RefusalsPerSecond:       map[string]float64{},
 		WritesPerSecond:         map[uint32]float64{},
 	}
-	if dead := p.running.parts.StoreDead; dead != nil {
-		report.StoreDead = dead()
-	}
 	for reason, count := range now.refusals {
 		if count > base.refusals[reason] {
 			report.RefusalsPerSecond[reason] = rate(base.refusals[reason], count)

@@ -203,9 +203,7 @@ type Report struct {
 	// Its replicas that take themselves to lead, with no more than their groups, IDs and terms.
 	Leading []*Replica `protobuf:"bytes,235,rep,name=leading,proto3" json:"leading,omitempty"`
 	// The disk under its log and tables has only the room that is kept for deleting.
-	MetaLow bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
-	// Its store takes no shards, which the root may not have heard yet.
-	StoreDead     bool `protobuf:"varint,110,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
+	MetaLow       bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,13 +332,6 @@ func (x *Report) GetLeading() []*Replica {
 func (x *Report) GetMetaLow() bool {
 	if x != nil {
 		return x.MetaLow
-	}
-	return false
-}
-
-func (x *Report) GetStoreDead() bool {
-	if x != nil {
-		return x.StoreDead
 	}
 	return false
 }
@@ -591,7 +582,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\x12\x1a\n" +
-	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\xa9\a\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\x8a\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +
@@ -608,9 +599,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x13refusals_per_second\x18\v \x03(\v2*.varve.fleet.Report.RefusalsPerSecondEntryR\x11refusalsPerSecond\x12T\n" +
 	"\x11writes_per_second\x18\f \x03(\v2(.varve.fleet.Report.WritesPerSecondEntryR\x0fwritesPerSecond\x12/\n" +
 	"\aleading\x18\xeb\x01 \x03(\v2\x14.varve.fleet.ReplicaR\aleading\x12\x1a\n" +
-	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x12\x1d\n" +
-	"\n" +
-	"store_dead\x18n \x01(\bR\tstoreDead\x1aD\n" +
+	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +

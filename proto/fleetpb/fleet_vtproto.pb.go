@@ -96,7 +96,6 @@ func (m *Report) CloneVT() *Report {
 	r.RepairedBytesPerSecond = m.RepairedBytesPerSecond
 	r.OverdueSeconds = m.OverdueSeconds
 	r.MetaLow = m.MetaLow
-	r.StoreDead = m.StoreDead
 	if rhs := m.Disputed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -422,18 +421,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xda
 		}
-	}
-	if m.StoreDead {
-		i--
-		if m.StoreDead {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x6
-		i--
-		dAtA[i] = 0xf0
 	}
 	if len(m.WritesPerSecond) > 0 {
 		for k := range m.WritesPerSecond {
@@ -874,9 +861,6 @@ func (m *Report) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + 8
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
-	}
-	if m.StoreDead {
-		n += 3
 	}
 	if len(m.Leading) > 0 {
 		for _, e := range m.Leading {
@@ -1882,26 +1866,6 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WritesPerSecond[mapkey] = mapvalue
 			iNdEx = postIndex
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreDead", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StoreDead = bool(v != 0)
 		case 235:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leading", wireType)

@@ -216,12 +216,20 @@ func TestAnswersBeyondTheBoundAreDroppedAndTheCallerIsTold(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
 		const calls = 3 * maxQueuedBytes >> 20
 		answer := make(Raw, 1<<20)
-		p.server.Handle(kindTest, func(_ Peer, _ []byte, reply Reply) { reply(answer, nil) })
+		answered := make(chan struct{}, calls)
 		p.connect()
+		p.server.Handle(kindTest, func(_ Peer, _ []byte, reply Reply) {
+			reply(answer, nil)
+			answered <- struct{}{}
+		})
 		p.deaf.Store(true)
 		var started []chan error
 		for range calls {
 			started = append(started, p.start(kindTest, nil, time.Hour))
+		}
+		// So many calls wait for the beat, and the caller must stay deaf until they have all been answered.
+		for range calls {
+			<-answered
 		}
 		synctest.Wait()
 		p.deaf.Store(false)

@@ -70,14 +70,6 @@ func (reports nodeReports) silent() map[uint32]bool {
 	return silent
 }
 
-func (reports nodeReports) deadStores() map[uint32]bool {
-	dead := map[uint32]bool{}
-	for _, said := range reports {
-		dead[said.node.Id] = said.GetStoreDead()
-	}
-	return dead
-}
-
 // leaders goes by the terms, since one that is idle and cut off never learns of its successor.
 func (reports nodeReports) leaders() map[uint64]*fleetpb.Replica {
 	leaders := map[uint64]*fleetpb.Replica{}

@@ -30,8 +30,6 @@ type report struct {
 	m *cluster.Map
 	// unmarked are the nodes that are taken as down since they are silent, while there is no root to mark them.
 	unmarked map[uint32]bool
-	// deadStores are by their own word, since the map lags while the root is down, and just after.
-	deadStores map[uint32]bool
 }
 
 // Status says what this node can find out about the cluster's health. It does not need the root.
@@ -58,7 +56,6 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 		r.RootLeader = nodeName(m, leader)
 	}
 	counts := f.countAll(ctx, statusPatience, m, census{suspects: suspects(m, func(node uint32) bool { return r.unmarked[node] }), reports: reports})
-	r.deadStores = reports().deadStores()
 	r.addNodes()
 	if lasting := f.silences.note(reports(), time.Now()); rootErr == nil {
 		r.addIfAny(healthWarn, "NODE_SILENT", "nodes have long given this gateway no answer, but count as up, since others hear them", lasting)
@@ -153,7 +150,7 @@ func (r report) addNodes() {
 		down = appendIf(node.Down, down, node.Name)
 		unmarked = appendIf(!node.Down && r.away(node), unmarked, node.Name)
 		draining = appendIf(node.Draining, draining, node.Name)
-		dead = appendIf(node.StoreDead || r.deadStores[node.Id], dead, node.Name)
+		dead = appendIf(node.StoreDead, dead, node.Name)
 		full = appendIf(!node.Down && cluster.InService(node) && node.FreeBytes < block.MaxBytes, full, node.Name)
 		if !r.away(node) && cluster.InService(node) {
 			r.FreeBytes += node.FreeBytes
