@@ -28,13 +28,63 @@ The p99 is of `small` or `hot`. Costs are the servers', for a commit. "Holds" is
 Earlier that day f68191e ran publish 1.2 three times without `--rest`, and the re-coding of the preload stalled it: 11,428, 11,682 and 11,781 a second; p99 7,750, 3,838 and 2,810 ms; 2,384, 2,179 and 2,007 µs; 6.0 to 6.2 messages.
 
 **Five minutes at load 2.4 do not fit in 128 GiB.** Available memory, read every 45 s, was 89, 70, 54, 36, 19, 11 and 0 GiB. The timed part ended, and the generator was killed while it read back, before it wrote its report.
-So the tail across a write-back is still unknown, and so is how that memory divides between files and processes. After 20 s the files took 18 GiB, and the largest node 1.0.
+So it showed neither the tail across a write-back, nor how that memory divides between files and processes. After 20 s the files took 18 GiB, and the largest node 1.0.
 
 **Load 2.4 was a wrong guess.** Load 3 had held for 10 s with a fifth of the data. With all of it, upkeep and copies miss before publishes do.
-Upkeep ended about 5 s behind in four runs of five, at loads 2 and 2.4 alike, so the load may not be the cause. The preload's backlog is a guess; no run with `--rest` has tested it.
+Upkeep ended about 5 s behind in four runs of five, at loads 2 and 2.4 alike, so the load may not be the cause. The five-minute run below points to the preload's backlog.
 
 **Both runs on the disk stalled**, while their reads stayed quick. [Journal 138](138-what-a-store-pays-for.md) has a run that held 14,000, and the release has held 9,700.
 The disk was not watched and the release was not run on it, so these runs do not tell a regression from a slow disk or the preload's backlog.
+
+## The disk, beside the release
+
+This section and the next two are of 6ba8f2c4, on two more such machines. Each is a single run, with no wrong answer, failed request or election.
+Here publish 1 ran for 20 s, each pair in turn on one machine. The disk was sampled every 5 s.
+
+| build | rest | commits/s | p50; p99, ms | p99 of reads, copies, deletes | overdue, s | holds | µs | disk busy, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| f68191e | 20 s | 9,793 | 19; 443 | 69, 1,631, 274 | 0.8 | no | 1,966 | 76 to 90 |
+| 6ba8f2c4 | 20 s | 9,854 | 16; 26 | 18, 35, 23 | 1.0 | yes | 1,049 | 67 to 78 |
+| f68191e | none | 8,007 | 5,120; 7,127 | 1,337, 9,019, 6,844 | 1.0 | no | 2,859 | 77 to 98 |
+| 6ba8f2c4 | none | 9,727 | 57; 3,568 | 29, 2,376, 1,766 | 13.8 | no | 1,386 | 80 to 99 |
+
+**Commits show no regression.** Without a rest both builds stall, on a saturated disk. Only the overdue upkeep is worse than the release's.
+The release ran first, and its CPUs waited longer for the host: 20 and 23 s in all, against 1 and 8.
+
+## Five minutes of the main job
+
+Publish 2 in memory **held**: 19,651 a second, p50 20 and p99 44 ms, 0.68% late, upkeep 1.0 s behind, 1,007 µs a commit. The p99 of reads, copies and deletes was 34, 66 and 39 ms, so copies miss.
+In 25 seconds the p99 was over 50 ms; the worst had 231, 178, 161, 115 and 109.
+
+Sizes are in GiB. The timed part runs from 10 to 310 s, and the generator ends at 331. Processes count their anonymous memory. The last four columns are from `varve status`.
+
+| s | available | nodes | generator | store folders | meta folders | stored | raw | reclaimable | behind, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 | 124.6 | 0.4 | 0 | 0 | 0.2 | 0 | 0 | 0 | 0 |
+| 30 | 96.8 | 9.3 | 1.8 | 13.4 | 3.6 | 4.8 | 8.7 | 0.0 | 5 |
+| 60 | 86.5 | 12.6 | 2.1 | 16.9 | 6.8 | 6.7 | 12.9 | 0.9 | 1 |
+| 90 | 75.9 | 15.5 | 2.6 | 22.7 | 8.1 | 8.3 | 16.4 | 1.7 | 1 |
+| 120 | 66.1 | 17.9 | 3.0 | 28.5 | 9.0 | 9.6 | 19.5 | 2.4 | 1 |
+| 150 | 56.6 | 20.4 | 3.4 | 34.5 | 9.6 | 10.9 | 22.3 | 3.0 | 0 |
+| 180 | 47.5 | 22.3 | 3.8 | 40.6 | 10.3 | 12.1 | 24.8 | 3.4 | 0 |
+| 210 | 38.0 | 24.5 | 4.3 | 46.7 | 10.9 | 13.3 | 27.3 | 3.9 | 1 |
+| 240 | 30.0 | 26.1 | 4.9 | 51.9 | 11.4 | 14.5 | 29.6 | 4.3 | 0 |
+| 270 | 23.7 | 27.6 | 5.4 | 55.7 | 11.7 | 15.5 | 31.7 | 4.7 | 1 |
+| 300 | 18.8 | 28.9 | 6.0 | 58.6 | 11.8 | 16.4 | 33.6 | 5.0 | 0 |
+| 330 | 22.1 | 31.9 | 6.0 | 51.2 | 12.8 | 15.7 | 23.9 | 0.2 | 16 |
+| 331 | 30.3 | 31.9 | 0 | 49.0 | 12.8 | 15.7 | 23.8 | 0.2 | 0 |
+| 342 | 49.9 | 32.3 | 0 | 28.1 | 12.8 | 15.7 | 23.8 | 0.2 | 3 |
+
+**The memory goes to live data, garbage and the nodes in like parts.** At 300 s the stores' folders held 25 GiB more than the raw bytes. That is about what `store/tidy.go` allows busy logs: half of their live bytes, and over 512 MiB each.
+They gave back 30 GiB within 32 s of the load's end, during which one node was 16 s behind. The nodes' memory never stopped growing, and the largest reached 3.2 GiB. No heap profile was taken, so this does not tell caches from a leak.
+
+**Upkeep's 5 s are a passing lag.** It was 5 s behind 20 s into the load, where the short runs end, and at most 1 s in every later sample under load. That fits the preload's backlog.
+
+## Five minutes of a hot namespace
+
+Hot 4 in memory **did not hold**, so the 42,000 of the short runs do not last. It averaged 34,405 a second, 33,211 of them in the hot namespace, with a p50 of 22 s and a p99 of 47 s.
+A second's p99 was about 30 ms for the first 20 s, over 10 s before 40 s, and at its worst, 55 s, for the publishes of second 243. The neighbours' p99 was 21 ms, and upkeep ended 1.1 s behind.
+A commit took 350 µs, the largest node 5.0 GiB, and 64 GiB were available afterwards. About half of the cores were idle. No profile was taken, and the cause is not known.
 
 ## A trial that gained nothing
 
