@@ -8,4 +8,6 @@ No data is lost, but the replica stops.
 
 **The fix.** The log is trimmed only up to what Raft has heard of. To wait for the loop before each trim would also do, but would tie the reclaimer to a loop that may be starved.
 
-**Left.** No test stages the race, and it is too rare for reruns to prove the fix. Retiring a damaged segment still goes by the applier's index, since to carry a damaged entry forward would fail the whole host.
+**A damaged segment** cannot be retired by that rule, since to carry a damaged entry forward would fail the whole host. So the scrub goes by the applier's index, and waits until Raft has heard of it. Nothing else waits for a scrub.
+
+**The tests** hold a follower's loop while its applier goes on, trim or scrub, and have the loop campaign before it hears of the batch. Without the fixes both fail with Raft's words above, the second in ten runs of ten.

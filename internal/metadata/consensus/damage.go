@@ -200,7 +200,11 @@ func (h *Host) scrubLog(pace func(bytes int64) error) error {
 	h.integrity.damagedFiles.Add(1)
 	marks := map[uint64]raftlog.Mark{}
 	for _, r := range h.allReplicas() {
-		marks[r.group] = raftlog.Mark{Replica: uint64(r.id), Flushed: r.applied.Load()}
+		applied := r.applied.Load()
+		if err := r.awaitSettled(applied); err != nil {
+			return err
+		}
+		marks[r.group] = raftlog.Mark{Replica: uint64(r.id), Flushed: applied}
 	}
 	if err := h.db.Flush(h.ctx); err != nil {
 		return err
@@ -211,6 +215,16 @@ func (h *Host) scrubLog(pace func(bytes int64) error) error {
 		}
 	}
 	h.config.Log.Info("the damaged part of the Raft log has been retired", "segment", damaged)
+	return nil
+}
+
+// awaitSettled returns once Raft will not read the entries up to an applied one again.
+func (r *replica) awaitSettled(index uint64) error {
+	for r.settled.Load() < index && r.stopped() == nil {
+		if !sleep(r.host.ctx, time.Millisecond) {
+			return r.host.ctx.Err()
+		}
+	}
 	return nil
 }
 
