@@ -21,7 +21,7 @@ const (
 	Unavailable = errs.Unavailable
 	// Overloaded is a cluster that kept refusing the work because it had too much.
 	Overloaded = errs.Overloaded
-	// Full is a cluster without room. The client does not retry it. If it has no RetryAfterMs, waiting will not help.
+	// Full is a cluster without room, or a namespace at its quota. The client does not retry it. If it has no RetryAfterMs, waiting will not help.
 	Full = errs.Full
 	// Unknown is a write that may have been applied, or may yet be; or one of which only a part is in its transaction.
 	Unknown = errs.Unknown

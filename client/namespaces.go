@@ -32,6 +32,8 @@ type Settings struct {
 	MaxStagedBytes uint64         `json:"max_staged_bytes"`
 	// KeepKeysFor is how long an idempotency key is remembered. 0 means for ever.
 	KeepKeysFor *time.Duration `json:"keep_keys_for_ns"`
+	// QuotaBytes is the most that may be stored and staged. 0 means none. Only the cluster's admin may change it.
+	QuotaBytes *uint64 `json:"quota_bytes"`
 }
 
 // Namespace describes a namespace as it is now.
@@ -74,6 +76,19 @@ type NamespaceEntry struct {
 	Name     string   `json:"name"`
 	ID       uint64   `json:"id,string"`
 	Replicas []string `json:"replicas"`
+	// Usage is set only by ListUsage, and only if the namespace answered.
+	*Usage
+}
+
+// Usage is what a namespace holds, and may hold. Its fields are as in Namespace and Settings.
+type Usage struct {
+	StoredBytes uint64 `json:"stored_bytes"`
+	QuotaBytes  uint64 `json:"quota_bytes"`
+	// LiveBytes are the files at the head.
+	LiveBytes       uint64 `json:"live_bytes"`
+	HistoricalBytes uint64 `json:"historical_bytes"`
+	Snapshots       uint64 `json:"snapshots"`
+	StagedBytes     uint64 `json:"staged_bytes"`
 }
 
 // CreateOptions shape a new namespace.
@@ -120,13 +135,28 @@ func (c *Client) GetNamespace(ctx context.Context, name string) (Namespace, erro
 
 // ListNamespaces returns the cluster's directory.
 func (c *Client) ListNamespaces(ctx context.Context) ([]NamespaceEntry, error) {
+	return c.listNamespaces(ctx, &varvepb.ListNamespacesRequest{})
+}
+
+// ListUsage is ListNamespaces, and also asks each namespace what it holds.
+func (c *Client) ListUsage(ctx context.Context) ([]NamespaceEntry, error) {
+	return c.listNamespaces(ctx, &varvepb.ListNamespacesRequest{Describe: true})
+}
+
+func (c *Client) listNamespaces(ctx context.Context, in *varvepb.ListNamespacesRequest) ([]NamespaceEntry, error) {
 	var out varvepb.ListNamespacesResponse
-	if err := c.query(ctx, c.anywhere(), "ListNamespaces", &varvepb.ListNamespacesRequest{}, &out); err != nil {
+	if err := c.query(ctx, c.anywhere(), "ListNamespaces", in, &out); err != nil {
 		return nil, err
 	}
 	entries := make([]NamespaceEntry, len(out.Namespaces))
 	for i, ns := range out.Namespaces {
 		entries[i] = NamespaceEntry{Name: ns.Name, ID: ns.Id, Replicas: orEmpty(ns.Replicas)}
+		if ns.Settings != nil {
+			entries[i].Usage = &Usage{
+				StoredBytes: ns.StoredBytes, QuotaBytes: ns.Settings.GetQuotaBytes(), LiveBytes: ns.Bytes,
+				HistoricalBytes: ns.HistoricalBytes, Snapshots: ns.Snapshots, StagedBytes: ns.StagedBytes,
+			}
+		}
 	}
 	return entries, nil
 }
@@ -222,7 +252,7 @@ func (c *Client) namespaceID(ctx context.Context, name string) (uint64, error) {
 }
 
 func (s Settings) encode() (*varvepb.Settings, error) {
-	out := &varvepb.Settings{KeepVersions: s.KeepVersions}
+	out := &varvepb.Settings{KeepVersions: s.KeepVersions, QuotaBytes: s.QuotaBytes}
 	if s.Protection != "" {
 		out.Protection = &s.Protection
 	}
@@ -279,6 +309,7 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 			KeepFor:        new(decodeMs(s.GetKeepForMs())),
 			KeepKeysFor:    new(decodeMs(s.GetKeepKeysForMs())),
 			MaxStagedBytes: s.GetMaxStagedBytes(),
+			QuotaBytes:     new(s.GetQuotaBytes()),
 		},
 	}
 }

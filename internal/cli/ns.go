@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -17,7 +18,7 @@ import (
 func (a *app) nsCommand() *cobra.Command {
 	return parent("ns", "Create, describe, change and delete namespaces",
 		a.nsCreateCommand(),
-		a.reading("ls", "List the namespaces", 0, a.listNamespaces),
+		a.reading("ls", "List the namespaces, with what each stores", 0, a.listNamespaces),
 		a.reading("show NAME", "Describe a namespace", 1, inNamespace(a.showNamespace)),
 		a.nsSetCommand(),
 		a.nsRecoverCommand(),
@@ -47,6 +48,28 @@ func addSettingsFlags(command *cobra.Command, s *client.Settings) {
 	// jobs make keys without end, to well above their latest retry.
 	flags.Var(optionalFlag("DURATION", &s.KeepKeysFor, parseDuration), "keep-keys-for", "remember each idempotency key this long; 0 (at first) means for ever")
 	flags.Var(valueFlag("SIZE", &s.MaxStagedBytes, positive[uint64](parseSize)), "max-staged", "the most that may be uploaded and not yet committed (at first 16GiB)")
+	// A quota keeps one lab from filling the cluster. It is off because no size suits every namespace (journal 183). Set it
+	// wherever several share a cluster.
+	flags.Var(optionalFlag("SIZE", &s.QuotaBytes, parseQuota), "quota", "the most that may be stored and staged, or none (at first); only the cluster's admin can change it")
+}
+
+// parseQuota refuses 0, which could mean no limit as well as no room.
+func parseQuota(text string) (uint64, error) {
+	if text == "none" {
+		return 0, nil
+	}
+	bytes, err := positive[uint64](parseSize)(text)
+	if err != nil {
+		return 0, errors.New("write none, or a number above 0 of bytes, KiB, MiB, GiB or TiB, such as 50TiB")
+	}
+	return bytes, nil
+}
+
+func formatQuota(bytes uint64) string {
+	if bytes == 0 {
+		return "none"
+	}
+	return formatBytes(bytes)
 }
 
 func (a *app) nsCreateCommand() *cobra.Command {
@@ -137,16 +160,24 @@ func partly(err error, what string) error {
 }
 
 func (a *app) listNamespaces(ctx context.Context, c *client.Client, _ []string) error {
-	entries, err := c.ListNamespaces(ctx)
+	entries, err := c.ListUsage(ctx)
 	if err != nil {
 		return err
 	}
 	return a.print(entries, func(p page) {
-		p.line("NAME\tREPLICAS")
+		p.line("NAME\tSTORED\tQUOTA\tLIVE\tHISTORY\tSNAPSHOTS\tSTAGED\tREPLICAS")
 		for _, entry := range entries {
-			p.line("%s\t%s", entry.Name, strings.Join(entry.Replicas, " "))
+			p.line("%s\t%s\t%s", entry.Name, formatUsage(entry.Usage), strings.Join(entry.Replicas, " "))
 		}
 	})
+}
+
+func formatUsage(u *client.Usage) string {
+	if u == nil {
+		return "?\t?\t?\t?\t?\t?"
+	}
+	return fmt.Sprintf("%s\t%s\t%s\t%s\t%d\t%s", formatBytes(u.StoredBytes), formatQuota(u.QuotaBytes), formatBytes(u.LiveBytes),
+		formatBytes(u.HistoricalBytes), u.Snapshots, formatBytes(u.StagedBytes))
 }
 
 func (a *app) showNamespace(ctx context.Context, c *client.Client, args []string) error {
@@ -205,6 +236,9 @@ func describeNamespace(p page, ns client.Namespace) {
 	p.line("staged\t%s of at most %s", formatBytes(ns.StagedBytes), formatBytes(ns.Settings.MaxStagedBytes))
 	p.line("reclaimable\t%s", formatBytes(ns.ReclaimableBytes))
 	p.line("stored\t%s of distinct blocks, in %s of shards", formatBytes(ns.StoredBytes), formatBytes(ns.RawBytes))
+	if quota := ns.Settings.QuotaBytes; quota != nil {
+		p.line("quota\t%s", formatQuota(*quota))
+	}
 	for _, note := range ns.Notes {
 		p.line("note\t%s", note)
 	}

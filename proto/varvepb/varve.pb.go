@@ -3123,6 +3123,8 @@ type Settings struct {
 	MaxStagedBytes *uint64 `protobuf:"varint,7,opt,name=max_staged_bytes,json=maxStagedBytes,proto3,oneof" json:"max_staged_bytes,omitempty"`
 	// How long an idempotency key is remembered. 0 means for ever.
 	KeepKeysForMs *uint64 `protobuf:"varint,8,opt,name=keep_keys_for_ms,json=keepKeysForMs,proto3,oneof" json:"keep_keys_for_ms,omitempty"`
+	// The most that stored_bytes and staged_bytes may come to. Past it, a write that brings bytes is full. 0 means none.
+	QuotaBytes    *uint64 `protobuf:"varint,120,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3209,6 +3211,13 @@ func (x *Settings) GetMaxStagedBytes() uint64 {
 func (x *Settings) GetKeepKeysForMs() uint64 {
 	if x != nil && x.KeepKeysForMs != nil {
 		return *x.KeepKeysForMs
+	}
+	return 0
+}
+
+func (x *Settings) GetQuotaBytes() uint64 {
+	if x != nil && x.QuotaBytes != nil {
+		return *x.QuotaBytes
 	}
 	return 0
 }
@@ -3552,7 +3561,9 @@ func (x *GetNamespaceRequest) GetName() string {
 }
 
 type ListNamespacesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also asks each namespace for what GetNamespace gives. One that does not answer in a few seconds is listed without settings.
+	Describe      bool `protobuf:"varint,120,opt,name=describe,proto3" json:"describe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3587,9 +3598,16 @@ func (*ListNamespacesRequest) Descriptor() ([]byte, []int) {
 	return file_varvepb_varve_proto_rawDescGZIP(), []int{49}
 }
 
+func (x *ListNamespacesRequest) GetDescribe() bool {
+	if x != nil {
+		return x.Describe
+	}
+	return false
+}
+
 type ListNamespacesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only name, id and replicas are set.
+	// Only name, id and replicas are set, unless they are described.
 	Namespaces    []*Namespace `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7164,7 +7182,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\areasons\x18\x02 \x03(\tR\areasons\"4\n" +
 	"\x06Scheme\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x16\n" +
-	"\x06parity\x18\x02 \x01(\rR\x06parity\"\xbd\x03\n" +
+	"\x06parity\x18\x02 \x01(\rR\x06parity\"\xf3\x03\n" +
 	"\bSettings\x12#\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\tH\x00R\n" +
@@ -7176,13 +7194,16 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x02R\fkeepVersions\x88\x01\x01\x12#\n" +
 	"\vkeep_for_ms\x18\x06 \x01(\x04H\x03R\tkeepForMs\x88\x01\x01\x12-\n" +
 	"\x10max_staged_bytes\x18\a \x01(\x04H\x04R\x0emaxStagedBytes\x88\x01\x01\x12,\n" +
-	"\x10keep_keys_for_ms\x18\b \x01(\x04H\x05R\rkeepKeysForMs\x88\x01\x01B\r\n" +
+	"\x10keep_keys_for_ms\x18\b \x01(\x04H\x05R\rkeepKeysForMs\x88\x01\x01\x12$\n" +
+	"\vquota_bytes\x18x \x01(\x04H\x06R\n" +
+	"quotaBytes\x88\x01\x01B\r\n" +
 	"\v_protectionB\r\n" +
 	"\v_block_sizeB\x10\n" +
 	"\x0e_keep_versionsB\x0e\n" +
 	"\f_keep_for_msB\x13\n" +
 	"\x11_max_staged_bytesB\x13\n" +
-	"\x11_keep_keys_for_ms\"\x83\x05\n" +
+	"\x11_keep_keys_for_msB\x0e\n" +
+	"\f_quota_bytes\"\x83\x05\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -7215,8 +7236,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05reuse\x18\x05 \x01(\bR\x05reuse\")\n" +
 	"\x13GetNamespaceRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x17\n" +
-	"\x15ListNamespacesRequest\"M\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"3\n" +
+	"\x15ListNamespacesRequest\x12\x1a\n" +
+	"\bdescribe\x18x \x01(\bR\bdescribe\"M\n" +
 	"\x16ListNamespacesResponse\x123\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x13.varve.v1.NamespaceR\n" +

@@ -1122,6 +1122,10 @@ func (m *Settings) CloneVT() *Settings {
 		tmpVal := *rhs
 		r.KeepKeysForMs = &tmpVal
 	}
+	if rhs := m.QuotaBytes; rhs != nil {
+		tmpVal := *rhs
+		r.QuotaBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1227,6 +1231,7 @@ func (m *ListNamespacesRequest) CloneVT() *ListNamespacesRequest {
 		return (*ListNamespacesRequest)(nil)
 	}
 	r := new(ListNamespacesRequest)
+	r.Describe = m.Describe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -5208,6 +5213,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuotaBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.KeepKeysForMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KeepKeysForMs))
 		i--
@@ -5583,6 +5595,18 @@ func (m *ListNamespacesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Describe {
+		i--
+		if m.Describe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	return len(dAtA) - i, nil
 }
@@ -9747,6 +9771,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.KeepKeysForMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KeepKeysForMs))
 	}
+	if m.QuotaBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9883,6 +9910,9 @@ func (m *ListNamespacesRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Describe {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -18056,6 +18086,26 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepKeysForMs = &v
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuotaBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18884,6 +18934,26 @@ func (m *ListNamespacesRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ListNamespacesRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Describe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Describe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

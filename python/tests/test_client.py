@@ -279,6 +279,21 @@ def test_the_config_is_found_as_the_command_line_finds_it(tmp_path, monkeypatch)
     assert varve.Config.load() == varve.Config(("c:1",), "other", "", "/ca.pem")
 
 
+def test_a_quota_refuses_writes_until_it_is_lifted(client):
+    ns = new_namespace(client, quota_bytes=1 << 20)
+    client.put(f"{ns}/a", b"a" * 1000)
+    client.set_quota(ns, 1000)
+    for bad in (0, -1, 1.5, "1GiB", True, 1 << 64):
+        with pytest.raises(varve.Invalid):
+            client.set_quota(ns, bad)
+    assert (client.namespace(ns).quota_bytes, client.namespace(ns).stored_bytes) == (1000, 1000)
+    with pytest.raises(varve.Full, match="quota of 1000"):
+        client.put(f"{ns}/b", b"b")
+    client.set_quota(ns, None)
+    client.put(f"{ns}/b", b"b")
+    assert client.namespace(ns).quota_bytes == 0
+
+
 def test_room_is_refused_before_the_work(client):
     ns = new_namespace(client, max_staged_bytes=256 << 20)
     with pytest.raises(varve.VarveError, match="stag"):

@@ -36,7 +36,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"RecoverNamespace": method(s.RecoverNamespace, operator),
 
 		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
-		"UpdateNamespace": method(g.Commits.UpdateNamespace, named[*varvepb.UpdateNamespaceRequest](access.Admin)),
+		"UpdateNamespace": method(g.Commits.UpdateNamespace, d.configurer),
 		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
 		"SetPublic":       method(deposited(g, w.setPublic), owner),
 		"DeleteSnapshot":  method(g.Commits.DeleteSnapshot, owner),
@@ -155,6 +155,9 @@ func (d *door) listNamespaces(w http.ResponseWriter, r *http.Request, c access.C
 		list, err := d.gateway.ListNamespaces(ctx, r)
 		if err == nil {
 			list.Namespaces = slices.DeleteFunc(list.Namespaces, func(ns *varvepb.Namespace) bool { return !c.Sees(ns.Name) })
+		}
+		if err == nil && r.Describe {
+			d.gateway.Describe(ctx, list.Namespaces)
 		}
 		return list, err
 	}

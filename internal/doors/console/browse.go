@@ -25,7 +25,7 @@ func (v *visit) home() error {
 	if v.Anonymous() {
 		return v.show("sign-in", nil)
 	}
-	list, err := call[varvepb.ListNamespacesResponse](v, "ListNamespaces", &varvepb.ListNamespacesRequest{})
+	list, err := call[varvepb.ListNamespacesResponse](v, "ListNamespaces", &varvepb.ListNamespacesRequest{Describe: true})
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (u *Upload) takeBudget() error {
 	if u.mayShareLease() {
 		err := u.takeFromLease(u.leftBytes)
 		// Only a lease of its own draws on what a transaction has reserved, or is told that it is the youngest.
-		if u.sized = err == nil; u.to.Transaction == "" || !errs.Is(err, errs.Overloaded) {
+		if u.sized = err == nil; u.to.Transaction == "" || !lacksRoom(err) {
 			return u.up.countStaging(err)
 		}
 	}
@@ -138,8 +138,10 @@ func (u *Upload) nextLease() (*leases.Lease, error) {
 	return u.up.Leases.Acquire(u.ctx, u.ns)
 }
 
+func lacksRoom(err error) bool { return errs.Is(err, errs.Overloaded) || errs.Is(err, errs.Full) }
+
 func (up *Uploader) countStaging(err error) error {
-	if errs.Is(err, errs.Overloaded) || errs.Is(err, errs.Full) {
+	if lacksRoom(err) {
 		up.Limits.Refused.Staging.Add(1)
 	}
 	return err

@@ -55,6 +55,10 @@ func totalsOf(open []*pb.Lease) *totals {
 
 func holderOf(lease *pb.Lease) string { return cmp.Or(lease.Transaction.GetHolder(), lease.Holder) }
 
+func isShared(lease *pb.Lease) bool {
+	return lease.Transaction == nil && lease.ForTransaction == 0 && !lease.Own
+}
+
 func jobOf(lease *pb.Lease) uint64 { return cmp.Or(lease.ForTransaction, lease.Id) }
 
 // update follows a change to a lease, which is nil if it has ended.
@@ -99,10 +103,11 @@ func (t *totals) add(c counted, in bool) {
 		room = &t.upkeep
 	}
 	room.bytes += one * (c.staged + c.unused)
-	if txn == nil && lease.ForTransaction == 0 && !lease.Own {
+	if isShared(lease) {
 		room.sharedBytes += one * c.staged
 	}
 	if txn != nil {
+		room.storedBytes += one * c.staged
 		room.transactionBytes += one * max(c.staged, txn.ReservedBytes)
 		t.written.set(rank{value: lease.Id}, in && c.staged > 0)
 		t.writtenOrReserved.set(rank{value: lease.Id}, in && max(c.staged, txn.ReservedBytes) > 0)

@@ -66,6 +66,7 @@ func overlay(base, change *varvepb.Settings) *varvepb.Settings {
 		KeepForMs:      cmp.Or(change.KeepForMs, base.KeepForMs),
 		MaxStagedBytes: cmp.Or(change.MaxStagedBytes, base.MaxStagedBytes),
 		KeepKeysForMs:  cmp.Or(change.KeepKeysForMs, base.KeepKeysForMs),
+		QuotaBytes:     cmp.Or(change.QuotaBytes, base.QuotaBytes),
 	}
 }
 
@@ -117,6 +118,7 @@ func (s step) configure(change, ifRetention *varvepb.Settings) *pb.Result {
 		return failed(err)
 	}
 	s.noteRaise(settings)
+	s.noteQuota(settings)
 	s.header.Settings, s.header.SettingsIndex, s.header.NextExpiryMs = settings, s.index, 0
 	return succeeded(s.header.Head)
 }

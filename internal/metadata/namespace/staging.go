@@ -33,6 +33,8 @@ type staging struct {
 	bytes, transactionBytes uint64
 	// sharedBytes are the part that gateways' shared leases hold, most of it as spare.
 	sharedBytes uint64
+	// storedBytes are the part that transactions have written, which the header counts as stored too.
+	storedBytes uint64
 	// youngest is the last to begin of the transactions that have written bytes, and youngestHolder of those that have written or reserved any.
 	youngest, youngestHolder uint64
 }
@@ -61,6 +63,10 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 		room = less(limit, now.bytes-min(now.sharedBytes, halfKept(whole)))
 	}
 	extra = less(extra, s.leases.counted[lease.ForTransaction].unused)
+	mostSpare, err := s.checkQuota(now, lease, extra)
+	if err != nil {
+		return 0, 0, err
+	}
 	// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
 	again := extra
 	if t := s.leases.open[lease.ForTransaction]; t != nil {
@@ -83,7 +89,7 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	if err := s.checkShare(now, lease, extra, again); err != nil {
 		return 0, 0, err
 	}
-	spare := min(r.GetSpareBytes(), (room-extra)/spareShare)
+	spare := min(r.GetSpareBytes(), (room-extra)/spareShare, mostSpare)
 	if s.getsLittleSpare(lease) {
 		spare = min(spare, less(halfKept(whole), now.sharedBytes+extra)/spareShare)
 	}

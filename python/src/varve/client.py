@@ -466,6 +466,13 @@ class Client:
     def namespace(self, name: str) -> Namespace:
         return Namespace._decode(self._session.query(name, "GetNamespace", {"name": name}))
 
+    def set_quota(self, name: str, quota_bytes: int | None) -> None:
+        """Limits what a namespace may store and stage, or with None lifts the limit. It takes the cluster's admin."""
+        if quota_bytes is not None and (isinstance(quota_bytes, bool) or not isinstance(quota_bytes, int) or quota_bytes <= 0):
+            raise Invalid(f"a quota is a whole number of bytes above 0, or None, and not {quota_bytes!r}")
+        request = {"name": name, "settings": {"quota_bytes": str(quota_bytes or 0)}}
+        self._session.write(name, "UpdateNamespace", lambda id: {**request, "request_id": id}, "it is safe to set it again")
+
     def namespaces(self) -> list[str]:
         """Returns the names of those that the key may use."""
         return [entry["name"] for entry in self._session.query("", "ListNamespaces", {})["namespaces"]]

@@ -90,6 +90,17 @@ class Namespace(_Record):
     transactions: int
     branches: int
     public: bool
+    #: The distinct blocks that some version or transaction needs.
+    stored_bytes: int = 0
+    #: The files that only older versions and snapshots keep.
+    historical_bytes: int = 0
+    snapshots: int = 0
+    #: The most that may be stored and staged. 0 means none.
+    quota_bytes: int = 0
+
+    @classmethod
+    def _decode(cls, message: Mapping[str, Any]) -> "Namespace":
+        return super()._decode({**message, "quota_bytes": message["settings"].get("quota_bytes") or 0})
 
 
 @dataclass(frozen=True)
