@@ -27,6 +27,7 @@ func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64
 			unused[lease.ForTransaction] = less(unused[lease.ForTransaction], staged)
 		case t != nil:
 			s.transactionBytes += max(staged, t.ReservedBytes)
+			s.storedBytes += stagedBytes(lease)
 			if unused[id] = less(t.ReservedBytes, staged); max(staged, t.ReservedBytes) > 0 {
 				s.youngestHolder = id
 			}
