@@ -45,4 +45,6 @@ It now takes the list once, asks about every voter, and lets one stop only if th
 
 Simulation seed 5000342, at b1ac3bb0, did not heal. A store had failed while the root was down, and `status` went by the root's map, so it named no failed store and nobody restarted it.
 ab1f6ed5 had `status` take a node's own word too, and was reverted. Its count of packs, and `ok-to-stop`, still went by the map, so for a moment it named the disk and counted its shards as present.
-A whole fix gives the node's word to all three.
+The whole fix marks such a store in a private copy of the map, and `status`, its count, `ok-to-stop` and `node rm` all go by that copy.
+`status` counts again if the reports bring such news. To wait for them before the first count would slow every status that has a silent node.
+`TestAFailedStoreCountsBeforeTheRootHasHeardOfIt` has a root that never hears.

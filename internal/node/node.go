@@ -234,7 +234,8 @@ func (n *node) live(ctx context.Context, front *front) error {
 		running.clusterMetrics = newClusterMetrics(fleet)
 	}
 	reporter := newReporter(running)
-	admin.Serve(parts.Net, n.server, func() bool { return n.witness.Doubts(n.store) }, reporter.report)
+	storeDead := func() bool { return n.store != nil && n.store.Dead() }
+	admin.Serve(parts.Net, n.server, func() bool { return n.witness.Doubts(n.store) }, storeDead, reporter.report)
 	front.open(running)
 	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,

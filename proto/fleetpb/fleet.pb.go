@@ -32,6 +32,7 @@ type Replicas struct {
 	// As in Report.
 	MetaFull      bool `protobuf:"varint,570,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
 	MetaLow       bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
+	StoreDead     bool `protobuf:"varint,160,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,13 @@ func (x *Replicas) GetMetaFull() bool {
 func (x *Replicas) GetMetaLow() bool {
 	if x != nil {
 		return x.MetaLow
+	}
+	return false
+}
+
+func (x *Replicas) GetStoreDead() bool {
+	if x != nil {
+		return x.StoreDead
 	}
 	return false
 }
@@ -203,7 +211,9 @@ type Report struct {
 	// Its replicas that take themselves to lead, with no more than their groups, IDs and terms.
 	Leading []*Replica `protobuf:"bytes,235,rep,name=leading,proto3" json:"leading,omitempty"`
 	// The disk under its log and tables has only the room that is kept for deleting.
-	MetaLow       bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
+	MetaLow bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
+	// Its store has failed, which the root may not have heard yet.
+	StoreDead     bool `protobuf:"varint,160,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +342,13 @@ func (x *Report) GetLeading() []*Replica {
 func (x *Report) GetMetaLow() bool {
 	if x != nil {
 		return x.MetaLow
+	}
+	return false
+}
+
+func (x *Report) GetStoreDead() bool {
+	if x != nil {
+		return x.StoreDead
 	}
 	return false
 }
@@ -570,19 +587,21 @@ var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\x1a\x17clusterpb/cluster.proto\"\x9c\x01\n" +
+	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\x1a\x17clusterpb/cluster.proto\"\xbc\x01\n" +
 	"\bReplicas\x120\n" +
 	"\breplicas\x18\x01 \x03(\v2\x14.varve.fleet.ReplicaR\breplicas\x12$\n" +
 	"\x0estore_in_doubt\x18U \x01(\bR\fstoreInDoubt\x12\x1c\n" +
 	"\tmeta_full\x18\xba\x04 \x01(\bR\bmetaFull\x12\x1a\n" +
-	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\"\x94\x01\n" +
+	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x12\x1e\n" +
+	"\n" +
+	"store_dead\x18\xa0\x01 \x01(\bR\tstoreDead\"\x94\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\x12\x1a\n" +
-	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\x8a\a\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\xaa\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +
@@ -599,7 +618,9 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x13refusals_per_second\x18\v \x03(\v2*.varve.fleet.Report.RefusalsPerSecondEntryR\x11refusalsPerSecond\x12T\n" +
 	"\x11writes_per_second\x18\f \x03(\v2(.varve.fleet.Report.WritesPerSecondEntryR\x0fwritesPerSecond\x12/\n" +
 	"\aleading\x18\xeb\x01 \x03(\v2\x14.varve.fleet.ReplicaR\aleading\x12\x1a\n" +
-	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x1aD\n" +
+	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x12\x1e\n" +
+	"\n" +
+	"store_dead\x18\xa0\x01 \x01(\bR\tstoreDead\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +

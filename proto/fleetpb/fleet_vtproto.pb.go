@@ -30,6 +30,7 @@ func (m *Replicas) CloneVT() *Replicas {
 	r.StoreInDoubt = m.StoreInDoubt
 	r.MetaFull = m.MetaFull
 	r.MetaLow = m.MetaLow
+	r.StoreDead = m.StoreDead
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
@@ -96,6 +97,7 @@ func (m *Report) CloneVT() *Report {
 	r.RepairedBytesPerSecond = m.RepairedBytesPerSecond
 	r.OverdueSeconds = m.OverdueSeconds
 	r.MetaLow = m.MetaLow
+	r.StoreDead = m.StoreDead
 	if rhs := m.Disputed; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -262,6 +264,18 @@ func (m *Replicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.StoreDead {
+		i--
+		if m.StoreDead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.StoreInDoubt {
 		i--
 		if m.StoreInDoubt {
@@ -421,6 +435,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xda
 		}
+	}
+	if m.StoreDead {
+		i--
+		if m.StoreDead {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.WritesPerSecond) > 0 {
 		for k := range m.WritesPerSecond {
@@ -766,6 +792,9 @@ func (m *Replicas) SizeVT() (n int) {
 	if m.StoreInDoubt {
 		n += 3
 	}
+	if m.StoreDead {
+		n += 3
+	}
 	if m.MetaFull {
 		n += 3
 	}
@@ -861,6 +890,9 @@ func (m *Report) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + 8
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.StoreDead {
+		n += 3
 	}
 	if len(m.Leading) > 0 {
 		for _, e := range m.Leading {
@@ -1037,6 +1069,26 @@ func (m *Replicas) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoreInDoubt = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreDead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoreDead = bool(v != 0)
 		case 570:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MetaFull", wireType)
@@ -1866,6 +1918,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WritesPerSecond[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreDead", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoreDead = bool(v != 0)
 		case 235:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leading", wireType)

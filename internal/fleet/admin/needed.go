@@ -38,6 +38,7 @@ type removal struct {
 	*Fleet
 	nodes    []uint32
 	answered map[uint32]bool
+	failed   failedStores
 	// waiting are the groups that wait for the node under rule 8.
 	waiting []uint64
 	// sound, if set, has the hashes of a namespace's pages that need no node, since a second replica mostly lists the same.
@@ -165,8 +166,9 @@ func fallbacksOf(page *pb.Fallbacks, successors []*blockpb.Pack) (packs []*block
 
 // ruledOut reports whether a shard would be missing, as far as the rows and the roll call tell.
 func (r removal) ruledOut(shard *blockpb.Shard) bool {
-	node := r.maps.Map().Current(transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation})
-	return slices.Contains(r.nodes, shard.Node) || shard.Faulty || !r.answered[shard.Node] || node == nil || node.StoreDead
+	disk := transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
+	node := r.maps.Map().Current(disk)
+	return slices.Contains(r.nodes, shard.Node) || shard.Faulty || !r.answered[shard.Node] || node == nil || node.StoreDead || r.failed[disk]
 }
 
 // unreadable returns the packs of which the other stores cannot read enough. Silence is not presence.

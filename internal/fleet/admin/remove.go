@@ -183,7 +183,7 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 	for _, node := range nodes {
 		stores = appendIf(node.Store, stores, node.Id)
 	}
-	for _, c := range f.countHeldLost(ctx, m, stores, t) {
+	for _, c := range f.countHeldLost(ctx, t.failed.markIn(m), stores, t) {
 		lost = appendIf(c.answer > 0, lost, fmt.Sprintf("up to %d of %s", c.answer, c.ns.Name))
 		// A group that waits for one of the nodes cannot count until that is removed.
 		waits := slices.Contains(waiting, c.ns.Id)
@@ -192,7 +192,7 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 	why.addIfAny("packs that cannot be read now may be lost for good (`varve lost NS` lists their files)", lost)
 	why.addIfAny(cannotSay, uncounted)
 	if len(stores) > 0 && len(why) == 0 && !force {
-		why = removal{Fleet: f, nodes: stores, answered: t.answered, waiting: waiting}.objections(ctx, m, orderPatience)
+		why = removal{Fleet: f, nodes: stores, answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
 	}
 	if len(why) > 0 && !force {
 		return nil, nodes.stillNeeded(why)

@@ -26,8 +26,9 @@ const (
 )
 
 // Serve has a node say what its replicas are fit for, and give its report, to which is added what is wrong with them.
-// The server is nil without the meta role. storeInDoubt says whether its store may lack shards that nobody has been told of.
-func Serve(net *transport.Net, server *host.Server, storeInDoubt func() bool, report func() *fleetpb.Report) {
+// The server is nil without the meta role. storeInDoubt says whether its store may lack shards that nobody has been told of,
+// and storeDead whether it has failed.
+func Serve(net *transport.Net, server *host.Server, storeInDoubt, storeDead func() bool, report func() *fleetpb.Report) {
 	var groups *consensus.Host
 	if server != nil {
 		groups = server.Host()
@@ -36,14 +37,14 @@ func Serve(net *transport.Net, server *host.Server, storeInDoubt func() bool, re
 	net.Handle(kindReplicas, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if reply != nil {
 			replicas := replicasOf(groups)
-			replicas.StoreInDoubt, replicas.MetaLow = storeInDoubt(), low()
+			replicas.StoreInDoubt, replicas.StoreDead, replicas.MetaLow = storeInDoubt(), storeDead(), low()
 			reply(replicas, nil)
 		}
 	})
 	net.Handle(kindReport, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if reply != nil {
 			said := withSoundness(report(), groups)
-			said.MetaLow = low()
+			said.MetaLow, said.StoreDead = low(), storeDead()
 			reply(said, nil)
 		}
 	})
@@ -85,6 +86,7 @@ type turnout struct {
 	replicas map[uint64][]*fleetpb.Replica // by group
 	// Replicas on full disks take no commit, and those on low ones none that adds files.
 	full, low map[uint32]bool
+	failed    failedStores
 }
 
 func (f *Fleet) callOut(m *cluster.Map) turnout { return f.callOutWithin(m, answerPatience) }
@@ -92,7 +94,7 @@ func (f *Fleet) callOut(m *cluster.Map) turnout { return f.callOutWithin(m, answ
 // callOutWithin gives the nodes that are marked down a time of their own.
 func (f *Fleet) callOutWithin(m *cluster.Map, markedDown time.Duration) turnout {
 	t := turnout{answered: map[uint32]bool{}, inDoubt: map[uint32]bool{}, replicas: map[uint64][]*fleetpb.Replica{}}
-	t.full, t.low = map[uint32]bool{}, map[uint32]bool{}
+	t.full, t.low, t.failed = map[uint32]bool{}, map[uint32]bool{}, failedStores{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range m.Members() {
@@ -111,6 +113,7 @@ func (f *Fleet) callOutWithin(m *cluster.Map, markedDown time.Duration) turnout 
 			defer mu.Unlock()
 			t.answered[node.Id], t.inDoubt[node.Id] = true, answer.StoreInDoubt
 			t.full[node.Id], t.low[node.Id] = answer.MetaFull, answer.MetaLow
+			t.failed[cluster.Peer(node)] = answer.StoreDead
 			for _, replica := range answer.Replicas {
 				t.replicas[replica.Group] = append(t.replicas[replica.Group], replica)
 			}

@@ -101,14 +101,14 @@ func (reports nodeReports) lackingRoom(m *cluster.Map) map[uint64]bool {
 	return lacking
 }
 
-// Unmarked returns the nodes that the status takes as down, since they are silent and there is no root to mark them.
+// Unmarked returns the nodes that the status takes as down, since they are silent or their stores have failed, and there is no root to mark them.
 // That takes seconds, but no finding can be kept for a listing's later pages: its first may have gone to another gateway.
 func (f *Fleet) Unmarked(ctx context.Context) (nodes []uint32) {
 	if m, _, rootErr := f.refresh(ctx); rootErr != nil {
 		if ctx.Err() != nil {
 			return nil
 		}
-		for _, said := range filter(f.askReports(m), func(said nodeReport) bool { return said.Report == nil }) {
+		for _, said := range filter(f.askReports(m), func(said nodeReport) bool { return said.Report == nil || said.StoreDead }) {
 			nodes = append(nodes, said.node.Id)
 		}
 	}

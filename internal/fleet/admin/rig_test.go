@@ -78,7 +78,7 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 		return &clusterpb.Node{Name: name, Zone: name, Address: name + ":1", DiskId: name, FreeBytes: 1 << 40, Gateway: head, Meta: head, Store: !head}
 	}
 	sure, report := func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} }
-	Serve(net, server, sure, report)
+	Serve(net, server, sure, sure, report)
 	must(t, membership.FoundRoot(server.Host(), &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(headNode))}))
 	for id := uint32(headNode + 1); id <= lastNode; id++ {
 		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -91,7 +91,7 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 		must(t, err)
 		t.Cleanup(func() { _ = s.Close() })
 		s.Serve(mesh.Net(id))
-		Serve(mesh.Net(id), nil, sure, report)
+		Serve(mesh.Net(id), nil, sure, s.Dead, report)
 		r.stores[id] = s
 		must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: record(id)}}}))
 	}

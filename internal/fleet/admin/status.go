@@ -55,7 +55,14 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	} else {
 		r.RootLeader = nodeName(m, leader)
 	}
-	counts := f.countAll(ctx, statusPatience, m, census{suspects: suspects(m, func(node uint32) bool { return r.unmarked[node] }), reports: reports})
+	count := func() []finding[*pb.Counted] {
+		return f.countAll(ctx, statusPatience, r.m, census{suspects: suspects(r.m, func(node uint32) bool { return r.unmarked[node] }), reports: reports})
+	}
+	// The first count does not wait for the reports, since a silent node holds those up for seconds.
+	counts := count()
+	if r.m = reports().failedStores().markIn(m); r.m != m {
+		counts = count()
+	}
 	r.addNodes()
 	if lasting := f.silences.note(reports(), time.Now()); rootErr == nil {
 		r.addIfAny(healthWarn, "NODE_SILENT", "nodes have long given this gateway no answer, but count as up, since others hear them", lasting)

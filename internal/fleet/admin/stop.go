@@ -59,6 +59,7 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	if rootErr != nil {
 		return reasons{noRoot}
 	}
+	m = t.failed.markIn(m)
 	silent := func(node uint32) bool { return !t.answered[node] }
 	away := func(node uint32) bool { return stopping[node] || silent(node) }
 
@@ -87,7 +88,7 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	}
 	why.addIfAny("too few stores would be left to place writes", unwritable)
 	var unreadable, doubted []string
-	stop := removal{Fleet: f, nodes: slices.Sorted(maps.Keys(stopping)), answered: t.answered}
+	stop := removal{Fleet: f, nodes: slices.Sorted(maps.Keys(stopping)), answered: t.answered, failed: t.failed}
 	for _, found := range f.becomeUnreadable(ctx, m, answering, stop, silent, away, t.inDoubt) {
 		if mute = appendIf(found.err != nil, mute, found.ns.Name); found.err == nil {
 			unreadable = appendIf(found.answer.Lost > 0, unreadable, fmt.Sprintf("%d of %s", found.answer.Lost, found.ns.Name))
@@ -142,7 +143,7 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 // lastFallbacks counts the fallbacks that need the nodes, of blocks whose own packs are lost. Their shards are the only ones
 // that a stop has read, since no row records their faults. Such blocks are few, and soon moved.
 func (r removal) lastFallbacks(ctx context.Context, ns *clusterpb.Namespace) (count uint64, err error) {
-	withAll := removal{Fleet: r.Fleet, answered: r.answered}
+	withAll := removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
 	for list := (&pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:], From: namespace.FromFallbacks()}); len(list.From) > 0; {
 		answer, _, err := r.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}})
 		if err != nil {

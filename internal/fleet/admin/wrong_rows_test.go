@@ -102,7 +102,7 @@ func (r *oddRig) startServer(id uint32) {
 	must(r.t, err)
 	r.servers[id] = server
 	r.t.Cleanup(func() { _ = server.Close() })
-	Serve(net, server, func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} })
+	Serve(net, server, func() bool { return false }, func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} })
 }
 
 func (r *oddRig) editRows(disk vfs.FS, edit func(*tables.Reader, *tables.Batch)) {
