@@ -28,6 +28,6 @@ It asked the root to second that, but only whether the replica had left. The new
 
 Now the root must also second that no retired replica is needed. With a pause of 150 ms before the question, the old rule erased the replica in 1 run of 12, and the new one in none of 18.
 The first fix changed `isUnwanted`, which also makes such a replica refuse reads; dropping now has a check of its own.
-Two voters of the lost root that have not heard of the new one can still second the drop, as they could have before the loss.
+Two voters of the lost root that have not heard of the new one could still second the drop: [journal 220](220-dropping-a-retired-replica.md) closes that.
 
 **Left.** A cluster of fewer than nine nodes asks for no such deposit, so its last changes can be lost with the root. The report names the nodes that alone could have known.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,8 +18,11 @@ type salvaging struct {
 	nodes []*process
 }
 
-func newSalvaging(t *testing.T, zones string, copies uint32) salvaging {
+func newSalvaging(t *testing.T, zones string, copies uint32, adjust ...func(*site)) salvaging {
 	s := salvaging{site: newSite(t)}
+	for _, change := range adjust {
+		change(s.site)
+	}
 	s.nodes = s.found(zones)
 	c := s.client(s.nodes[0])
 	_, err := c.CreateNamespace(t.Context(), "tiles", copiesOn(copies))
@@ -98,43 +102,93 @@ func TestTwoNodesThatAreEachAloneDoNotBothRecoverTheRoot(t *testing.T) {
 	}
 }
 
-func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T) {
-	s := newSalvaging(t, "abcdefghijkl", 3)
-	replicasAt := func(via *process) []*process {
-		ns, err := s.client(via).GetNamespace(t.Context(), "tiles")
-		must(t, err)
-		return slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return !slices.Contains(ns.Replicas, p.Name) })
-	}
-	anyBut := func(some ...[]*process) *process {
-		return s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return !slices.Contains(slices.Concat(some...), p) })]
-	}
-	recoverAt := func(via *process) (recovery *client.Recovery) {
-		var last string
-		s.await("the namespace is recovered", func() bool {
-			recovered, err := s.client(via).RecoverNamespace(t.Context(), "tiles")
-			if err != nil && err.Error() != last {
-				last = err.Error()
-				t.Logf("the recovery at %s gives: %s", via.Name, last)
-			}
-			recovery = recovered.Recovery
-			return err == nil
-		})
-		return recovery
-	}
-	first := replicasAt(s.nodes[0])
+func (s salvaging) replicasAt(via *process) []*process {
+	ns, err := s.client(via).GetNamespace(s.t.Context(), "tiles")
+	must(s.t, err)
+	return slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return !slices.Contains(ns.Replicas, p.Name) })
+}
+
+func (s salvaging) recoverAt(via *process) (recovery *client.Recovery) {
+	var last string
+	s.await("the namespace is recovered", func() bool {
+		recovered, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles")
+		if err != nil && err.Error() != last {
+			last = err.Error()
+			s.t.Logf("the recovery at %s gives: %s", via.Name, last)
+		}
+		recovery = recovered.Recovery
+		return err == nil
+	})
+	return recovery
+}
+
+// recoverBehindACut has the first of the namespace's first replicas miss a recovery, and a commit after it.
+func (s salvaging) recoverBehindACut() (first []*process) {
+	first = s.replicasAt(s.nodes[0])
 	s.partition(func(from, to string) bool { return (from == first[0].Advertise) != (to == first[0].Advertise) })
 	s.lose(first[1])
-	if recovery := recoverAt(first[2]); !recovery.Complete {
-		t.Fatalf("the first recovery is %+v", recovery)
+	if recovery := s.recoverAt(first[2]); !recovery.Complete {
+		s.t.Fatalf("the first recovery is %+v", recovery)
 	}
-	_, err := s.client(first[2]).Publish(t.Context(), "tiles", []client.Change{client.Put("b", client.Bytes(nil))}, client.PublishOptions{})
+	_, err := s.client(first[2]).Publish(s.t.Context(), "tiles", []client.Change{client.Put("b", client.Bytes(nil))}, client.PublishOptions{})
+	must(s.t, err)
+	return first
+}
+
+// phrase is a log that notes whether some line has had all its words.
+type phrase struct {
+	words atomic.Pointer[[]string]
+	heard atomic.Bool
+}
+
+func (p *phrase) Write(line []byte) (int, error) {
+	if words := p.words.Load(); words != nil && !slices.ContainsFunc(*words, func(w string) bool { return !strings.Contains(string(line), w) }) {
+		p.heard.Store(true)
+	}
+	return len(line), nil
+}
+
+func TestTheLastRetiredReplicaOutlastsTheWordOfALostRoot(t *testing.T) {
+	verdict := &phrase{}
+	s := newSalvaging(t, "abcdefghijkl", 3, func(s *site) { s.overhear, s.replaceAfter = verdict, time.Second })
+	first := s.recoverBehindACut()
+	s.await("the root has voters enough for two to be left", func() bool {
+		voters, _ := s.byRoot(without(s.nodes, first[:2]...))
+		return len(voters) == 5
+	})
+	s.awaitSettled(without(s.nodes, first[:2]...))
+	second := s.replicasAt(first[2])
+	_, outside := s.byRoot(without(s.nodes, slices.Concat(first, second)...))
+	via := outside[0]
+	s.lose(second...)
+	apart := func(nodes ...*process) {
+		s.partition(func(from, to string) bool {
+			return slices.ContainsFunc(nodes, func(p *process) bool { return (from == p.Advertise) != (to == p.Advertise) })
+		})
+	}
+	apart(first[0], via)
+	_, err := s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
 
+	// It meets only nodes of the lost root, whose map gives the namespace three voters.
+	verdict.words.Store(&[]string{"retired replica", "at=" + first[0].Advertise})
+	apart(via)
+	s.await("the node has judged its replica", verdict.heard.Load)
+	s.heal()
+	if recovery := s.recoverAt(via); recovery.LastVersion != 1 {
+		t.Fatalf("the second recovery is %+v", recovery)
+	}
+}
+
+func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T) {
+	s := newSalvaging(t, "abcdefghijkl", 3)
+	first := s.recoverBehindACut()
+
 	// A new root lets no node drop a replica of a namespace that it has yet to hear from.
-	second, running := replicasAt(first[2]), slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return slices.Contains(first[:2], p) })
-	via := anyBut(first, second)
+	second, running := s.replicasAt(first[2]), slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return slices.Contains(first[:2], p) })
+	via := without(s.nodes, slices.Concat(first, second)...)[0]
 	s.lose(slices.DeleteFunc(slices.Clone(running), func(p *process) bool { return p == via })...)
-	_, err = s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
+	_, err := s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
 	for _, p := range running {
 		if p != via && !slices.Contains(second, p) {
@@ -142,7 +196,7 @@ func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T)
 		}
 	}
 	s.heal()
-	if recovery := recoverAt(via); recovery.Complete || recovery.LastVersion != 1 {
+	if recovery := s.recoverAt(via); recovery.Complete || recovery.LastVersion != 1 {
 		t.Fatalf("the second recovery is %+v", recovery)
 	}
 }

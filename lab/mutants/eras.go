@@ -24,6 +24,8 @@ func eraClauses() []clause {
 			"fleet/salvage/root.go", "found, r.Force)", "found, r.Force || len(found) == len(newest.Map().Root()))"),
 		inCluster("trust-a-survivor-of-an-earlier-era", "TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost",
 			"metadata/host/eras.go", "OnlyCommitted: outlived", "OnlyCommitted: outlived && false"),
+		inCluster("drop-a-retired-replica-on-a-map", "TestTheLastRetiredReplicaOutlastsTheWordOfALostRoot",
+			"metadata/host/eras.go", "group == cluster.RootGroup || !m.Retired(group, id)", "group != 0"),
 		inFile("obey-an-ended-era", "TestAStoreErasesNothingOnTheWordOfAnEraThatHasEnded",
 			"upkeep/collect/fence.go", "c.fence.eras[name.Namespace] > orderedIn", "false"),
 		inFile("keep-an-ended-eras-trash", "TestAStoreErasesNothingOnTheWordOfAnEraThatHasEnded",

@@ -128,11 +128,17 @@ func (h *Host) Join(group uint64, self ReplicaID) error {
 }
 
 // Drop deletes the replica's log and rows, and remembers that its ID is spent.
-func (h *Host) Drop(group uint64) error {
+func (h *Host) Drop(group uint64) error { return h.DropIf(group, func(ReplicaID) bool { return true }) }
+
+// DropIf is Drop on a condition, which is asked while nothing else can find or change the replica's remains.
+func (h *Host) DropIf(group uint64, due func(ReplicaID) bool) error {
 	defer h.lock(group)()
 	r := h.replica(group)
 	if err := h.stopped(); r == nil || err != nil {
 		return err
+	}
+	if !due(r.id) {
+		return errs.New(errs.Conflict, "the replica of group %x is needed after all", group)
 	}
 	h.halt(r, "has been dropped")
 	if err := h.reset(group, r.id, func(s *raftlog.State) { s.Dropped = true }); err != nil {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -44,6 +45,22 @@ func (s *Server) followEra(ctx context.Context, m *cluster.Map, group uint64) (k
 
 func needsRetired(m *cluster.Map, group uint64) bool {
 	return m.ReplicaSet(group).GetUnconfirmed() || len(m.Leaders(group)) < 2
+}
+
+// checkSucceeded fails for a namespace's retired replica, unless a later era answers a fresh read with two voters or more.
+// No map can show that: the voters that it lists may all be gone since. model/retired.pml checks this.
+func (s *Server) checkSucceeded(ctx context.Context, m *cluster.Map, group uint64, id consensus.ReplicaID) error {
+	if group == cluster.RootGroup || !m.Retired(group, id) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, route.AttemptTimeout)
+	defer cancel()
+	describe := &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}}
+	answer, _, err := route.NewClient(s.net, s.maps).Query(ctx, m.NamespaceByID(group), describe)
+	if err != nil || len(answer.Voters) < 2 || m.Retired(group, consensus.ReplicaID(answer.Voters[0])) {
+		return fmt.Errorf("the retired replica of group %x is kept until its successors answer", group)
+	}
+	return nil
 }
 
 // refoundNamespace asks the root first. This disk and its map may be an image from before the heir was made, and that may have served since.

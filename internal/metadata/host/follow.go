@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -73,8 +74,14 @@ func (s *Server) followReplicas(ctx context.Context, m *cluster.Map, group uint6
 		return err
 	}
 	if status, hosted := s.host.Status(group); hosted && !keep && m.Left(group, status.Self) {
+		if err := s.checkSucceeded(ctx, m, group, status.Self); err != nil {
+			return err
+		}
 		if err := s.dropIfSeconded(ctx, group); err != nil {
 			return err
+		}
+		if m.Retired(group, status.Self) {
+			s.log.Info("a retired replica has been dropped", "group", group, "replica", status.Self)
 		}
 	}
 	for _, replica := range m.ReplicaSet(group).GetReplicas() {
@@ -97,22 +104,26 @@ func (s *Server) dropIfSeconded(ctx context.Context, group uint64) error {
 	return s.drop(group)
 }
 
-// mayDrop spares what a namespace may yet be recovered from. The node's own map may be a lost root's, and show voters that are gone.
+// mayDrop spares what a map shows that a namespace may yet be recovered from.
 func mayDrop(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
-	spared := group != cluster.RootGroup && !route.IsDeleted(m, group) && m.Retired(group, id) && needsRetired(m, group)
-	return isUnwanted(m, group, id) && !spared
+	return isUnwanted(m, group, id) && !isSpared(m, group, id)
+}
+
+func isSpared(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
+	return group != cluster.RootGroup && !route.IsDeleted(m, group) && m.Retired(group, id) && needsRetired(m, group)
 }
 
 func isUnwanted(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
 	return route.IsDeleted(m, group) || m.Left(group, id)
 }
 
+// drop takes a last look at the map, since a recovery may have fenced this node meanwhile, and counted on its replica.
 func (s *Server) drop(group uint64) error {
-	defer s.replicas.Delete(group)
-	defer s.withdrawals.words.Delete(group)
-	defer s.room.keepForDeleting(group, 0)
-	if _, hosted := s.host.Status(group); hosted {
-		return s.host.Drop(group)
+	err := s.host.DropIf(group, func(id consensus.ReplicaID) bool { return !isSpared(s.maps.Map(), group, id) })
+	if !errs.Is(err, errs.Conflict) {
+		s.room.keepForDeleting(group, 0)
+		s.withdrawals.words.Delete(group)
+		s.replicas.Delete(group)
 	}
-	return nil
+	return err
 }
