@@ -183,7 +183,7 @@ type Get struct {
 	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Offset uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	// The asker knows their hash, so the answer is just the bytes of the range. It is not for a stream.
+	// The asker knows their hash, so the answer is just the bytes of the range.
 	Bare          bool `protobuf:"varint,100,opt,name=bare,proto3" json:"bare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -50,31 +50,39 @@ func (c *Coder) encoder(s *Scheme) (reedsolomon.Encoder, error) {
 
 // Encode returns a pack's shards. They are slices of pack, whose capacity up to CodedBytes takes the
 // padding and the parity.
-func (c *Coder) Encode(s *Scheme, pack []byte) ([][]byte, error) {
+func (c *Coder) Encode(s *Scheme, pack []byte) (shards [][]byte, err error) {
+	err = c.EncodeInSteps(s, pack, len(pack), func(whole [][]byte) { shards = whole })
+	return shards, err
+}
+
+// EncodeInSteps is Encode for so many bytes of each shard at a time. It yields those while they are still in the processor's cache.
+func (c *Coder) EncodeInSteps(s *Scheme, pack []byte, stepBytes int, yield func(parts [][]byte)) error {
 	if !ValidScheme(s) || len(pack) == 0 || cap(pack) < CodedBytes(s, len(pack)) {
-		return nil, fmt.Errorf("cannot code %d bytes as %s in a buffer of %d", len(pack), FormatScheme(s), cap(pack))
+		return fmt.Errorf("cannot code %d bytes as %s in a buffer of %d", len(pack), FormatScheme(s), cap(pack))
 	}
-	shards := make([][]byte, Width(s))
-	if s.GetData() == 1 {
-		for i := range shards {
-			shards[i] = pack
+	parts, size := make([][]byte, Width(s)), ShardBytes(s, len(pack))
+	clear(pack[len(pack) : size*int(s.GetData())])
+	for at := 0; at < size; at += stepBytes {
+		for i := range parts {
+			parts[i] = ShardOf(s, pack, i)[at:min(at+stepBytes, size)]
 		}
-		return shards, nil
+		if err := c.fillParity(s, parts); err != nil {
+			return err
+		}
+		yield(parts)
 	}
-	size := ShardBytes(s, len(pack))
-	coded := pack[:size*len(shards)]
-	clear(coded[len(pack) : size*int(s.GetData())])
-	for i := range shards {
-		shards[i] = ShardOf(s, pack, i)
-	}
-	if s.GetParity() == 0 {
-		return shards, nil
+	return nil
+}
+
+func (c *Coder) fillParity(s *Scheme, parts [][]byte) error {
+	if s.GetData() == 1 || s.GetParity() == 0 {
+		return nil
 	}
 	encoder, err := c.encoder(s)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return shards, encoder.Encode(shards)
+	return encoder.Encode(parts)
 }
 
 // ShardOf returns one of the shards that Encode has made of a pack. Copies need no Encode.

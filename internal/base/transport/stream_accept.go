@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -63,6 +64,14 @@ func (n *Net) serveStream(w http.ResponseWriter, r *http.Request, from Peer) {
 	}
 }
 
+// Announce lets a stream handler say, before its first write, that it will write just so many bytes or fail. They then need no
+// framing, which would cost a small write for each of its own.
+func Announce(w io.Writer, bytes int) {
+	if s, ok := w.(*acceptedStream); ok {
+		s.announcedBytes = bytes
+	}
+}
+
 // acceptedStream is a stream handler's body and writer. It bounds each wait for the caller.
 type acceptedStream struct {
 	body     io.Reader
@@ -71,6 +80,8 @@ type acceptedStream struct {
 	readErr  error // once set, what every read returns
 	writeErr error
 	writing  bool
+	// announcedBytes is 0 if the handler has not said.
+	announcedBytes int
 
 	mu      sync.Mutex
 	stopped bool
@@ -94,7 +105,9 @@ func (s *acceptedStream) Write(p []byte) (n int, err error) {
 	first := !s.writing
 	if first {
 		s.writing = true
-		s.writeErr = s.discardBody()
+		if s.writeErr = s.discardBody(); s.announcedBytes > 0 {
+			s.w.Header().Set("Content-Length", strconv.Itoa(s.announcedBytes))
+		}
 	}
 	for n < len(p) && s.writeErr == nil {
 		if s.writeErr = s.extend(s.control.SetWriteDeadline); s.writeErr == nil {

@@ -36,6 +36,15 @@ func encrypt(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.
 	return &encrypted{Conn: side(s, config), socket: s}
 }
 
+// Read takes all the records that have come, where the library takes one. Its callers set deadlines and timers for each call.
+func (c *encrypted) Read(into []byte) (n int, err error) {
+	n, err = c.Conn.Read(into)
+	for more := 0; err == nil && n < len(into) && len(c.socket.ahead) >= recordBytes+framingBytes; n += more {
+		more, err = c.Conn.Read(into[n:])
+	}
+	return n, err
+}
+
 func (c *encrypted) Write(data []byte) (written int, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()

@@ -33,6 +33,9 @@ func descriptorOf(conn net.Conn) *descriptor {
 	if err != nil {
 		return nil
 	}
+	if withinMachine(conn) {
+		_ = raw.Control(stopPacing) // Only speed depends on it.
+	}
 	d := &descriptor{conn: conn, raw: raw}
 	r, w := &d.reading, &d.writing
 	r.call = func(fd uintptr) bool {
@@ -44,6 +47,12 @@ func descriptorOf(conn net.Conn) *descriptor {
 		return true
 	}
 	return d
+}
+
+func withinMachine(conn net.Conn) bool {
+	near, _ := conn.LocalAddr().(*net.TCPAddr)
+	far, _ := conn.RemoteAddr().(*net.TCPAddr)
+	return near != nil && far != nil && (far.IP.IsLoopback() || far.IP.Equal(near.IP))
 }
 
 func (d *descriptor) Read(into []byte) (int, error) {

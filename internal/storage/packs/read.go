@@ -44,7 +44,7 @@ const (
 )
 
 // Read fills into with a block's bytes from offset. A whole block is checked against its SHA-256, a whole slice against its hash,
-// and all but a small block against the shards' checksums. The error is errs.Damaged only on proof that too many shards are missing,
+// and any other range against the shards' checksums. The error is errs.Damaged only on proof that too many shards are missing,
 // corrupt or on replaced disks, and errs.Unavailable if some merely could not be reached.
 func (p *Packs) Read(ctx context.Context, namespace uint64, place *blockpb.Place, offset int, into []byte) error {
 	if err := checkPlace(place, offset, len(into)); err != nil {
@@ -54,8 +54,9 @@ func (p *Packs) Read(ctx context.Context, namespace uint64, place *blockpb.Place
 	if len(into) <= store.SmallBytes {
 		r.preferOwn()
 	}
-	// The checksums come with pieces many times the size of a small block. They are needed only to say which shard is to blame.
-	for r.bare = len(into) == int(place.Block.Size) && len(into) <= store.SmallBytes; ; r.bare = false {
+	// What has a hash needs the checksums only to say which shard is to blame.
+	_, sliced := block.HashOfRange(place, offset, len(into))
+	for r.bare = sliced || len(into) == int(place.Block.Size); ; r.bare = false {
 		if err := r.read(ctx, int(place.Offset)+offset, into); err != nil || passes(place, offset, into) {
 			return err
 		} else if !r.bare {

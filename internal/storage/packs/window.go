@@ -173,8 +173,12 @@ func (w *window) send(ctx context.Context, f *fetch) {
 		return
 	}
 	w.streams++
+	get := w.stores.Get
+	if w.bare {
+		get = w.stores.GetBare
+	}
 	go func() {
-		err := w.stores.Get(ctx, from, name, int64(f.offset), f.into)
+		err := get(ctx, from, name, int64(f.offset), f.into)
 		arrivals <- arrival{f, func() error { return err }}
 	}()
 }

@@ -70,6 +70,7 @@ type write struct {
 	tolerance tolerance
 	placement *cluster.Placement
 
+	sums     [][]byte  // of a large pack's first sends, which are numbered as its shards
 	sends    [][]*send // by shard, oldest first
 	winners  []*send   // by shard; nil while it has no receipt
 	outcomes chan outcome
@@ -149,13 +150,8 @@ func (w *write) store(ctx context.Context) error {
 		return err
 	}
 	w.width = block.Width(w.scheme())
-	for _, u := range w.packs {
-		if w.scheme().Data == 1 {
-			break
-		}
-		if _, err := w.coder.Encode(w.scheme(), u.Data); err != nil {
-			return errs.From(err, errs.Invalid)
-		}
+	if err := w.encode(); err != nil {
+		return errs.From(err, errs.Invalid)
 	}
 	patience := patienceFor(w.shardBytes * w.width)
 	w.deadline, w.lagAfter = time.Now().Add(patience), patience/patiencePerLag
@@ -170,6 +166,24 @@ func (w *write) store(ctx context.Context) error {
 		<-w.outcomes
 	}
 	return err
+}
+
+// encode makes the parity. A large pack is far larger than any cache, so its checksums are made in the same pass.
+func (w *write) encode() error {
+	if u := w.packs[0]; w.streamed() {
+		w.sums = make([][]byte, w.width)
+		return w.coder.EncodeInSteps(w.scheme(), u.Data, store.SumsStepBytes, func(parts [][]byte) {
+			for i, part := range parts {
+				w.sums[i] = store.ExtendSums(w.sums[i], block.NameShard(u.Namespace, u.Pack.Id, uint32(i)), part)
+			}
+		})
+	}
+	for i := 0; i < len(w.packs) && w.scheme().Data > 1; i++ {
+		if _, err := w.coder.Encode(w.scheme(), w.packs[i].Data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // conclude gives each pack its receipts, or the error.
@@ -288,7 +302,11 @@ func (w *write) start(ctx context.Context, i int) {
 		stores = stores.Lasting()
 	}
 	if len(shards) == 1 {
-		stores.Start(ctx, holder(s.receipt), shards[0].Name, shards[0].Data, timeout, done)
+		var sums []byte
+		if int(s.receipt.Send) < len(w.sums) {
+			sums = w.sums[i]
+		}
+		stores.StartSummed(ctx, holder(s.receipt), shards[0], sums, timeout, done)
 	} else {
 		stores.StartAll(holder(s.receipt), shards, timeout, done)
 	}

@@ -51,8 +51,12 @@ func (c *Client) Lasting() *Client { return &Client{net: c.net, makesRoom: c.mak
 func (c *Client) Start(ctx context.Context, to transport.Peer, name block.ShardName, data []byte,
 	timeout time.Duration, done func(error),
 ) {
-	put := &storepb.Put{Format: wireFormat, Name: encodeName(name), Size: uint32(len(data)), MakesRoom: c.makesRoom}
-	switch {
+	c.StartSummed(ctx, to, Put{name, data}, nil, timeout, done)
+}
+
+// StartSummed is Start for a caller that may have a large shard's sums already, from ExtendSums.
+func (c *Client) StartSummed(ctx context.Context, to transport.Peer, shard Put, sums []byte, timeout time.Duration, done func(error)) {
+	switch data := shard.Data; {
 	case ctx.Err() != nil:
 		done(ctx.Err())
 	case len(data) > block.MaxBytes:
@@ -61,10 +65,14 @@ func (c *Client) Start(ctx context.Context, to transport.Peer, name block.ShardN
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			done(c.putStream(ctx, to, put, seedOf(name).sums(data), data))
+			if sums == nil {
+				sums = seedOf(shard.Name).sums(data)
+			}
+			put := &storepb.Put{Format: wireFormat, Name: encodeName(shard.Name), Size: uint32(len(data)), MakesRoom: c.makesRoom}
+			done(c.putStream(ctx, to, put, sums, data))
 		}()
 	default:
-		c.StartAll(to, []Put{{name, data}}, timeout, done)
+		c.StartAll(to, []Put{shard}, timeout, done)
 	}
 }
 
@@ -83,7 +91,7 @@ func (c *Client) StartAll(to transport.Peer, shards []Put, timeout time.Duration
 		put, start := &memory[i], len(fronts)
 		fronts = s.Name.Append(fronts)
 		put.Name = fronts[start:]
-		fronts = seedOf(s.Name).appendSums(fronts, s.Data)
+		fronts = seedOf(s.Name).appendSums(fronts, 0, s.Data)
 		puts[i], put.Size, put.Sums, put.Data = put, uint32(len(s.Data)), fronts[start+block.ShardNameBytes:], s.Data
 	}
 	puts[0].Format, puts[0].More, puts[0].MakesRoom, puts[0].Lasting = wireFormat, puts[1:], c.makesRoom, c.lasting
@@ -127,6 +135,22 @@ func (c *Client) Get(ctx context.Context, from transport.Peer, name block.ShardN
 		return err
 	}
 	err = readPieces(stream, name, int(offset), into)
+	closeStream(stream, err)
+	return err
+}
+
+// GetBare is Get for a caller that knows the hash of a long range. It fetches no sums, and so checks nothing.
+func (c *Client) GetBare(ctx context.Context, from transport.Peer, name block.ShardName, offset int64, into []byte) error {
+	get, err := newGet(name, offset, len(into))
+	if err != nil {
+		return err
+	}
+	get.Bare = true
+	stream, err := c.net.Stream(ctx, from, kindGetStream, get, nil)
+	if err != nil {
+		return err
+	}
+	_, err = io.ReadFull(stream, into)
 	closeStream(stream, err)
 	return err
 }

@@ -210,7 +210,7 @@ func (s *Store) beginGet(request []byte, maxBytes uint32) (sh *shard, p *storepb
 	if err != nil {
 		return nil, nil, 0, 0, err
 	}
-	if get.Length > maxBytes || get.Bare && maxBytes > SmallBytes {
+	if get.Length > maxBytes {
 		return nil, nil, 0, 0, errs.New(errs.Invalid, "%d bytes are too many to ask for in this way", get.Length)
 	}
 	if sh, err = s.openShard(name); err != nil {
@@ -243,7 +243,9 @@ func (s *Store) serveGetStream(ctx context.Context, _ transport.Peer, header []b
 	if err := sh.readData(chunk[:1], end-1); err != nil {
 		return err
 	}
-	if err := writeMessage(w, pieces); err != nil {
+	if pieces == nil {
+		transport.Announce(w, end-start)
+	} else if err := writeMessage(w, pieces); err != nil {
 		return err
 	}
 	for at := start; at < end; at += chunkBytes {

@@ -41,11 +41,19 @@ func (s seed) start(piece int) uint32 { return uint32(s) + uint32(piece) }
 
 // sums returns the checksums of a whole shard.
 func (s seed) sums(data []byte) []byte {
-	return s.appendSums(make([]byte, 0, sumsBytes(len(data))), data)
+	return s.appendSums(make([]byte, 0, sumsBytes(len(data))), 0, data)
 }
 
-func (s seed) appendSums(sums, data []byte) []byte {
-	for piece := 0; len(data) > 0; piece++ {
+// SumsStepBytes is how much of a shard ExtendSums takes at a time. That much of all of a stripe's shards fits a core's cache.
+const SumsStepBytes = 2 * pieceBytes
+
+// ExtendSums adds the checksums of a shard's next step to those of the steps before.
+func ExtendSums(sums []byte, name block.ShardName, step []byte) []byte {
+	return seedOf(name).appendSums(sums, len(sums)/sumBytes, step)
+}
+
+func (s seed) appendSums(sums []byte, piece int, data []byte) []byte {
+	for ; len(data) > 0; piece++ {
 		n := min(pieceBytes, len(data))
 		sums = binary.LittleEndian.AppendUint32(sums, updateCRC(s.start(piece), data[:n]))
 		data = data[n:]
