@@ -11,7 +11,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build quick test test-tools race-build faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
+.PHONY: build quick test test-tools histories race-node race-others race-build faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
@@ -19,8 +19,10 @@ build:
 	CGO_ENABLED=0 go build -pgo=cmd/varve/cpu.pgo -ldflags '-X github.com/tidewater-imaging/varve/internal/base/build.version=$(VERSION)' -o bin/ ./cmd/varve ./cmd/varve-lab
 
 PACKAGES = $$(go list ./... | grep -Ev "^$$(go list -m)/test(/|$$)")
+BUT_NODE = $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
+CORES = $(shell getconf _NPROCESSORS_ONLN)
 # Under the race detector these start first, so that the others do not end long before them.
-SLOWEST = ./internal/node ./internal/storage/store ./internal/metadata/consensus
+SLOWEST = ./internal/gateway/commit ./internal/metadata/namespace ./internal/storage/store ./internal/metadata/consensus
 LONGEST = ./test/endtoend ./test/promises ./test/ordeal
 
 # The loop for a developer, with Go alone: vet, the packages' tests but for the slow ones, and whole clusters under faults on simulated time.
@@ -41,11 +43,10 @@ quick:
 TEST_TIMEOUT ?= 80m
 test:
 	scripts/need-spin.sh
-	$(MAKE) --no-print-directory --output-sync -j build lint model test-tools race-build
+	$(MAKE) --no-print-directory --output-sync -j build lint model test-tools race-build histories
 	go test -timeout $(TEST_TIMEOUT) ./internal/node
-	go test -timeout $(TEST_TIMEOUT) $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
-	GOGC=800 go test -count=1 -timeout $(TEST_TIMEOUT) -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
-	go test -race -timeout $(TEST_TIMEOUT) -p 4 -parallel 4 $(SLOWEST) $(PACKAGES)
+	go test -timeout $(TEST_TIMEOUT) $(BUT_NODE)
+	$(MAKE) --no-print-directory --output-sync -j race-node race-others
 	go test -count=1 -timeout $(TEST_TIMEOUT) -p 4 $(LONGEST) ./test/...
 
 test-tools:
@@ -56,6 +57,17 @@ test-tools:
 	scripts/need-old-builds.sh
 	scripts/need-chromium.sh
 	$(MAKE) --no-print-directory alerts
+
+histories:
+	GOGC=800 go test -count=1 -timeout $(TEST_TIMEOUT) -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
+
+# The clusters of internal/node mostly wait for the clock, so a large machine takes them in several processes.
+RACE = -race -timeout $(TEST_TIMEOUT) -parallel 4
+race-node:
+	scripts/in-parts.sh $$((1 + $(CORES) / 16)) ./internal/node $(RACE)
+
+race-others:
+	go test $(RACE) -p $$((3 + $(CORES) / 16)) $(SLOWEST) $(BUT_NODE)
 
 # It fills the build cache with every core, where the run itself would compile with four.
 race-build:
