@@ -34,6 +34,8 @@ type Settings struct {
 	KeepKeysFor *time.Duration `json:"keep_keys_for_ns"`
 	// QuotaBytes is the most that may be stored and staged. 0 means none. Only the cluster's admin may change it.
 	QuotaBytes *uint64 `json:"quota_bytes"`
+	// HardCap says whether MaxStagedBytes also stops a job that is still being written. Unset, it does only if that is below 16 GiB.
+	HardCap *bool `json:"hard_cap"`
 }
 
 // Namespace describes a namespace as it is now.
@@ -50,6 +52,8 @@ type Namespace struct {
 	Leader      string   `json:"leader"`
 	Replicas    []string `json:"replicas"`
 	StagedBytes uint64   `json:"staged_bytes"`
+	// UncappedBytes are the part of those in jobs that have gone beyond Settings.MaxStagedBytes.
+	UncappedBytes uint64 `json:"uncapped_bytes"`
 	// Files and Bytes count what the head holds.
 	Files uint64 `json:"files"`
 	Bytes uint64 `json:"bytes"`
@@ -252,7 +256,7 @@ func (c *Client) namespaceID(ctx context.Context, name string) (uint64, error) {
 }
 
 func (s Settings) encode() (*varvepb.Settings, error) {
-	out := &varvepb.Settings{KeepVersions: s.KeepVersions, QuotaBytes: s.QuotaBytes}
+	out := &varvepb.Settings{KeepVersions: s.KeepVersions, QuotaBytes: s.QuotaBytes, HardCap: s.HardCap}
 	if s.Protection != "" {
 		out.Protection = &s.Protection
 	}
@@ -297,7 +301,7 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 	s := ns.GetSettings()
 	return Namespace{
 		Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas), Recoveries: recoveriesOf(ns.Recoveries...),
-		StagedBytes: ns.StagedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
+		StagedBytes: ns.StagedBytes, UncappedBytes: ns.UncappedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
 		Oldest: ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
 		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public,
 		Settings: Settings{
@@ -310,6 +314,7 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 			KeepKeysFor:    new(decodeMs(s.GetKeepKeysForMs())),
 			MaxStagedBytes: s.GetMaxStagedBytes(),
 			QuotaBytes:     new(s.GetQuotaBytes()),
+			HardCap:        s.HardCap,
 		},
 	}
 }

@@ -47,7 +47,11 @@ func addSettingsFlags(command *cobra.Command, s *client.Settings) {
 	// after its key is forgotten is applied again (no journal entry weighs this; 10 says what a key compares). Set it where
 	// jobs make keys without end, to well above their latest retry.
 	flags.Var(optionalFlag("DURATION", &s.KeepKeysFor, parseDuration), "keep-keys-for", "remember each idempotency key this long; 0 (at first) means for ever")
-	flags.Var(valueFlag("SIZE", &s.MaxStagedBytes, positive[uint64](parseSize)), "max-staged", "the most that may be uploaded and not yet committed (at first 16GiB)")
+	flags.Var(valueFlag("SIZE", &s.MaxStagedBytes, positive[uint64](parseSize)), "max-staged", "the cap on what is uploaded and not yet committed (at first 16GiB)")
+	// A hard cap bounds at every moment what failed jobs can leave. It is off because no version could then be larger (journal 215).
+	// Turn it on where no job should be that large.
+	flags.VarPF(optionalFlag("BOOL", &s.HardCap, strconv.ParseBool), "hard-cap", "",
+		"stop even a job that is still being written at the cap (at first only if --max-staged is lowered)").NoOptDefVal = "true"
 	// A quota keeps one lab from filling the cluster. It is off because no size suits every namespace (journal 183). Set it
 	// wherever several share a cluster.
 	flags.Var(optionalFlag("SIZE", &s.QuotaBytes, parseQuota), "quota", "the most that may be stored and staged, or none (at first); only the cluster's admin can change it")
@@ -233,7 +237,10 @@ func describeNamespace(p page, ns client.Namespace) {
 	}
 	p.line("live\t%s", formatBytes(ns.Bytes))
 	p.line("historical\t%s", formatBytes(ns.HistoricalBytes))
-	p.line("staged\t%s of at most %s", formatBytes(ns.StagedBytes), formatBytes(ns.Settings.MaxStagedBytes))
+	p.line("staged\t%s of at most %s", formatBytes(ns.StagedBytes-ns.UncappedBytes), formatBytes(ns.Settings.MaxStagedBytes))
+	if ns.UncappedBytes > 0 {
+		p.line("\tand %s in jobs that have gone beyond that", formatBytes(ns.UncappedBytes))
+	}
 	p.line("reclaimable\t%s", formatBytes(ns.ReclaimableBytes))
 	p.line("stored\t%s of distinct blocks, in %s of shards", formatBytes(ns.StoredBytes), formatBytes(ns.RawBytes))
 	if quota := ns.Settings.QuotaBytes; quota != nil {

@@ -667,10 +667,12 @@ func (x *Header) GetGaps() []*Gap {
 
 // OpenCounts sum up the leases, as a namespace's description has them.
 type OpenCounts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transactions  uint64                 `protobuf:"varint,1,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	Branches      uint64                 `protobuf:"varint,2,opt,name=branches,proto3" json:"branches,omitempty"`
-	StagedBytes   uint64                 `protobuf:"varint,3,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Transactions uint64                 `protobuf:"varint,1,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	Branches     uint64                 `protobuf:"varint,2,opt,name=branches,proto3" json:"branches,omitempty"`
+	StagedBytes  uint64                 `protobuf:"varint,3,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// The part of those that is not under the cap.
+	UncappedBytes uint64 `protobuf:"varint,160,opt,name=uncapped_bytes,json=uncappedBytes,proto3" json:"uncapped_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *OpenCounts) GetBranches() uint64 {
 func (x *OpenCounts) GetStagedBytes() uint64 {
 	if x != nil {
 		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *OpenCounts) GetUncappedBytes() uint64 {
+	if x != nil {
+		return x.UncappedBytes
 	}
 	return 0
 }
@@ -2094,7 +2103,9 @@ type Lease struct {
 	Own            bool   `protobuf:"varint,9,opt,name=own,proto3" json:"own,omitempty"`
 	ForTransaction uint64 `protobuf:"varint,10,opt,name=for_transaction,json=forTransaction,proto3" json:"for_transaction,omitempty"`
 	// For an upload's own: the name of the key in whose share it counts.
-	Holder        string `protobuf:"bytes,390,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder string `protobuf:"bytes,390,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Its job has gone beyond the cap on staged bytes, and is bounded only by the quota and the room.
+	Uncapped      bool `protobuf:"varint,160,opt,name=uncapped,proto3" json:"uncapped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2204,6 +2215,13 @@ func (x *Lease) GetHolder() string {
 		return x.Holder
 	}
 	return ""
+}
+
+func (x *Lease) GetUncapped() bool {
+	if x != nil {
+		return x.Uncapped
+	}
+	return false
 }
 
 type Transaction struct {
@@ -3667,12 +3685,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\x122\n" +
 	"\afreezes\x18\x81\x04 \x03(\v2\x17.varve.namespace.FreezeR\afreezes\x12/\n" +
 	"\x04open\x18- \x01(\v2\x1b.varve.namespace.OpenCountsR\x04open\x12(\n" +
-	"\x04gaps\x18P \x03(\v2\x14.varve.namespace.GapR\x04gaps\"o\n" +
+	"\x04gaps\x18P \x03(\v2\x14.varve.namespace.GapR\x04gaps\"\x97\x01\n" +
 	"\n" +
 	"OpenCounts\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\x04R\ftransactions\x12\x1a\n" +
 	"\bbranches\x18\x02 \x01(\x04R\bbranches\x12!\n" +
-	"\fstaged_bytes\x18\x03 \x01(\x04R\vstagedBytes\"k\n" +
+	"\fstaged_bytes\x18\x03 \x01(\x04R\vstagedBytes\x12&\n" +
+	"\x0euncapped_bytes\x18\xa0\x01 \x01(\x04R\runcappedBytes\"k\n" +
 	"\x06Freeze\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
@@ -3785,7 +3804,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\aCleanup\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\"\x06\n" +
-	"\x04Mark\"\xe3\x02\n" +
+	"\x04Mark\"\x80\x03\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x1d\n" +
@@ -3799,7 +3818,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x03own\x18\t \x01(\bR\x03own\x12'\n" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
-	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\"\xbb\t\n" +
+	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xbb\t\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +

@@ -152,6 +152,7 @@ func (m *OpenCounts) CloneVT() *OpenCounts {
 	r.Transactions = m.Transactions
 	r.Branches = m.Branches
 	r.StagedBytes = m.StagedBytes
+	r.UncappedBytes = m.UncappedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -665,6 +666,7 @@ func (m *Lease) CloneVT() *Lease {
 	r.Own = m.Own
 	r.ForTransaction = m.ForTransaction
 	r.Holder = m.Holder
+	r.Uncapped = m.Uncapped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1709,6 +1711,13 @@ func (m *OpenCounts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UncappedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncappedBytes))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.StagedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
@@ -3013,6 +3022,18 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x18
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.Uncapped {
+		i--
+		if m.Uncapped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ForTransaction != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForTransaction))
@@ -4720,6 +4741,9 @@ func (m *OpenCounts) SizeVT() (n int) {
 	if m.StagedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
 	}
+	if m.UncappedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncappedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5278,6 +5302,9 @@ func (m *Lease) SizeVT() (n int) {
 	}
 	if m.ForTransaction != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForTransaction))
+	}
+	if m.Uncapped {
+		n += 3
 	}
 	l = len(m.Holder)
 	if l > 0 {
@@ -7439,6 +7466,25 @@ func (m *OpenCounts) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StagedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncappedBytes", wireType)
+			}
+			m.UncappedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncappedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10759,6 +10805,26 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Uncapped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Uncapped = bool(v != 0)
 		case 390:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Holder", wireType)

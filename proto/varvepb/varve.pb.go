@@ -3124,7 +3124,9 @@ type Settings struct {
 	// How long an idempotency key is remembered. 0 means for ever.
 	KeepKeysForMs *uint64 `protobuf:"varint,8,opt,name=keep_keys_for_ms,json=keepKeysForMs,proto3,oneof" json:"keep_keys_for_ms,omitempty"`
 	// The most that stored_bytes and staged_bytes may come to. Past it, a write that brings bytes is full. 0 means none.
-	QuotaBytes    *uint64 `protobuf:"varint,120,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	QuotaBytes *uint64 `protobuf:"varint,120,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
+	// Whether max_staged_bytes also stops a job that is still being written. Unset, it does only if that is below its default.
+	HardCap       *bool `protobuf:"varint,160,opt,name=hard_cap,json=hardCap,proto3,oneof" json:"hard_cap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3222,6 +3224,13 @@ func (x *Settings) GetQuotaBytes() uint64 {
 	return 0
 }
 
+func (x *Settings) GetHardCap() bool {
+	if x != nil && x.HardCap != nil {
+		return *x.HardCap
+	}
+	return false
+}
+
 type Namespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3231,9 +3240,11 @@ type Namespace struct {
 	Leader   string   `protobuf:"bytes,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	Replicas []string `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Bytes that open leases may still write or have written, and that no commit has published.
-	StagedBytes uint64    `protobuf:"varint,6,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	Settings    *Settings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
-	LoggedMs    uint64    `protobuf:"varint,8,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
+	StagedBytes uint64 `protobuf:"varint,6,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// The part of those in jobs that have gone beyond max_staged_bytes.
+	UncappedBytes uint64    `protobuf:"varint,160,opt,name=uncapped_bytes,json=uncappedBytes,proto3" json:"uncapped_bytes,omitempty"`
+	Settings      *Settings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
+	LoggedMs      uint64    `protobuf:"varint,8,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
 	// Files and their bytes at the head.
 	Files uint64 `protobuf:"varint,9,opt,name=files,proto3" json:"files,omitempty"`
 	Bytes uint64 `protobuf:"varint,10,opt,name=bytes,proto3" json:"bytes,omitempty"`
@@ -3328,6 +3339,13 @@ func (x *Namespace) GetReplicas() []string {
 func (x *Namespace) GetStagedBytes() uint64 {
 	if x != nil {
 		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *Namespace) GetUncappedBytes() uint64 {
+	if x != nil {
+		return x.UncappedBytes
 	}
 	return 0
 }
@@ -7182,7 +7200,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\areasons\x18\x02 \x03(\tR\areasons\"4\n" +
 	"\x06Scheme\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x16\n" +
-	"\x06parity\x18\x02 \x01(\rR\x06parity\"\xf3\x03\n" +
+	"\x06parity\x18\x02 \x01(\rR\x06parity\"\xa1\x04\n" +
 	"\bSettings\x12#\n" +
 	"\n" +
 	"protection\x18\x01 \x01(\tH\x00R\n" +
@@ -7196,21 +7214,24 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x10max_staged_bytes\x18\a \x01(\x04H\x04R\x0emaxStagedBytes\x88\x01\x01\x12,\n" +
 	"\x10keep_keys_for_ms\x18\b \x01(\x04H\x05R\rkeepKeysForMs\x88\x01\x01\x12$\n" +
 	"\vquota_bytes\x18x \x01(\x04H\x06R\n" +
-	"quotaBytes\x88\x01\x01B\r\n" +
+	"quotaBytes\x88\x01\x01\x12\x1f\n" +
+	"\bhard_cap\x18\xa0\x01 \x01(\bH\aR\ahardCap\x88\x01\x01B\r\n" +
 	"\v_protectionB\r\n" +
 	"\v_block_sizeB\x10\n" +
 	"\x0e_keep_versionsB\x0e\n" +
 	"\f_keep_for_msB\x13\n" +
 	"\x11_max_staged_bytesB\x13\n" +
 	"\x11_keep_keys_for_msB\x0e\n" +
-	"\f_quota_bytes\"\x83\x05\n" +
+	"\f_quota_bytesB\v\n" +
+	"\t_hard_cap\"\xab\x05\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04head\x18\x03 \x01(\x04R\x04head\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12!\n" +
-	"\fstaged_bytes\x18\x06 \x01(\x04R\vstagedBytes\x12.\n" +
+	"\fstaged_bytes\x18\x06 \x01(\x04R\vstagedBytes\x12&\n" +
+	"\x0euncapped_bytes\x18\xa0\x01 \x01(\x04R\runcappedBytes\x12.\n" +
 	"\bsettings\x18\a \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1b\n" +
 	"\tlogged_ms\x18\b \x01(\x04R\bloggedMs\x12\x14\n" +
 	"\x05files\x18\t \x01(\x04R\x05files\x12\x14\n" +

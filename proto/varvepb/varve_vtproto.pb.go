@@ -1126,6 +1126,10 @@ func (m *Settings) CloneVT() *Settings {
 		tmpVal := *rhs
 		r.QuotaBytes = &tmpVal
 	}
+	if rhs := m.HardCap; rhs != nil {
+		tmpVal := *rhs
+		r.HardCap = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1147,6 +1151,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Head = m.Head
 	r.Leader = m.Leader
 	r.StagedBytes = m.StagedBytes
+	r.UncappedBytes = m.UncappedBytes
 	r.Settings = m.Settings.CloneVT()
 	r.LoggedMs = m.LoggedMs
 	r.Files = m.Files
@@ -5213,6 +5218,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HardCap != nil {
+		i--
+		if *m.HardCap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.QuotaBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
 		i--
@@ -5304,6 +5321,13 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UncappedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncappedBytes))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Branches != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Branches))
@@ -9774,6 +9798,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.QuotaBytes != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
 	}
+	if m.HardCap != nil {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9858,6 +9885,9 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if m.Branches != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Branches))
+	}
+	if m.UncappedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UncappedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18106,6 +18136,27 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.QuotaBytes = &v
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HardCap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.HardCap = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18628,6 +18679,25 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Branches |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncappedBytes", wireType)
+			}
+			m.UncappedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncappedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -47,6 +48,9 @@ func (n *Namespaces) KeepAlive(ctx context.Context, ns *clusterpb.Namespace, ref
 			pause := firstRenewal
 			if err == nil {
 				pause = time.Duration(lease.LifeMs/4) * time.Millisecond
+			}
+			if lease.GetUncapped() {
+				pause = min(pause, namespace.IdleAfterMs/3*time.Millisecond) // Or it would count as idle while the stores read it back.
 			}
 			select {
 			case <-ctx.Done():

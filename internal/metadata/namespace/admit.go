@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -24,7 +25,7 @@ func (m *Machine) Admit(encoded []byte) error {
 	begin := command.GetBegin()
 	m.leases.mu.Lock()
 	defer m.leases.mu.Unlock()
-	if err := m.leases.mayBegin(begin.GetHolder(), begin.GetKind() == pb.Transaction_KIND_READ_ONLY); err != nil {
+	if err := m.leases.mayBegin(begin.GetHolder(), begin.GetKind() == pb.Transaction_KIND_READ_ONLY, level.Newest); err != nil {
 		refusal := errs.From(err, errs.Overloaded)
 		refusal.RetryAfterMs = beginRetryMs
 		return refusal

@@ -37,7 +37,8 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 	}
 	s.pin(base, true)
 	s.keepFormerFate(name)
-	result := s.open(&pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.unixMs, Author: begin.Author}, never, base)
+	t := &pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.unixMs, Author: begin.Author}
+	result := s.open(&pb.Lease{LifeMs: never, Transaction: t}, base)
 	if !s.loggedBefore(format4) {
 		result.Outcome.BranchId = new(s.index)
 	}

@@ -18,12 +18,13 @@ type totals struct {
 	byDue ordered
 	// Writers are the transactions that are neither holds nor multipart uploads, with the branches.
 	holds, writers, branches uint64
-	jobs, upkeep             staging
+	jobs, upkeep, uncapped   staging
 	// uploading is what uploads have staged for each transaction. It may outlast that.
 	uploading map[uint64]uint64
 	// These have the transactions that have written bytes, and those that have written or reserved any.
 	written, writtenOrReserved ordered
 	byHolder                   map[string]*holderTotals
+	activity                   activities
 }
 
 // counted is what can change of a lease, as the totals have it.
@@ -32,6 +33,9 @@ type counted struct {
 	dueMs uint64
 	// unused is what a transaction has reserved, and neither written nor begun to upload.
 	staged, unused uint64
+	uncapped       bool
+	// usedMs is when a transaction was last used, or never while an upload into it is under way.
+	usedMs uint64
 }
 
 // holderTotals sum up the leases of one access key.
@@ -46,7 +50,7 @@ type holderTotals struct {
 }
 
 func totalsOf(open []*pb.Lease) *totals {
-	t := &totals{counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, byHolder: map[string]*holderTotals{}}
+	t := &totals{counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, byHolder: map[string]*holderTotals{}, activity: activities{}}
 	for _, lease := range open {
 		t.recount(lease.Id, lease)
 	}
@@ -73,7 +77,10 @@ func (t *totals) recount(id uint64, lease *pb.Lease) {
 	if lease == nil {
 		delete(t.counted, id)
 	} else {
-		now = counted{lease: lease, dueMs: later(lease.RenewedMs, lease.LifeMs), staged: stagedBytes(lease)}
+		now = counted{lease: lease, dueMs: later(lease.RenewedMs, lease.LifeMs), staged: stagedBytes(lease), uncapped: lease.Uncapped, usedMs: lease.RenewedMs}
+		if lease.Transaction != nil && t.uploading[id] > 0 {
+			now.usedMs = never
+		}
 		now.unused = less(lease.Transaction.GetReservedBytes(), now.staged+t.uploading[id])
 		t.counted[id] = now
 	}
@@ -81,7 +88,9 @@ func (t *totals) recount(id uint64, lease *pb.Lease) {
 		t.byDue.set(rank{was.dueMs, id}, false)
 		t.byDue.set(rank{now.dueMs, id}, now.lease != nil)
 	}
-	if was.lease == now.lease && was.staged == now.staged && was.unused == now.unused {
+	t.activity.add(was, false)
+	t.activity.add(now, true)
+	if was.lease == now.lease && was.staged == now.staged && was.unused == now.unused && was.uncapped == now.uncapped {
 		return
 	}
 	t.add(was, false)
@@ -101,6 +110,8 @@ func (t *totals) add(c counted, in bool) {
 	room := &t.jobs
 	if lease.Upkeep {
 		room = &t.upkeep
+	} else if c.uncapped {
+		room = &t.uncapped
 	}
 	room.bytes += one * (c.staged + c.unused)
 	if isShared(lease) {
@@ -109,8 +120,8 @@ func (t *totals) add(c counted, in bool) {
 	if txn != nil {
 		room.storedBytes += one * c.staged
 		room.transactionBytes += one * max(c.staged, txn.ReservedBytes)
-		t.written.set(rank{value: lease.Id}, in && c.staged > 0)
-		t.writtenOrReserved.set(rank{value: lease.Id}, in && max(c.staged, txn.ReservedBytes) > 0)
+		t.written.set(rank{value: lease.Id}, in && !c.uncapped && c.staged > 0)
+		t.writtenOrReserved.set(rank{value: lease.Id}, in && !c.uncapped && max(c.staged, txn.ReservedBytes) > 0)
 		if txn.Kind == pb.Transaction_KIND_READ_ONLY {
 			t.holds += one
 		} else if txn.Upload == nil {
@@ -134,12 +145,16 @@ func (t *totals) add(c counted, in bool) {
 
 func (h *holderTotals) add(c counted, in bool) {
 	one, txn := signOf(in), c.lease.Transaction
-	h.leases += one
+	if h.leases += one; txn != nil {
+		h.transactions += one
+	}
+	if c.uncapped {
+		return
+	}
 	h.bytes += one * (c.staged + c.unused)
 	h.jobBytes += one * c.jobBytes()
 	addTo(h.byJob, jobOf(c.lease), one*c.jobBytes())
 	if txn != nil {
-		h.transactions += one
 		h.transactionBytes += one * max(c.staged, txn.ReservedBytes)
 		h.transactionJobBytes += one * c.jobBytes()
 		h.written.set(rank{value: c.lease.Id}, in && c.staged > 0)
@@ -188,7 +203,8 @@ func (t *totals) ofHolder(name string) holderTotals {
 func (t *totals) counts() *pb.OpenCounts { return t.countInto(&pb.OpenCounts{}) }
 
 func (t *totals) countInto(open *pb.OpenCounts) *pb.OpenCounts {
-	open.Transactions, open.Branches, open.StagedBytes = t.holds+t.writers-t.branches, t.branches, t.jobs.bytes
+	open.Transactions, open.Branches = t.holds+t.writers-t.branches, t.branches
+	open.StagedBytes, open.UncappedBytes = t.jobs.bytes+t.uncapped.bytes, t.uncapped.bytes
 	return open
 }
 

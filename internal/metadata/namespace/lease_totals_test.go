@@ -21,10 +21,14 @@ func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64
 		if lease.Upkeep {
 			continue
 		}
-		s.bytes += staged
+		if !lease.Uncapped {
+			s.bytes += staged
+		}
 		switch t := lease.Transaction; {
 		case lease.ForTransaction != 0:
 			unused[lease.ForTransaction] = less(unused[lease.ForTransaction], staged)
+		case lease.Uncapped:
+			unused[id] = less(t.GetReservedBytes(), staged)
 		case t != nil:
 			s.transactionBytes += max(staged, t.ReservedBytes)
 			s.storedBytes += stagedBytes(lease)
@@ -38,8 +42,10 @@ func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64
 			s.sharedBytes += staged
 		}
 	}
-	for _, bytes := range unused {
-		s.bytes += bytes
+	for id, bytes := range unused {
+		if !open[id].GetUncapped() {
+			s.bytes += bytes
+		}
 	}
 	return s, unused
 }
@@ -48,7 +54,7 @@ func walkHoldings(open map[uint64]*pb.Lease, unused map[uint64]uint64, asking *p
 	var last uint64
 	for _, lease := range open {
 		t := lease.Transaction
-		if holderOf(lease) != asking.Holder {
+		if holderOf(lease) != asking.Holder || lease.Uncapped {
 			continue
 		}
 		bytes, other := stagedBytes(lease)+unused[lease.Id], uint64(0)
@@ -78,7 +84,7 @@ func (l leases) checkTotals() error {
 		if got := l.counted[id].unused; got != unused[id] {
 			return fmt.Errorf("lease %d has %d bytes unused, want %d", id, got, unused[id])
 		}
-		if lease.Holder == "" {
+		if lease.Holder == "" || l.open[jobOf(lease)].GetUncapped() {
 			continue
 		}
 		if got, want := fmt.Sprint(l.holdings(lease)), fmt.Sprint(walkHoldings(l.open, unused, lease)); got != want {
@@ -87,7 +93,11 @@ func (l leases) checkTotals() error {
 	}
 	anew := totalsOf(slices.Collect(maps.Values(l.open)))
 	sums := func(t *totals) string {
-		return fmt.Sprint(len(t.counted), t.holds, t.writers, t.branches, t.upkeep, t.uploading, len(t.byHolder), slices.Collect(t.byDue.all()))
+		active := map[string]string{}
+		for holder, a := range t.activity {
+			active[holder] = fmt.Sprint(a.bytes, slices.Collect(a.latestFirst.all()))
+		}
+		return fmt.Sprint(len(t.counted), t.holds, t.writers, t.branches, t.upkeep, t.uncapped, active, t.uploading, len(t.byHolder), slices.Collect(t.byDue.all()))
 	}
 	if l.dueMs() != dueMs || sums(l.totals) != sums(anew) {
 		return fmt.Errorf("the totals are %s and due at %d, want %s and %d", sums(l.totals), l.dueMs(), sums(anew), dueMs)
@@ -97,10 +107,15 @@ func (l leases) checkTotals() error {
 
 func TestTheTotalsAreWhatGoingThroughTheLeasesGives(t *testing.T) {
 	t.Parallel()
+	t.Run("under the cap", func(t *testing.T) { compareTotals(t, 100) })
+	t.Run("beyond it", func(t *testing.T) { compareTotals(t, 1<<30) })
+}
+
+func compareTotals(t *testing.T, mostBytes uint64) {
 	b, dice, refs := newRig(t), rand.New(rand.NewPCG(1, 2)), []string{""}
 	b.lease = b.reserve(&pb.Reserve{LifeMs: never, NeedBytes: 1 << 20}).Lease.Id
 	for i := range 3000 {
-		holder, ref, bytes := []string{"", "a", "b"}[dice.IntN(3)], refs[len(refs)-1-dice.IntN(min(len(refs), 20))], dice.Uint64N(3)*dice.Uint64N(100)
+		holder, ref, bytes := []string{"", "a", "b"}[dice.IntN(3)], refs[len(refs)-1-dice.IntN(min(len(refs), 20))], dice.Uint64N(3)*dice.Uint64N(mostBytes)
 		ids := slices.Sorted(maps.Keys(b.machine.leases.open))
 		switch other := ids[dice.IntN(len(ids))]; dice.IntN(9) {
 		case 0:
@@ -126,7 +141,7 @@ func TestTheTotalsAreWhatGoingThroughTheLeasesGives(t *testing.T) {
 		rows := b.db.View(b.group)
 		want := totalsOf(OpenLeases(rows)).counts()
 		rows.Close()
-		if got := b.describe(); got.StagedBytes != want.StagedBytes || got.Transactions != want.Transactions {
+		if got := b.describe(); got.StagedBytes != want.StagedBytes || got.UncappedBytes != want.UncappedBytes || got.Transactions != want.Transactions {
 			t.Fatalf("it is described as %v, want %v", got, want)
 		}
 	}

@@ -6,17 +6,8 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-const (
-	maxOpenLeases = 16384
-	// Transactions cannot take the last leases, which publishes and upkeep need.
-	leasesKept = 2048
-	// Holds, which are read-only transactions, leave the rest to writers.
-	maxHolds = maxOpenLeases / 2
-	// A key may have this many transactions for each place that is still free, so it leaves an eighth of what the others have left.
-	ownForEachFree = 7
-	// MaxEndings bounds the leases that end beside one command.
-	MaxEndings = 64
-)
+// MaxEndings bounds the leases that end beside one command.
+const MaxEndings = 64
 
 // leases are the open ones. A lease that is not here has ended, or was never opened; either way no
 // pack written under it can enter the state. No entry goes through them: what it needs to know of all is in their totals.
@@ -115,7 +106,7 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 	switch {
 	case r.GetLease() != 0 && (lease == nil || lease.Transaction != nil):
 		return failed(errs.New(errs.Unavailable, "the upload's lease has ended; nothing was applied"))
-	case lease == nil && len(s.leases.open) >= maxOpenLeases:
+	case lease == nil && len(s.leases.open) >= s.leases.mostOpen(s.header.Level):
 		return failed(errTooManyLeases())
 	case lease == nil:
 		lease = &pb.Lease{Id: s.index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: s.leaseOf(r.GetTransaction())}
@@ -129,30 +120,6 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 	lease.BudgetBytes = budgetBytes
 	s.leases.renew(lease, s.header.LoggedMs)
 	return &pb.Result{Lease: lease.CloneVT(), Header: s.header.CloneVT(), FreeBytes: freeBytes, GiveBack: giveBack}
-}
-
-// mayBegin checks that there is a place for a transaction, and that it is within its key's share.
-func (t *totals) mayBegin(holder string, readOnly bool) error {
-	open := len(t.counted)
-	free := maxOpenLeases - leasesKept - open
-	if free <= 0 || holder == "" && readOnly && open >= maxHolds {
-		return errTooManyLeases()
-	}
-	// With so few, no key can have reached its share.
-	if holder == "" || open < ownForEachFree*(maxHolds-open) {
-		return nil
-	}
-	if readOnly {
-		free = min(free, maxHolds-int(t.holds))
-	}
-	if own := t.ofHolder(holder).transactions; int(own) >= ownForEachFree*free {
-		return errs.New(errs.Overloaded, "the key has %d of the namespace's %d open transactions and leases, and may begin no more until some end", own, open)
-	}
-	return nil
-}
-
-func errTooManyLeases() error {
-	return errs.New(errs.Overloaded, "the namespace has %d open transactions and leases", maxOpenLeases)
 }
 
 // Idle reports whether a lease has gone unused for its whole life. One that the log is at work on is in use.

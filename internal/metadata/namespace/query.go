@@ -330,6 +330,7 @@ func (q query) describe() *varvepb.Namespace {
 		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
 		HistoricalBytes: h.HistoricalBytes, StoredBytes: h.StoredBytes, ReclaimableBytes: h.PackBytes - h.StoredBytes, RawBytes: h.RawBytes,
 		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches, Recoveries: recoveriesOf(h),
+		UncappedBytes: open.UncappedBytes,
 	}
 }
 

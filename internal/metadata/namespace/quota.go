@@ -21,12 +21,12 @@ const raiseQuota = "the cluster's admin can raise it with `varve ns set NAME --q
 
 // checkQuota is for a lease that asks for `extra` more bytes. It returns how much spare it may have beside them.
 // Upkeep is never refused: it adds no block, and a namespace that is full must still be repaired.
-func (s step) checkQuota(now staging, lease *pb.Lease, extra uint64) (spareBytes uint64, err error) {
+func (s step) checkQuota(lease *pb.Lease, extra uint64) (spareBytes uint64, err error) {
 	quota := s.header.Settings.GetQuotaBytes()
 	if quota == 0 || lease.Upkeep {
 		return math.MaxUint64, nil
 	}
-	stored, staged := s.header.StoredBytes, now.bytes-now.storedBytes
+	stored, staged := s.header.StoredBytes, s.leases.jobs.unstored()+s.leases.uncapped.unstored()
 	room := less(quota, stored+staged)
 	switch {
 	case extra > quota:
@@ -43,7 +43,7 @@ func (s step) checkQuota(now staging, lease *pb.Lease, extra uint64) (spareBytes
 // the spare that they got before it. Their publishes that are under way ask for another.
 func (s step) noteQuota(after *varvepb.Settings) {
 	if s.header.Level == level.Zero {
-		after.QuotaBytes = nil // It did not know the field.
+		after.QuotaBytes, after.HardCap = nil, nil // It did not know the fields.
 		return
 	}
 	was, now := s.header.Settings.GetQuotaBytes(), after.GetQuotaBytes()

@@ -67,6 +67,7 @@ func overlay(base, change *varvepb.Settings) *varvepb.Settings {
 		MaxStagedBytes: cmp.Or(change.MaxStagedBytes, base.MaxStagedBytes),
 		KeepKeysForMs:  cmp.Or(change.KeepKeysForMs, base.KeepKeysForMs),
 		QuotaBytes:     cmp.Or(change.QuotaBytes, base.QuotaBytes),
+		HardCap:        cmp.Or(change.HardCap, base.HardCap),
 	}
 }
 

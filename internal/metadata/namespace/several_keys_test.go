@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -22,6 +21,29 @@ func TestSeveralKeysLeaveAHoldToAnother(t *testing.T) {
 			}
 		}
 	}
-	knownbug.Expect(t, "several-keys-take-all", hold("modest").GetCode() == errs.Overloaded, "five keys have all the holds, and a sixth is refused its first")
+	b.wantCode(hold("modest"), "")
 	b.wantVersion(b.commit(put("a", "x")), 1)
+}
+
+func TestThePlacesThatAreKeptForKeysHaveABoundAndLeavePublishesTheirs(t *testing.T) {
+	t.Parallel()
+	b := newRig(t)
+	for key := 0; ; key++ {
+		taken := 0
+		for ; b.apply(b.sizedBegin(fmt.Sprint(key), 0)).Error == nil; taken++ {
+			if len(b.machine.leases.open) > 2*maxOpenLeases {
+				t.Fatal("transactions have no bound")
+			}
+		}
+		if taken < keptForEachKey {
+			if key < 4000 {
+				t.Errorf("key %d got %d transactions", key, taken)
+			}
+			break
+		}
+	}
+	for range leasesKept {
+		b.wantCode(b.apply(sharedReserve(0, 0)).Error, "")
+	}
+	b.wantCode(b.apply(sharedReserve(0, 0)).Error, errs.Overloaded)
 }

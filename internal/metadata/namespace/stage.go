@@ -269,6 +269,8 @@ func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
 	for _, pack := range commit.Packs {
 		if !lease.Transaction.Branch {
 			lease.BudgetBytes += uint64(pack.Size)
+			// An implicit transaction learns only here that its upload has gone beyond the cap.
+			lease.Uncapped = lease.Uncapped || s.leases.open[pack.Id.Lease].GetUncapped()
 			s.leases.update(lease.Id, s.leases.open[lease.Id])
 		}
 		for _, b := range pack.Blocks {

@@ -39,12 +39,42 @@ type staging struct {
 	youngest, youngestHolder uint64
 }
 
+func (s staging) unstored() uint64 { return s.bytes - s.storedBytes }
+
 // less is a - b, or 0.
 func less(a, b uint64) uint64 { return a - min(a, b) }
 
-// grant returns the lease's new budget, and how much of the cap that leaves free. Upkeep's leases are counted apart,
-// since a transaction may hold the cap for hours, and itself be waiting for a repair.
+// grant returns the lease's new budget, and how much of the cap that leaves free. It may take the lease's job out from under the cap.
 func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint64, err error) {
+	extra := s.unreserved(lease, r)
+	mostSpare, err := s.checkQuota(lease, extra)
+	if err != nil {
+		return 0, 0, err
+	}
+	uncapped, roomForSpare, err := s.findRoom(lease, r, extra)
+	if err != nil {
+		return 0, 0, err
+	}
+	budgetBytes = max(lease.BudgetBytes, r.GetNeedBytes()+min(r.GetSpareBytes(), roomForSpare, mostSpare))
+	if r.GetShrink() {
+		budgetBytes = max(lease.PublishedBytes, r.GetNeedBytes())
+	}
+	underCap := less(budgetBytes, lease.BudgetBytes)
+	if uncapped {
+		s.uncap(lease)
+		underCap = 0
+	}
+	return budgetBytes, less(s.header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep).bytes+underCap), nil
+}
+
+// unreserved is what a lease needs beyond its budget, and beyond what its transaction has set aside.
+func (s step) unreserved(lease *pb.Lease, r *pb.Reserve) uint64 {
+	return less(less(r.GetNeedBytes(), lease.BudgetBytes), s.leases.counted[lease.ForTransaction].unused)
+}
+
+// checkCap returns how much spare the lease may have beside what it needs. Upkeep's leases are counted apart,
+// since a transaction may hold the cap for hours, and itself be waiting for a repair.
+func (s step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err error) {
 	whole, now := s.header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep)
 	limit, extra := whole, less(r.GetNeedBytes(), lease.BudgetBytes)
 	switch {
@@ -62,11 +92,7 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	if crowded {
 		room = less(limit, now.bytes-min(now.sharedBytes, halfKept(whole)))
 	}
-	extra = less(extra, s.leases.counted[lease.ForTransaction].unused)
-	mostSpare, err := s.checkQuota(now, lease, extra)
-	if err != nil {
-		return 0, 0, err
-	}
+	extra = s.unreserved(lease, r)
 	// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
 	again := extra
 	if t := s.leases.open[lease.ForTransaction]; t != nil {
@@ -75,29 +101,25 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	if extra > room {
 		// All that an own lease has published is in its upload's spill, and so is staged still.
 		if need := r.GetNeedBytes(); lease.Own && !lease.Upkeep && lease.BudgetBytes > 0 && now.outgrown(need, limit) {
-			return 0, 0, s.neverFits(raiseStaging, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
+			return 0, s.neverFits(raiseStaging, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
 				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)
 		}
 		if crowded && extra <= less(limit, now.bytes-now.sharedBytes) {
 			s.header.LittleSpareUntilMs = later(s.header.LoggedMs, littleSpareForMs)
 		}
 		if again > limit {
-			return 0, 0, s.neverFits(raiseStaging, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", again, limit)
+			return 0, s.neverFits(raiseStaging, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", again, limit)
 		}
-		return 0, 0, now.refuse(again, limit, lease.ForTransaction)
+		return 0, now.refuse(again, limit, lease.ForTransaction)
 	}
 	if err := s.checkShare(now, lease, extra, again); err != nil {
-		return 0, 0, err
+		return 0, err
 	}
-	spare := min(r.GetSpareBytes(), (room-extra)/spareShare, mostSpare)
+	spare := (room - extra) / spareShare
 	if s.getsLittleSpare(lease) {
 		spare = min(spare, less(halfKept(whole), now.sharedBytes+extra)/spareShare)
 	}
-	budgetBytes = max(lease.BudgetBytes, r.GetNeedBytes()+spare)
-	if r.GetShrink() {
-		budgetBytes = max(lease.PublishedBytes, r.GetNeedBytes())
-	}
-	return budgetBytes, less(whole, now.bytes+less(budgetBytes, lease.BudgetBytes)), nil
+	return spare, nil
 }
 
 const raiseStaging = " with `varve ns set --max-staged SIZE`, which must be a fifteenth more than the upload"
@@ -142,13 +164,14 @@ func (s staging) isYoungest(transaction uint64) bool {
 	return transaction != 0 && (transaction == s.youngest || transaction == s.youngestHolder)
 }
 
-// mayReserve checks that a transaction of that size can begin.
-func (s step) mayReserve(holder string, bytes uint64) error {
+// mayReserve checks that a transaction of that size can begin, and says whether it does so beyond the cap.
+func (s step) mayReserve(holder string, bytes uint64) (uncapped bool, err error) {
 	if bytes == 0 {
-		return nil
+		return false, nil
 	}
-	_, _, err := s.grant(&pb.Lease{Own: true, Holder: holder}, &pb.Reserve{NeedBytes: bytes})
-	return err
+	trial := &pb.Lease{Own: true, Holder: holder}
+	_, _, err = s.grant(trial, &pb.Reserve{NeedBytes: bytes})
+	return trial.Uncapped, err
 }
 
 // leaseOf returns that of an open transaction, or 0.

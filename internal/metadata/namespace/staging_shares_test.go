@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -19,18 +19,19 @@ func sharedReserve(lease, spareBytes uint64) *pb.Command {
 	return &pb.Command{Op: &pb.Command_Reserve{Reserve: &pb.Reserve{Lease: lease, LifeMs: 3600_000, SpareBytes: spareBytes}}}
 }
 
-// A lone job must fit, it must keep what it has reserved, and the cap must hold. That leaves nothing to give to another.
-func TestALoneJobMayHaveAllTheRoom(t *testing.T) {
+func TestALoneJobLeavesRoomToOthers(t *testing.T) {
 	b := newRig(t)
 	b.wantCode(b.apply(b.sizedBegin("greedy", largeRoom)).Error, "")
 	b.wantVersion(b.commit(put("a", "x")), 1)
-	refusal := b.apply(b.sizedBegin("modest", largeRoom/64)).Error
-	knownbug.Expect(t, "one-job-takes-all", refusal.GetCode() == errs.Overloaded, "another key is refused its first staging room")
+	b.nowMs += 2 * IdleAfterMs
+	b.wantCode(b.apply(b.sizedBegin("greedy", largeRoom/64)).Error, "")
+	b.wantCode(b.apply(b.sizedBegin("modest", largeRoom/64)).Error, "")
 }
 
 func TestSpareIsGivenBackForALargeUploadAndReturnsLater(t *testing.T) {
 	const spare = defaultStagedBytes / 64
 	b := newRig(t)
+	b.setCap(defaultStagedBytes, new(true))
 	var shared []uint64
 	for range 8 {
 		shared = append(shared, b.apply(sharedReserve(0, spare)).Lease.Id)
@@ -60,7 +61,7 @@ func TestSpareIsGivenBackForALargeUploadAndReturnsLater(t *testing.T) {
 }
 
 func TestOlderEntriesGetTheStagingRoomThatTheyDid(t *testing.T) {
-	b := newRig(t)
+	b := newRigAt(t, level.Zero)
 	old := func(command *pb.Command) *pb.Result { return b.applyBy(format3, command) }
 	b.wantCode(old(sharedReserve(0, 1<<20)).Error, "")
 	b.wantCode(old(b.sizedBegin("greedy", largeRoom)).Error, errs.Overloaded)

@@ -55,7 +55,7 @@ func numberOfRef(h *pb.Header, ref string) uint64 {
 
 func (s step) begin(begin *pb.Begin) *pb.Result {
 	readOnly := begin.GetKind() == pb.Transaction_KIND_READ_ONLY
-	if err := s.leases.mayBegin(begin.GetHolder(), readOnly); err != nil {
+	if err := s.leases.mayBegin(begin.GetHolder(), readOnly, s.header.Level); err != nil {
 		return failed(err)
 	}
 	switch {
@@ -69,7 +69,8 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		return failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
 	}
 	base, err := resolve(s.rows, s.header, begin.Ref)
-	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), s.mayReserve(begin.Holder, begin.ReserveBytes)); err != nil {
+	uncapped, noRoom := s.mayReserve(begin.Holder, begin.ReserveBytes)
+	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom); err != nil {
 		return failed(err)
 	}
 	lifeMs, err := s.lifeOf(begin)
@@ -99,11 +100,13 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	} else {
 		s.pin(base, !readOnly)
 	}
-	return s.open(t, lifeMs, base)
+	return s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped}, base)
 }
 
-func (s step) open(t *pb.Transaction, lifeMs, base uint64) *pb.Result {
-	s.leases.renew(&pb.Lease{Id: s.index, LifeMs: lifeMs, Transaction: t}, s.header.LoggedMs)
+func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
+	t := lease.Transaction
+	lease.Id = s.index
+	s.leases.renew(lease, s.header.LoggedMs)
 	s.batch.Put(textKey(tableFates, t.Ref), &pb.Fate{Lease: s.index})
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: base, Transaction: t.Ref}}
 }

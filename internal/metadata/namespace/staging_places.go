@@ -1,0 +1,55 @@
+package namespace
+
+import (
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+)
+
+// This file shares out the places for leases, transactions and holds among access keys (docs/admission.md).
+
+const (
+	maxOpenLeases = 16384
+	// Transactions cannot take the last leases, which publishes and upkeep need.
+	leasesKept = 2048
+	// Holds, which are read-only transactions, leave the rest to writers.
+	maxHolds = maxOpenLeases / 2
+	// A key may have this many transactions for each place that is still free, so it leaves an eighth of what the others have left.
+	ownForEachFree = 7
+	// Whatever the others have taken, a key may have this many. They come on top of the bounds above, which they at most double.
+	keptForEachKey = 4
+)
+
+// mostOpen leaves leasesKept beside all the transactions that mayBegin lets in.
+func (t *totals) mostOpen(atLevel uint32) int {
+	if atLevel < level.One {
+		return maxOpenLeases
+	}
+	return maxOpenLeases + min(keptForEachKey*len(t.byHolder), maxOpenLeases)
+}
+
+// mayBegin checks that there is a place for a transaction, and that it is within its key's share.
+func (t *totals) mayBegin(holder string, readOnly bool, atLevel uint32) error {
+	open := len(t.counted)
+	if atLevel >= level.One && holder != "" && t.ofHolder(holder).transactions < keptForEachKey && open < 2*maxOpenLeases-leasesKept {
+		return nil
+	}
+	free := maxOpenLeases - leasesKept - open
+	if free <= 0 || holder == "" && readOnly && open >= maxHolds {
+		return errTooManyLeases()
+	}
+	// With so few, no key can have reached its share.
+	if holder == "" || open < ownForEachFree*(maxHolds-open) {
+		return nil
+	}
+	if readOnly {
+		free = min(free, maxHolds-int(t.holds))
+	}
+	if own := t.ofHolder(holder).transactions; int(own) >= ownForEachFree*free {
+		return errs.New(errs.Overloaded, "the key has %d of the namespace's %d open transactions and leases, and may begin no more until some end", own, open)
+	}
+	return nil
+}
+
+func errTooManyLeases() error {
+	return errs.New(errs.Overloaded, "the namespace has %d open transactions and leases", maxOpenLeases)
+}
