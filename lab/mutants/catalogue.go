@@ -73,10 +73,10 @@ func nameByHash() mutant {
 // receiptBeforeSync has a store give its receipts for small shards, and sync straight afterwards.
 func receiptBeforeSync() mutant {
 	return mutant{"receipt-before-sync", lostBytes(), []edit{
-		{"internal/storage/store/segment.go", "\tif err := t.disk.sync(t.file.SyncData); err != nil {\n\t\treturn err\n\t}\n", ""},
+		{"internal/storage/store/tail.go", "\tif err := t.disk.sync(t.file.SyncData); err != nil {\n\t\treturn err\n\t}\n", ""},
 		{"internal/storage/store/appender.go", "\t\trecords = records[n:]\n", `§
 		if t.file != nil {
-			_ = a.disk.sync(t.file.SyncData)
+			_ = w.disk.sync(t.file.SyncData)
 		}
 		`},
 	}}

@@ -4,16 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
 
 const (
-	maxQueuedRecords = 16 << 10
-	maxQueuedBytes   = 64 << 20
+	maxQueuedPuts  = 16 << 10
+	maxQueuedBytes = 64 << 20
 	// maxBatchBytes keeps the first record of a batch from waiting long for the last.
 	maxBatchBytes = 2 << 20
 	// No disk takes pressedBytes in roomyFor.
@@ -26,41 +27,56 @@ type pending struct {
 	sums, data         []byte
 	from               position // of the original, if this is a copy
 	makesRoom, lasting bool
-	stored             bool // by the time of done
+	refusal            error // for its name
+	stored             bool  // by the time of done
 	done               func(error)
 }
 
-// appender is the one goroutine that writes the log. It takes whatever waits, and syncs once for all of it.
+func (p *pending) tail() int {
+	switch {
+	case p.from != position{}:
+		return movedTail
+	case p.lasting || p.kind == kindFile:
+		return lastingTail
+	}
+	return youngTail
+}
+
+// appender takes records to the ends of the log.
 type appender struct {
 	disk        *disk
 	index       *index
-	queue       chan []*pending
-	errands     chan func(*tails)
+	tails       *tails
+	queues      [tailCount]chan []*pending
 	queuedBytes atomic.Int64
-	stopped     chan struct{}
+	writers     sync.WaitGroup
 
 	// together runs the sending of a sync's receipts, so that they leave at once.
 	together atomic.Pointer[func(func())]
+}
 
-	tails *tails
+// writer is the one goroutine that writes an end. It takes whatever waits, and syncs once for all of it.
+type writer struct {
+	*appender
+	queue chan []*pending
 	// roomyAt is when the disk was last found far from full.
 	roomyAt time.Time
-	novelty *novelty
-	records []byte
+	batch   []*pending
 	entries []entry
 }
 
 func startAppender(d *disk, x *index, last segmentID) *appender {
-	a := &appender{
-		disk: d, index: x, queue: make(chan []*pending, maxQueuedRecords), stopped: make(chan struct{}),
-		errands: make(chan func(*tails)), novelty: newNovelty(x), tails: newTails(d, last),
-	}
+	a := &appender{disk: d, index: x, tails: newTails(d, last)}
 	a.together.Store(new(func(send func()) { send() }))
-	go a.run()
+	for i := range a.queues {
+		w := &writer{appender: a, queue: make(chan []*pending, maxQueuedPuts)}
+		a.queues[i] = w.queue
+		a.writers.Go(func() { w.run(&a.tails.ends[i]) })
+	}
 	return a
 }
 
-// add never blocks. The records share a batch. The caller holds the claim on each name until done.
+// add never blocks. The records are for one end, and share a batch. The caller holds the claim on each name until done.
 func (a *appender) add(records ...*pending) {
 	bytes := 0
 	for _, p := range records {
@@ -68,7 +84,7 @@ func (a *appender) add(records ...*pending) {
 	}
 	if a.queuedBytes.Add(int64(bytes)) <= maxQueuedBytes {
 		select {
-		case a.queue <- records:
+		case a.queues[records[0].tail()] <- records:
 			return
 		default:
 		}
@@ -85,111 +101,87 @@ func (a *appender) finish(p *pending, err error) {
 }
 
 func (a *appender) stop() {
-	close(a.queue)
-	<-a.stopped
-}
-
-// inTurn runs errand between two batches, and waits for it.
-func (a *appender) inTurn(errand func(*tails)) {
-	done := make(chan struct{})
-	a.errands <- func(t *tails) {
-		defer close(done)
-		errand(t)
+	for _, queue := range a.queues {
+		close(queue)
 	}
-	<-done
+	a.writers.Wait()
+	a.tails.close()
 }
 
-func (a *appender) run() {
-	defer close(a.stopped)
-	defer a.tails.close()
-	var batch []*pending
-	for {
-		select {
-		case errand := <-a.errands:
-			errand(a.tails)
-		case first, open := <-a.queue:
-			if !open {
-				return
-			}
-			batch = a.writeBatch(append(batch[:0], first...))
-			clear(batch)
-		}
+func (w *writer) run(t *tail) {
+	for first := range w.queue {
+		w.batch = append(w.batch[:0], first...)
+		t.inTurn(w.writeBatch)
+		clear(w.batch)
 	}
 }
 
-// writeBatch adds whatever waits to a batch, and finishes them all.
-func (a *appender) writeBatch(batch []*pending) []*pending {
+// writeBatch adds whatever waits to the batch, and finishes them all.
+func (w *writer) writeBatch(t *tail) {
 	bytes := 0
-	for counted := 0; counted < len(batch); counted++ {
-		bytes += batch[counted].recordBytes()
-		if counted == len(batch)-1 && bytes < maxBatchBytes && len(a.queue) > 0 {
-			batch = append(batch, <-a.queue...)
+	for counted := 0; counted < len(w.batch); counted++ {
+		bytes += w.batch[counted].recordBytes()
+		if counted == len(w.batch)-1 && bytes < maxBatchBytes && len(w.queue) > 0 {
+			w.batch = append(w.batch, <-w.queue...)
 		}
 	}
-	young, lasting := batch[:0], []*pending(nil)
-	for _, p := range a.sift(batch, bytes) {
-		if p.lasting || p.isCopy() {
-			lasting = append(lasting, p)
-		} else {
-			young = append(young, p)
-		}
+	if t.which != movedTail {
+		w.writeAll(t, w.sift(bytes))
+		return
 	}
-	a.writeAll(&a.tails.young, young)
-	// A start must meet a record before its copy.
-	if t := &a.tails.lasting; slices.ContainsFunc(lasting, func(p *pending) bool { return p.from.segment > t.end.segment }) {
+	// A copy may use the disk's reserve, since it is how room is made. A start must meet it after its original.
+	if slices.ContainsFunc(w.batch, func(p *pending) bool { return p.from.segment > t.end.segment }) {
 		t.closeSegment()
 	}
-	a.writeAll(&a.tails.lasting, lasting)
-	return batch
+	w.writeAll(t, w.batch)
 }
 
-func (a *appender) writeAll(t *tail, records []*pending) {
+func (w *writer) writeAll(t *tail, records []*pending) {
 	for len(records) > 0 {
-		n, err := a.write(t, records)
+		n, err := w.write(t, records)
 		written := records[:n]
-		(*a.together.Load())(func() {
+		(*w.together.Load())(func() {
 			for _, p := range written {
-				a.finish(p, coded(err))
+				w.finish(p, coded(err))
 			}
 		})
 		records = records[n:]
 	}
 }
 
-func (p *pending) isCopy() bool { return p.from != position{} }
-
 // admit measures a disk that is far from full only now and then, since that costs as much as a small write.
-func (a *appender) admit(bytes int) error {
-	if time.Since(a.roomyAt) >= roomyFor {
-		free, err := a.disk.freeBytes()
+func (w *writer) admit(bytes int) error {
+	if time.Since(w.roomyAt) >= roomyFor {
+		free, err := w.disk.freeBytes()
 		if err != nil || free < int64(bytes) {
-			return a.disk.admit(bytes)
+			return w.disk.admit(bytes)
 		}
 		if free > pressedBytes {
-			a.roomyAt = time.Now()
+			w.roomyAt = time.Now()
 		}
 	}
-	return a.disk.writable()
+	return w.disk.writable()
 }
 
-// sift finishes the records that are not to be written, and returns the others. A copy may use the disk's
-// reserve, since it is how room is made.
-func (a *appender) sift(batch []*pending, batchBytes int) []*pending {
-	refusal := a.admit(batchBytes)
-	f := a.index.finder()
-	defer f.close()
-	wanted := batch[:0]
-	for _, p := range batch {
-		var err error
-		switch {
-		case p.isCopy():
-		case p.makesRoom && refusal != nil:
-			err = cmp.Or(a.checkNew(&f, p.name), a.disk.admitShards(batchBytes, true))
-		default:
-			err = cmp.Or(a.checkNew(&f, p.name), refusal)
+// sift finishes the new records that are not to be written, and returns the others.
+func (w *writer) sift(batchBytes int) []*pending {
+	err := w.index.edit(func(e *edit) error {
+		for _, p := range w.batch {
+			var taken bool
+			if _, taken, p.refusal = e.findUnchanged(p.name); taken {
+				p.refusal = errTaken(p.name)
+			}
 		}
-		if err != nil {
-			a.finish(p, err)
+		return nil
+	})
+	wanted, noRoom := w.batch[:0], w.admit(batchBytes)
+	for _, p := range w.batch {
+		refusal := noRoom
+		if p.makesRoom && noRoom != nil {
+			refusal = w.disk.admitShards(batchBytes, true)
+		}
+		if refusal = cmp.Or(p.refusal, refusal, err); refusal != nil {
+			w.finish(p, refusal)
 		} else {
 			wanted = append(wanted, p)
 		}
@@ -197,20 +189,9 @@ func (a *appender) sift(batch []*pending, batchBytes int) []*pending {
 	return wanted
 }
 
-func (a *appender) checkNew(f *finder, name block.ShardName) error {
-	if a.novelty.certain(name) {
-		return nil
-	}
-	_, taken, err := f.find(name)
-	if taken {
-		return errTaken(name)
-	}
-	return err
-}
-
 // write stores as many records as fit one segment, and returns how many its result is for.
-func (a *appender) write(t *tail, batch []*pending) (int, error) {
-	if err := a.disk.failure(); err != nil {
+func (w *writer) write(t *tail, batch []*pending) (int, error) {
+	if err := w.disk.failure(); err != nil {
 		return len(batch), err
 	}
 	if t.room() < batch[0].recordBytes() {
@@ -218,48 +199,60 @@ func (a *appender) write(t *tail, batch []*pending) (int, error) {
 			return len(batch), err
 		}
 	}
-	a.records, a.entries = a.records[:0], a.entries[:0]
+	records := w.encode(t, batch)
+	if t.which != movedTail {
+		w.disk.churnBytes.Add(int64(len(records)))
+	}
+	err := t.write(records)
+	if recycle.Put(records); err == nil {
+		t.prepare()
+		err = w.addToIndex(t)
+	}
+	return len(w.entries), err
+}
+
+// encode makes the entries of the records that fit, and returns those followed by endBytes.
+func (w *writer) encode(t *tail, batch []*pending) []byte {
+	bytes := 0
+	w.entries = w.entries[:0]
 	for _, p := range batch {
-		if len(a.records)+p.recordBytes() > t.room() {
+		if bytes+p.recordBytes() > t.room() {
 			break
 		}
-		at := position{t.end.segment, t.end.offset + uint32(len(a.records))}
-		a.entries = append(a.entries, entry{header: p.header, at: at, from: p.from})
-		if !p.isCopy() {
-			a.disk.churnBytes.Add(int64(p.recordBytes()))
-		}
-		a.records = append(append(p.append(a.records, at), p.sums...), p.data...)
+		w.entries = append(w.entries, entry{header: p.header, at: position{t.end.segment, t.end.offset + uint32(bytes)}, from: p.from})
+		bytes += p.recordBytes()
 	}
-	a.records = append(a.records, make([]byte, endBytes)...)
-	if err := t.write(a.records); err != nil {
-		return len(a.entries), err
+	records := recycle.Get(bytes + endBytes)[:0]
+	for i, p := range batch[:len(w.entries)] {
+		records = append(append(p.append(records, w.entries[i].at), p.sums...), p.data...)
 	}
-	if t == &a.tails.young {
-		t.prepare()
-	}
-	// A copy looks its original up, for which a table may have to be opened.
-	err := a.index.add(a.entries, t.checkpoint(), applyWritten)
-	for transient(err) && a.index.fs.wait(time.After(roomPoll)) {
-		err = a.index.add(a.entries, t.checkpoint(), applyWritten)
+	return append(records, make([]byte, endBytes)...)
+}
+
+func (w *writer) addToIndex(t *tail) error {
+	// A run that has left memory is looked up, for which a table may have to be opened.
+	err := w.index.add(w.entries, t.checkpoint, applyWritten)
+	for transient(err) && w.index.fs.wait(time.After(roomPoll)) {
+		err = w.index.add(w.entries, t.checkpoint, applyWritten)
 	}
 	if errors.As(err, new(lookupError)) && unreadable(err) {
-		a.index.damaged(a.disk.suspect(err)) // The store must stop in any case, and this way it opens again if its disk works.
+		w.index.damaged(w.disk.suspect(err)) // The store must stop in any case, and this way it opens again if its disk works.
 	}
 	if err != nil {
-		a.disk.fail(err) // a later checkpoint would pass these records by
+		w.disk.fail(err) // a later checkpoint would pass these records by
 	}
-	return len(a.entries), err
+	return err
 }
 
 // applyWritten points a row to a record that has just been synced. A copy takes over the row of its original
 // as that is now: it may have been trashed, or purged, while the copy was written.
 func applyWritten(e *edit, written entry) error {
-	if written.from == (position{}) {
-		e.replace(written.name, place{}, written.place())
-		return nil
-	}
-	before, _, err := e.find(written.name)
-	if err == nil && before.at == written.from {
+	before, _, err := e.findUnchanged(written.name)
+	switch {
+	case err != nil:
+	case written.from == position{}:
+		e.replace(written.name, before, written.place())
+	case before.at == written.from:
 		after := before
 		after.at = written.at
 		e.replace(written.name, before, after)

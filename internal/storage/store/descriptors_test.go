@@ -31,7 +31,8 @@ func TestACopyWhoseRowCannotBeLookedUpForLackOfAFileDescriptorWaitsForOne(t *tes
 	t.Parallel()
 	disk := &disktest.FewFiles{FS: newFaultFS()}
 	r := newRig(t, disk)
-	must(t, errors.Join(r.put(0, small), r.putLasting(2, small))) // The copy then needs no new segment.
+	must(t, r.put(0, small))
+	r.store.appender.tails.ends[movedTail].inTurn(func(end *tail) { must(t, end.advance()) }) // The copy then needs no new segment.
 	p, _, err := r.store.lookUp(nameOf(0))
 	must(t, errors.Join(err, r.store.index.flushAndForget())) // Its row is now in a table that has not been opened.
 	disk.Out.Store(true)

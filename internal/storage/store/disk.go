@@ -41,6 +41,7 @@ type disk struct {
 	reserveBytes int64
 	log          *slog.Logger
 	closing      chan struct{}
+	inMemory     bool
 
 	failed        atomic.Pointer[error]
 	dead          atomic.Bool  // it has failed, and not for lack of room or of files, nor for its index's contents
@@ -54,6 +55,7 @@ type disk struct {
 	readers    segmentReaders
 	churnBytes atomic.Int64 // of records that were put or purged
 	quiet      atomic.Bool  // there has been little of that lately
+	busy       atomic.Bool  // or much
 	spare      []string     // files of ballast that the tidier may give up; only it uses them
 }
 

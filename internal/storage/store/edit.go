@@ -17,40 +17,39 @@ import (
 // edit is one atomic change of the index. Every row of a shard changes through it, so the
 // segments' counts of live bytes agree with the rows, also after a crash.
 type edit struct {
-	finder
+	saved   finder
+	last    *run                    // that was looked in
 	changes []change                // with the zero place for a row that has gone
 	latest  map[block.ShardName]int // the last of each name's, among the first `mapped`
 	mapped  int
 	live    map[segmentID]int64 // how much each count changes
 	lots    []lot               // one without names has gone
-	reached *checkpoint
 	// droppedNames were in the rows of lots that have gone. Each took about as much room as a shard's row.
 	droppedNames int
 }
 
-// maxUnsavedRows are few enough for Pebble to take in about a millisecond, for which a receipt may wait.
-const maxUnsavedRows = 1024
+// maxUnsavedRuns are few enough for Pebble to take in about a millisecond, for which a receipt may wait.
+const maxUnsavedRuns = 1024
 
-// edit runs change alone, and applies all that it did or nothing. Pebble gets the rows of shards only when there are many,
+// edit runs change alone, and applies all that it did or nothing. Pebble gets the runs only when there are many,
 // or a lot has changed.
 func (x *index) edit(change func(*edit) error) error {
 	x.editing.Lock()
 	defer x.editing.Unlock()
 	e := &x.lent
 	clear(e.live)
-	*e = edit{finder: x.finder(), changes: e.changes[:0], live: e.live}
+	*e = edit{saved: x.finder(), changes: e.changes[:0], live: e.live}
 	err := change(e)
-	if e.close(); err != nil {
+	if e.saved.close(); err != nil {
 		return err
 	}
-	unsavedRows := x.recent.apply(e.changes)
+	x.recent.apply(e.changes)
 	x.disk.accounts.addLive(e.live) // only now, since a segment may be removed once its count is zero
 	for id := range e.live {
 		x.recounted[id] = struct{}{}
 	}
-	x.reached = cmp.Or(e.reached, x.reached)
 	x.editedRows.Add(int64(len(e.changes) + len(e.lots) + e.droppedNames))
-	if unsavedRows < maxUnsavedRows && len(e.lots) == 0 && x.disk.starved.Load() == 0 {
+	if len(x.recent.unsaved) < maxUnsavedRuns && len(e.lots) == 0 && x.recent.bytes < maxRecentBytes*9/8 && x.disk.starved.Load() == 0 {
 		return nil
 	}
 	return x.saveLocked(e.lots)
@@ -65,32 +64,33 @@ func (x *index) save() error {
 
 func (x *index) saveLocked(lots []lot) error {
 	w := rowWriter{batch: x.db.NewBatch()}
-	if x.reached != nil {
-		w.write([]byte(checkpointKey), place{at: x.reached.newer}.append(nil))
-		w.write([]byte(olderTailKey), place{at: x.reached.older}.append(nil))
+	for i := 0; x.reached != nil && i < tailCount; i++ {
+		w.write([]byte{checkpointKeys[i]}, place{at: x.reached[i]}.append(nil))
 	}
 	for _, id := range slices.Sorted(maps.Keys(x.recounted)) {
 		w.count(id, x.disk.accounts.liveBytes(id))
 	}
-	x.recent.takeUnsaved(w.shard)
+	runs := x.recent.takeUnsaved()
+	for _, r := range runs {
+		w.run(r)
+	}
 	for _, l := range lots {
 		w.write(trashKey(l.at), l.encode())
 	}
 	clear(x.recounted)
-	if x.reached = nil; x.disk.starved.Load() > 0 {
-		x.backlogBytes.Add(int64(w.batch.Len()))
-	} else {
+	if x.reached = nil; x.disk.starved.Load() == 0 {
 		x.backlogBytes.Store(0)
+	} else if !w.batch.Empty() {
+		x.backlogBytes.Add(int64(w.batch.Len()))
 	}
-	if w.failure == nil && !w.batch.Empty() {
-		w.failure = w.batch.Commit(pebble.NoSync)
+	if err := w.commit(); err != nil {
+		x.recent.unsaved = runs
+		x.disk.fail(err) // a later checkpoint would pass these rows by
+		return err
 	}
-	if w.failure != nil {
-		x.disk.fail(w.failure) // a later checkpoint would pass these rows by
-	} else {
-		x.recent.trim(maxRecentRows)
-	}
-	return errors.Join(w.failure, w.batch.Close())
+	x.recent.saved(runs)
+	x.recent.trim(maxRecentBytes)
+	return nil
 }
 
 // flush begins to make every edit so far durable.
@@ -117,11 +117,18 @@ func (w *rowWriter) write(key, row []byte) {
 	}
 }
 
-func (w *rowWriter) shard(name block.ShardName, p place) {
-	if w.key, w.row = name.Append(append(w.key[:0], shardKeys...)), w.row[:0]; p != (place{}) {
-		w.row = p.append(w.row)
+func (w *rowWriter) run(r *run) {
+	if w.key, w.row = runKey(w.key[:0], r.first), w.row[:0]; len(r.rows) > 0 {
+		w.row = append(append(w.row, rowFormat), r.rows...)
 	}
 	w.write(w.key, w.row)
+}
+
+func (w *rowWriter) commit() error {
+	if w.failure == nil && !w.batch.Empty() {
+		w.failure = w.batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(w.failure, w.batch.Close())
 }
 
 // count writes a segment's live bytes. A dead segment has no row, so removing its file needs no edit.
@@ -155,14 +162,42 @@ func (e *edit) find(name block.ShardName) (place, bool, error) {
 		e.latest[e.changes[e.mapped].name] = e.mapped
 	}
 	if i, changed := e.latest[name]; changed {
+		e.last = e.changes[i].run
 		return e.changes[i].place, e.changes[i].place != place{}, nil
 	}
-	return e.finder.find(name)
+	return e.findUnchanged(name)
 }
 
-// replace changes a shard's row. The zero place stands for no row.
+// findUnchanged is for a name that the edit has not changed. It brings the name's run into memory, where it stays for this edit.
+func (e *edit) findUnchanged(name block.ShardName) (p place, found bool, err error) {
+	if first := runOf(name); e.last == nil || e.last.first != first {
+		if e.last, err = e.load(first); err != nil {
+			return place{}, false, err
+		}
+	}
+	p, found = e.last.rows.find(name)
+	return p, found, nil
+}
+
+func (e *edit) load(first block.ShardName) (*run, error) {
+	const usualRows = 8
+	x := e.saved.index
+	if r := x.recent.byFirst[first]; r != nil {
+		return r, nil
+	}
+	if x.novelty.certain(first) {
+		return x.recent.adopt(first, make(runRows, 0, usualRows*runRowBytes)), nil
+	}
+	rows, err := e.saved.savedRun(first)
+	if err != nil {
+		return nil, err
+	}
+	return x.recent.adopt(first, slices.Clone(rows)), nil
+}
+
+// replace changes the row of the shard that was last looked for. The zero place stands for no row.
 func (e *edit) replace(name block.ShardName, before, after place) {
-	e.changes = append(e.changes, change{name, after})
+	e.changes = append(e.changes, change{e.last, name, after})
 	if before.at != after.at {
 		e.tally(before, -1)
 		e.tally(after, +1)
@@ -203,7 +238,7 @@ func (x *index) inEdits(names []block.ShardName, maxBacklogBytes int64, change f
 // update is for names that differ, and that the edit has not changed yet.
 func (e *edit) update(names []block.ShardName, change func(block.ShardName, place) place) error {
 	for _, name := range names {
-		before, found, err := e.finder.find(name)
+		before, found, err := e.findUnchanged(name)
 		if err != nil {
 			return err
 		}

@@ -22,11 +22,10 @@ import (
 
 const (
 	// A key begins with one of these.
-	checkpointKey = "c"
-	olderTailKey  = "d" // Format 4.10 had one tail, and lacks this.
-	liveKeys      = "l" // then a segment; its row is the bytes of the records that shards' rows point to
-	shardKeys     = "s" // then a name, so that the shards of a lease lie together
-	trashKeys     = "t" // then a stamp; its row is a lot
+	checkpointKeys = "cde" // one for each tail; format 4.10 had only the first
+	liveKeys       = "l"   // then a segment; its row is the bytes of the records that shards' rows point to
+	runKeys        = "r"   // then a run's first name, so that the shards of a lease lie together
+	trashKeys      = "t"   // then a stamp; its row is a lot
 
 	// An index of another format is rebuilt.
 	rowFormat       = 3
@@ -49,6 +48,10 @@ type place struct {
 }
 
 func (p place) recordBytes() int { return header{kind: p.kind, size: p.size}.recordBytes() }
+
+func (p place) entry(name block.ShardName) entry {
+	return entry{header: header{p.kind, p.size, name}, at: p.at}
+}
 
 func (p place) append(to []byte) []byte {
 	to = append(to, rowFormat, byte(p.kind))
@@ -73,27 +76,29 @@ func parsePlace(row []byte) (place, error) {
 	return p, nil
 }
 
-// checkpoint is how far the index has seen the log. Records may follow either position, and fill later segments than the newer's.
-type checkpoint struct{ newer, older position }
+// checkpoint is how far the index has seen the log. Records may follow any of its positions, and fill later segments than that
+// of the first, which is the newest.
+type checkpoint [tailCount]position
 
 // index finds shards by name. Pebble's own log is off: each batch holds the position that it reaches in the
 // store's log, and a crash returns the index to some earlier batch, from which the log is read again.
 type index struct {
-	disk           *disk
-	fs             *indexFS
-	db             *pebble.DB
-	checkpoint     checkpoint // as it was when the index was opened
-	unflushedBytes int        // of the log
-	markDamaged    sync.Once
-	broken         chan struct{} // closed once it is marked
+	disk        *disk
+	fs          *indexFS
+	db          *pebble.DB
+	checkpoint  checkpoint // as it was when the index was opened
+	markDamaged sync.Once
+	broken      chan struct{} // closed once it is marked
 
-	recent recentRows
+	recent recentRuns
 
-	// editing guards the edit that is lent to each, and what Pebble has yet to get beside the recent rows.
-	editing   sync.Mutex
-	lent      edit
-	recounted map[segmentID]struct{}
-	reached   *checkpoint
+	// editing guards the edit that is lent to each, and what Pebble has yet to get beside the recent runs.
+	editing        sync.Mutex
+	lent           edit
+	novelty        *novelty
+	unflushedBytes int // of the log
+	recounted      map[segmentID]struct{}
+	reached        *checkpoint
 
 	editedRows   atomic.Int64 // since it was last shrunk
 	backlogBytes atomic.Int64 // of edits since it began to wait for room
@@ -144,7 +149,7 @@ func writeDamagedMark(d *disk) error {
 
 func tryIndex(d *disk) (*index, error) {
 	x := &index{disk: d, fs: newIndexFS(d), broken: make(chan struct{}), recounted: map[segmentID]struct{}{}}
-	x.recent.byName, x.lent.live = map[block.ShardName]*run{}, map[segmentID]int64{}
+	x.recent.byFirst, x.lent.live, x.novelty = map[block.ShardName]*run{}, map[segmentID]int64{}, newNovelty(x)
 	x.editedRows.Store(shrinkAfterRows) // nobody knows what the last run left
 	db, err := pebble.Open(d.path(indexDir), x.options())
 	if err != nil {
@@ -154,15 +159,29 @@ func tryIndex(d *disk) (*index, error) {
 	if x.fs.patient.Store(true); d.failure() != nil {
 		return nil, errors.Join(d.failure(), x.close())
 	}
-	f := x.finder()
-	newer, _, err := f.row([]byte(checkpointKey))
-	older, _, olderErr := f.row([]byte(olderTailKey))
-	f.close()
-	if err := cmp.Or(err, olderErr); err != nil {
+	if err = x.readCheckpoint(); err == nil {
+		err = x.gatherRuns()
+	}
+	if err != nil {
 		return nil, errors.Join(err, x.close())
 	}
-	x.checkpoint = checkpoint{newer.at, older.at}
 	return x, nil
+}
+
+func (x *index) readCheckpoint() error {
+	f := x.finder()
+	defer f.close()
+	for i := range x.checkpoint {
+		var p place
+		row, found, err := f.value([]byte{checkpointKeys[i]})
+		if found {
+			p, err = parsePlace(row)
+		}
+		if x.checkpoint[i] = p.at; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (x *index) options() *pebble.Options {
@@ -184,9 +203,9 @@ func (x *index) options() *pebble.Options {
 		},
 	}
 	// Each flush has rows all over the index, so each compaction rewrites all of it, and every file has many tombstones. Most
-	// lookups end in the recent rows, and do not feel a deeper level 0.
+	// lookups end in the recent runs, and do not feel a deeper level 0.
 	o.L0CompactionThreshold, o.Experimental.TombstoneDenseCompactionThreshold = 16, 0.7
-	// Every put looks for a name that is not there.
+	// A lookup would otherwise read from every table.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Compression would shrink the index, which is small beside the shards; neither gain nor cost was measured here (journal
 	// 53 has the tables'). Turn it on only if the index comes to matter on a disk.
@@ -245,8 +264,9 @@ type entry struct {
 
 func (e entry) place() place { return place{at: e.at, kind: e.kind, size: e.size} }
 
-// add hands each entry to apply, and records that the log holds no others before `end`. It is for one goroutine.
-func (x *index) add(entries []entry, end checkpoint, apply func(*edit, entry) error) error {
+// add hands each entry to apply, and records that the log holds no others before what `end` then returns.
+func (x *index) add(entries []entry, end func() checkpoint, apply func(*edit, entry) error) error {
+	due := false
 	err := x.edit(func(e *edit) error {
 		for _, entry := range entries {
 			if err := apply(e, entry); err != nil {
@@ -254,11 +274,12 @@ func (x *index) add(entries []entry, end checkpoint, apply func(*edit, entry) er
 			}
 			x.unflushedBytes += entry.recordBytes()
 		}
-		e.reached = &end
+		if x.reached, due = new(end()), x.unflushedBytes >= checkpointBytes; due {
+			x.unflushedBytes = 0
+		}
 		return nil
 	})
-	if err == nil && x.unflushedBytes >= checkpointBytes {
-		x.unflushedBytes = 0
+	if err == nil && due {
 		_, err = x.flush()
 	}
 	return err
@@ -270,7 +291,7 @@ type finder struct {
 	rows  *pebble.Iterator
 	err   error
 	key   []byte
-	drops uint64 // of the recent rows, before rows was opened
+	drops uint64 // of the recent runs, before rows was opened
 }
 
 func (x *index) finder() finder { return finder{index: x} }
@@ -291,11 +312,22 @@ func (f *finder) find(name block.ShardName) (p place, found bool, err error) {
 		f.close()
 		f.drops = drops
 	}
-	f.key = name.Append(append(f.key[:0], shardKeys...))
-	if p, found, err = f.row(f.key); f.index.checked(err) != nil {
-		return p, false, lookupError{errs.New(errs.Unavailable, "the store cannot read its index: %v", err), err}
+	rows, err := f.savedRun(runOf(name))
+	p, found = rows.find(name)
+	return p, found, err
+}
+
+// savedRun returns what Pebble has of a run. That lasts until the next lookup.
+func (f *finder) savedRun(first block.ShardName) (rows runRows, err error) {
+	f.key = runKey(f.key[:0], first)
+	value, found, err := f.value(f.key)
+	if found {
+		rows, err = parseRun(value)
 	}
-	return p, found, nil
+	if f.index.checked(err) != nil {
+		return nil, lookupError{errs.New(errs.Unavailable, "the store cannot read its index: %v", err), err}
+	}
+	return rows, nil
 }
 
 // lookupError has a code, and keeps its cause for those who ask whether it will pass.
@@ -304,22 +336,18 @@ type lookupError struct{ coded, cause error }
 func (e lookupError) Error() string   { return e.coded.Error() }
 func (e lookupError) Unwrap() []error { return []error{e.coded, e.cause} }
 
-func (f *finder) row(key []byte) (place, bool, error) {
+func (f *finder) value(key []byte) (value []byte, found bool, err error) {
 	if f.rows == nil && f.err == nil {
 		f.rows, f.err = f.index.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	}
 	if f.err != nil {
-		return place{}, false, f.err
+		return nil, false, f.err
 	}
 	if !f.rows.SeekPrefixGE(key) {
-		return place{}, false, f.rows.Error()
+		return nil, false, f.rows.Error()
 	}
-	row, err := f.rows.ValueAndErr()
-	if err != nil {
-		return place{}, false, err
-	}
-	p, err := parsePlace(row)
-	return p, err == nil, err
+	value, err = f.rows.ValueAndErr()
+	return value, err == nil, err
 }
 
 func (x *index) find(name block.ShardName) (place, bool, error) {

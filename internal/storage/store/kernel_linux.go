@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -22,4 +24,15 @@ func uncached(file vfs.File, offset int64) bool {
 	var b [1]byte
 	_, err := unix.Preadv2(int(file.Fd()), [][]byte{b[:]}, offset, unix.RWF_NOWAIT)
 	return errors.Is(err, unix.EAGAIN)
+}
+
+func liesInMemory(file vfs.File) bool {
+	var info unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &info) == nil && info.Type == unix.TMPFS_MAGIC
+}
+
+func sameFile(a, b os.FileInfo) bool {
+	x, _ := a.Sys().(*syscall.Stat_t)
+	y, _ := b.Sys().(*syscall.Stat_t)
+	return x != nil && y != nil && x.Dev == y.Dev && x.Ino == y.Ino
 }

@@ -21,24 +21,6 @@ const (
 	PromptShards = 64
 )
 
-// question looks at shards for one caller. It opens their files anew, so as to miss one that has just gone, but only once for
-// shards that lie together.
-type question struct {
-	finder
-	files openSegments
-	// wantedBytes of the next shard are to be checked, if its glance can take them in. checkedBytes then were.
-	wantedBytes, checkedBytes int
-}
-
-func (s *Store) question() *question {
-	return &question{finder: s.index.finder(), files: openSegments{disk: s.disk}}
-}
-
-func (q *question) close() {
-	q.finder.close()
-	q.files.close()
-}
-
 // lacks reports whether a shard is gone from the disk. One in the trash still reads, and so is not lacking.
 func (s *Store) lacks(q *question, name block.ShardName) (bool, error) {
 	p, found, err := q.find(name)
@@ -102,13 +84,10 @@ func (s *Store) readFront(q *question, name block.ShardName, p place) (err error
 	if p.kind == kindFile {
 		p.at = position{}
 	}
-	chunk, _ := s.chunks.Get().(*[chunkBytes]byte)
-	defer s.chunks.Put(chunk)
 	start := headerBytes + sumsBytes(p.size)
 	_, dataBytes := cover(0, max(q.wantedBytes, 1), p.size)
-	end := start + dataBytes
-	front := slices.Grow(chunk[:0], end)[:end]
-	if err := sh.read(front, 0); err != nil {
+	front, err := q.front(&sh, p, start+dataBytes)
+	if err != nil {
 		return err
 	}
 	h, _ := parseHeader(front)
@@ -139,7 +118,7 @@ func (s *Store) has(name block.ShardName, p place) (bool, error) {
 func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Reply) {
 	s.queueRead(reply, func() {
 		var asked storepb.Lacks
-		if asked.UnmarshalVT(request) != nil || asked.Format != wireFormat ||
+		if asked.UnmarshalVTUnsafe(request) != nil || asked.Format != wireFormat ||
 			len(asked.Names)%block.ShardNameBytes != 0 || len(asked.Names) > MaxAsked*block.ShardNameBytes {
 			reply(nil, errs.New(errs.Invalid, "the store got a malformed list of names, or one of an unknown format"))
 			return
@@ -151,6 +130,7 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 		defer s.leave()
 		q, slice := s.question(), background.Slice{}
 		defer q.close()
+		q.later = asked.Names
 		answer, lacks := &storepb.Lacking{Format: wireFormat}, s.lacksBySample
 		if asked.Sound {
 			lacks = func(q *question, name block.ShardName) (bool, error) { return s.unsound(q, name, takeSpan(&asked)) }
@@ -158,6 +138,7 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 		for encoded := range slices.Chunk(asked.Names, block.ShardNameBytes) {
 			name, _ := block.ParseShardName(encoded)
 			slice.GiveWay()
+			q.later = q.later[block.ShardNameBytes:]
 			lacking, err := lacks(q, name)
 			if err != nil {
 				reply(nil, coded(err))

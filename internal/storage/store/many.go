@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -118,39 +116,4 @@ func (s *Store) getMany(gets []*storepb.Get, buffer []byte) *storepb.ManyPieces 
 		}
 	}
 	return answer
-}
-
-// openSegments opens shards one after another, and has one file open at a time. A record that has moved meanwhile may read
-// as other bytes, so it is for callers that check them, and then look again.
-type openSegments struct {
-	disk *disk
-	file vfs.File
-	id   segmentID // 0 for a large shard's own file
-}
-
-// open returns a shard that is good until the next call, and is not to be closed.
-func (o *openSegments) open(name block.ShardName, p place) (sh shard, err error) {
-	path := ""
-	switch {
-	case p.kind == kindFile:
-		path, p.at = o.disk.largePath(name), position{}
-	case o.file == nil || o.id != p.at.segment:
-		path = o.disk.segmentPath(p.at.segment)
-	}
-	if path != "" {
-		o.close()
-		file, err := o.disk.fs.Open(path)
-		if err != nil {
-			return shard{}, o.disk.suspect(err)
-		}
-		o.file, o.id = file, p.at.segment
-	}
-	return shard{o.file, name, int64(p.at.offset), p.size, o.disk, nil}, nil
-}
-
-func (o *openSegments) close() {
-	if o.file != nil {
-		_ = o.file.Close() // it was only read
-		o.file = nil
-	}
 }

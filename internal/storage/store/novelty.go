@@ -9,9 +9,9 @@ import (
 // maxWriters bounds each of the two generations of writers that are remembered.
 const maxWriters = 1 << 14
 
-// novelty knows, of nearly every shard that is put, that the index cannot have its name, and so saves the lookup.
+// novelty knows, of nearly every run that is begun, that the index cannot have its name, and so saves the lookup.
 // Leases and a writer's serials both count up, so a new name is as a rule above all that came before it.
-// It belongs to the appender, which makes every row.
+// It is asked about every run before that is first changed, by the holder of index.editing.
 type novelty struct {
 	index *index
 	// Every name with a lease above its namespace's floor has its writer in one of the generations.
@@ -54,19 +54,16 @@ func (n *novelty) forgetOlder() {
 	n.writers = [2]map[block.ShardName]uint64{{}, n.writers[0]}
 }
 
-// highestLease returns a lease at or above that of every row of a namespace.
+// highestLease returns a lease at or above that of every run of a namespace that Pebble has.
 func (x *index) highestLease(namespace uint64) uint64 {
-	if x.save() != nil {
-		return math.MaxUint64
-	}
-	rows, err := x.rowsOf(shardKeys)
+	rows, err := x.rowsOf(runKeys)
 	if err != nil {
 		return math.MaxUint64
 	}
 	var last block.ShardName
 	end := block.ShardName{Namespace: namespace, Lease: math.MaxUint64, Writer: math.MaxUint64, Serial: math.MaxUint64}
-	if rows.SeekLT(append(end.Append([]byte(shardKeys)), 0)) {
-		last, _ = block.ParseShardName(rows.Key()[len(shardKeys):])
+	if rows.SeekLT(append(end.Append([]byte(runKeys)), 0)) {
+		last, _ = block.ParseShardName(rows.Key()[len(runKeys):])
 	}
 	switch {
 	case x.checked(rows.Close()) != nil:

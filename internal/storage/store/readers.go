@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,8 +22,28 @@ type openSegment struct {
 	users int // guarded by segmentReaders.mu
 
 	opening sync.Once
+	path    string
 	file    vfs.File
 	err     error
+
+	identifying sync.Once
+	identity    os.FileInfo
+}
+
+// stillNamed reports whether the segment's name is sure to lead to the file that is open. That is cheaper than to open it again.
+func (d *disk) stillNamed(s *openSegment) bool {
+	s.identifying.Do(func() { s.identity, _ = s.file.Stat() }) // Without one it is never sure.
+	now, err := d.fs.Stat(s.path)
+	return err == nil && s.identity != nil && sameFile(s.identity, now)
+}
+
+// joinReaders is openSegment for one that is open already. It returns nil for any other.
+func (d *disk) joinReaders(id segmentID) *openSegment {
+	if !d.readers.inUse(id) {
+		return nil
+	}
+	s, _ := d.openSegment(id) // The caller then opens it, and gets the error.
+	return s
 }
 
 // openSegment counts its caller in before it opens the file. Give the segment back with closeSegment.
@@ -36,7 +57,10 @@ func (d *disk) openSegment(id segmentID) (*openSegment, error) {
 	}
 	s.users++
 	r.mu.Unlock()
-	s.opening.Do(func() { s.file, s.err = d.fs.Open(d.segmentPath(id)) })
+	s.opening.Do(func() {
+		s.path = d.segmentPath(id)
+		s.file, s.err = d.fs.Open(s.path)
+	})
 	if s.err != nil {
 		d.closeSegment(s)
 		return nil, s.err
@@ -65,11 +89,13 @@ func (r *segmentReaders) inUse(id segmentID) bool {
 }
 
 // closeIdle comes at every tick of the tidier, so that a file which has been removed or replaced is soon let go.
-func (r *segmentReaders) closeIdle() {
+func (r *segmentReaders) closeIdle() { r.closeIdleIf(func(segmentID) bool { return true }) }
+
+func (r *segmentReaders) closeIdleIf(chosen func(segmentID) bool) {
 	var idle []vfs.File
 	r.mu.Lock()
 	for id, s := range r.open {
-		if s.users == 0 {
+		if s.users == 0 && chosen(id) {
 			idle = append(idle, s.file)
 			delete(r.open, id)
 		}

@@ -20,6 +20,7 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 		return 0, err
 	}
 	end := x.checkpoint
+	reached := func() checkpoint { return end }
 	var data []byte
 	for _, id := range ids {
 		from, unseen := x.checkpoint.unseenFrom(id)
@@ -46,27 +47,29 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 			found(e.name)
 		}
 		apply := func(e *edit, next entry) error { return d.applyReplayed(e, next, data[next.at.offset-from.offset:]) }
-		if end.older = (position{}); id >= end.newer.segment {
-			end.newer = position{id, from.offset + uint32(len(data))}
-		}
+		end.pass(position{id, from.offset + uint32(len(data))})
 		// Once the disk has failed the index cannot flush, and adding more would end in a wait for ever.
-		if err := errors.Join(x.add(entries, end, apply), d.failure()); err != nil {
+		if err := errors.Join(x.add(entries, reached, apply), d.failure()); err != nil {
 			return 0, err
 		}
 	}
-	return end.newer.segment, adoptLarge(d, x, end)
+	return end[0].segment, adoptLarge(d, x, reached)
 }
 
 // unseenFrom reports whether a segment may have records that the index has not seen, and where they would begin.
 func (c checkpoint) unseenFrom(id segmentID) (position, bool) {
-	switch id {
-	case c.newer.segment:
-		return c.newer, true
-	case c.older.segment:
-		return c.older, true
-	default:
-		return position{segment: id}, id > c.newer.segment
+	for _, at := range c {
+		if at.segment == id {
+			return at, true
+		}
 	}
+	return position{segment: id}, id > c[0].segment
+}
+
+// pass takes in a segment that has been read to its end.
+func (c *checkpoint) pass(end position) {
+	i := slices.IndexFunc(c[:], func(at position) bool { return at.segment == end.segment })
+	c[max(i, 0)] = end
 }
 
 // openAccounts gives each segment its account, and returns those that have files, oldest first.
@@ -144,7 +147,7 @@ func (d *disk) holdsSame(p place, body []byte) (bool, error) {
 
 // adoptLarge puts back into the index the large shards whose records the log has lost, which it may do without a trace.
 // It takes the damaged ones too, since a file with no row is never scrubbed, reported or erased.
-func adoptLarge(d *disk, x *index, end checkpoint) error {
+func adoptLarge(d *disk, x *index, end func() checkpoint) error {
 	files, err := d.fs.List(d.path(largeDir))
 	if err != nil {
 		return err

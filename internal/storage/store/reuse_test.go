@@ -19,11 +19,10 @@ func (r *rig) killFirstSegments() (live []int) {
 	return serialsTo(100, func(serial int) bool { return serial >= 90 })
 }
 
-func (r *rig) recycled() (count int) {
+func (r *rig) recycled() int {
 	_, err := r.store.tidier.step(context.Background(), false)
 	must(r.t, err)
-	r.store.appender.inTurn(func(t *tails) { count = len(t.recycled) })
-	return count
+	return r.store.appender.tails.recycledCount()
 }
 
 func TestADeadSegmentIsUsedAgainAndItsOldRecordsPassForNone(t *testing.T) {
@@ -72,6 +71,7 @@ func TestNoNameIsTakenForNewTwiceHoweverManyWritersThereAre(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, newFaultFS())
 	must(t, r.put(7, 10))
+	must(t, r.store.index.save())
 	n, seen, certain := newNovelty(r.store.index), map[block.ShardName]bool{nameOf(7): true}, 0
 	names, rng := []block.ShardName{nameOf(7)}, rand.New(rand.NewPCG(1, 2))
 	for i := range uint64(8 * maxWriters) {

@@ -14,13 +14,14 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
 
-// Copies go to the appender a few at a time, so that a put never has many ahead of it.
+// Copies go to the appender a few at a time, so that the sync of a put never has many ahead of it on the disk.
 const (
 	copyBatchBytes   = 256 << 10
 	copyBatchRecords = namesPerEdit
-	// Each batch waits for a sync. Where those are so slow that the tidier falls behind, batches are this many times as large.
+	// Each batch waits for a sync. In a busy store, or one whose tidier falls behind, batches are this many times as large.
 	behindFactor = 4
 	behindAfter  = time.Second
 )
@@ -37,12 +38,8 @@ func (t *tidier) removeDead(recycle bool) error {
 		if err := t.disk.failure(); err != nil {
 			return err
 		}
-		t.disk.readers.closeIdle()
-		recycled := false
-		if recycle && !a.missing {
-			t.appender.inTurn(func(ends *tails) { recycled = ends.recycle(a) })
-		}
-		if recycled {
+		t.disk.readers.closeIdleIf(func(id segmentID) bool { return id == a.id })
+		if recycle && !a.missing && t.appender.tails.recycle(a) {
 			t.disk.accounts.forget(a.id)
 			continue
 		}
@@ -57,7 +54,7 @@ func (t *tidier) removeDead(recycle bool) error {
 
 // rewrite copies a segment's live records to the end of the log, which leaves it dead.
 func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
-	t.appender.inTurn(func(ends *tails) { ends.leave(id) })
+	t.appender.tails.leave(id)
 	file, err := t.disk.fs.Open(t.disk.segmentPath(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := t.disk.checkMounted(); err != nil {
@@ -70,6 +67,9 @@ func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
 		return err
 	}
 	defer file.Close()
+	if err := t.copyAll(ctx, file, t.index.recentIn(id)); err != nil || t.disk.accounts.liveBytes(id) == 0 {
+		return err
+	}
 	entries, err := t.liveRecords(file, id)
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
 	entries = entries[:0]
 	err = t.index.walk(block.ShardName{}, func(name block.ShardName, p place) bool {
 		if p.at.segment == id {
-			entries = append(entries, entry{header: header{p.kind, p.size, name}, at: p.at})
+			entries = append(entries, p.entry(name))
 		}
 		return ctx.Err() == nil
 	})
@@ -96,7 +96,7 @@ func (t *tidier) rewrite(ctx context.Context, id segmentID) error {
 	return nil
 }
 
-// liveRecords reads only the headers, and returns those that rows point to, in order of name.
+// liveRecords reads only the headers, and returns those that rows point to.
 func (t *tidier) liveRecords(file vfs.File, id segmentID) (live []entry, err error) {
 	var slice background.Slice
 	var all []entry
@@ -131,44 +131,74 @@ func (t *tidier) liveRecords(file vfs.File, id segmentID) (live []entry, err err
 
 // copyAll has the appender copy records. The copy of one that has been purged meanwhile gets no row.
 func (t *tidier) copyAll(ctx context.Context, file vfs.File, entries []entry) error {
-	done, buffer := make(chan error, behindFactor*copyBatchRecords), make([]byte, 0, copyBatchBytes)
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.at.offset, b.at.offset) })
 	for len(entries) > 0 {
-		factor := 1
-		if since := t.behindSince.Load(); since != nil && time.Since(*since) > behindAfter {
+		factor, count, bytes := 1, 0, 0
+		if since := t.behindSince.Load(); since != nil && time.Since(*since) > behindAfter || t.disk.busy.Load() {
 			factor = behindFactor
 		}
-		err := cmp.Or(ctx.Err(), t.index.admit(freeingBacklogBytes))
-		var copies []*pending
-		for buffer = buffer[:0]; err == nil && len(entries) > 0 && len(buffer) < factor*copyBatchBytes && len(copies) < factor*copyBatchRecords; entries = entries[1:] {
-			e, start := entries[0], len(buffer)
-			buffer = append(buffer, make([]byte, e.recordBytes())...)
-			copies = append(copies, &pending{header: e.header, data: buffer[start+headerBytes:], from: e.at, done: func(err error) { done <- err }})
-			err = t.readBody(file, e, buffer[start+headerBytes:])
+		for ; count < min(len(entries), factor*copyBatchRecords) && bytes < factor*copyBatchBytes; count++ {
+			bytes += entries[count].recordBytes()
 		}
-		if err != nil {
+		if err := cmp.Or(ctx.Err(), t.index.admit(freeingBacklogBytes)); err != nil {
 			return err
 		}
-		t.appender.add(copies...)
-		for range copies {
-			err = cmp.Or(<-done, err)
-		}
-		if err != nil {
+		if err := t.copyBatch(file, entries[:count], bytes); err != nil {
 			return err
 		}
-		t.rewrittenBytes.Add(int64(len(buffer)))
+		t.rewrittenBytes.Add(int64(bytes))
+		entries = entries[count:]
 	}
 	return nil
 }
 
-// readBody reads a record's sums and bytes as they are, so that damage stays as plain to a reader as it was.
-// The zeros in body stand for what has been cut off the file.
-func (t *tidier) readBody(file vfs.File, e entry, body []byte) error {
-	if len(body) == 0 {
-		return nil
-	}
-	if _, err := file.ReadAt(body, int64(e.at.offset)+headerBytes); err != nil && !errors.Is(err, io.EOF) {
+func (t *tidier) copyBatch(file vfs.File, entries []entry, bytes int) (err error) {
+	records := recycle.Get(bytes)
+	defer recycle.Put(records)
+	if err := readRecords(file, entries, records); err != nil {
 		return err
 	}
+	done, copies, memory := make(chan error, len(entries)), make([]*pending, len(entries)), make([]pending, len(entries))
+	finish := func(err error) { done <- err }
+	for i, e := range entries {
+		memory[i] = pending{header: e.header, data: records[headerBytes:e.recordBytes()], from: e.at, done: finish}
+		if err := t.noteDamage(e, memory[i].data); err != nil {
+			return err
+		}
+		copies[i], records = &memory[i], records[e.recordBytes():]
+	}
+	t.appender.add(copies...)
+	for range copies {
+		err = cmp.Or(<-done, err)
+	}
+	return err
+}
+
+// readRecords lays records end to end, with one read for those that lie so already. It takes them as they are, so that damage
+// stays as plain to a reader as it was. Zeros stand for what has been cut off the file.
+func readRecords(file vfs.File, entries []entry, into []byte) error {
+	for together := true; len(entries) > 0; {
+		start, count, bytes := entries[0].at.offset, 1, entries[0].recordBytes()
+		for ; together && count < len(entries) && entries[count].at.offset == start+uint32(bytes); count++ {
+			bytes += entries[count].recordBytes()
+		}
+		if rest := into[headerBytes:bytes]; len(rest) > 0 {
+			switch n, err := file.ReadAt(rest, int64(start)+headerBytes); {
+			case err == nil || errors.Is(err, io.EOF):
+				clear(rest[n:])
+			case count == 1:
+				return err
+			default:
+				together = false // What cannot be read may be only a header.
+				continue
+			}
+		}
+		entries, into = entries[count:], into[bytes:]
+	}
+	return nil
+}
+
+func (t *tidier) noteDamage(e entry, body []byte) error {
 	if soundBody(e.header, body) {
 		return nil
 	}

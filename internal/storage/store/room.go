@@ -1,5 +1,7 @@
 package store
 
+import "github.com/tidewater-imaging/varve/internal/base/machine"
+
 const (
 	// A disk is pressed when the room beyond its reserve is under one part in pressedParts, and under pressedBytes.
 	pressedParts = 20
@@ -24,6 +26,22 @@ func (d *disk) availableBytes() int64 {
 		return unmeasuredBytes
 	}
 	return int64(usage.AvailBytes)
+}
+
+// spaceBytes is the room beyond the reserve. A file system in memory shares that with every process, and does not say so.
+func (d *disk) spaceBytes() int64 {
+	bytes := d.availableBytes() - d.reserveBytes
+	if d.inMemory {
+		return min(bytes, machine.AvailableBytes())
+	}
+	return bytes
+}
+
+func (d *disk) noteMedium() {
+	if dir, err := d.fs.OpenDir(d.dir); err == nil {
+		d.inMemory = liesInMemory(dir)
+		_ = dir.Close() // it was only looked at
+	}
 }
 
 // layBallast sets ballastBytes aside, until the file that it returns is removed or the store starts again.

@@ -199,9 +199,9 @@ func (s *Store) scrub(name block.ShardName) {
 
 func (s *Store) noteUnsound(name block.ShardName, p place) {
 	s.disk.faults.note(name)
-	if p.kind == kindBytes && s.disk.accounts.account(p.at.segment).open {
+	if p.kind == kindBytes {
 		// If its file is gone, so would be whatever else was written to it.
-		s.appender.inTurn(func(t *tails) { t.leave(p.at.segment) })
+		s.appender.tails.leave(p.at.segment)
 	}
 }
 

@@ -102,10 +102,23 @@ func TestABusyStoreUsesANearlyDeadSegmentAgainThoughItMayWasteMore(t *testing.T)
 		_, err := r.store.tidier.step(t.Context(), false)
 		must(t, err)
 	}
-	r.store.appender.inTurn(func(ends *tails) {
-		if len(ends.recycled) != 1 {
-			t.Errorf("%d segments wait to be used again", len(ends.recycled))
-		}
-	})
+	if count := r.store.appender.tails.recycledCount(); count != 1 {
+		t.Errorf("%d segments wait to be used again", count)
+	}
 	must(t, r.read(0, small))
+}
+
+func TestACheckpointDoesNotPassASegmentThatAnotherEndHasJustBegun(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := newRig(t, fs)
+	reached, release := hold(t, fs, "sync", "the log")
+	lasting := make(chan error)
+	go func() { lasting <- r.putLasting(0, small) }()
+	<-reached
+	fs.before(nil)
+	must(t, errors.Join(r.put(1, small), r.store.index.flushAndForget())) // It waits for no other end.
+	release()
+	must(t, <-lasting)
+	newRig(t, fs.afterPowerLoss(0, nil)).readAll([]int{0, 1}, small)
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,39 +16,10 @@ const (
 	quietBytes = 64 << 10
 	// retryTicks is how long a segment that could not be rewritten is left alone.
 	retryTicks = 120
-	// A busy log may also waste about what it has been given in this many ticks, up to maxRecentBytes. Copies die within
-	// seconds of each other, and a segment that is rewritten in the middle of that is mostly copied in vain.
-	recentTicks    = 32
-	maxRecentBytes = 512 << 20
-	// A segment of which under one part in nearlyDeadParts is live waits for no allowance. To copy that little costs less than
-	// a new file does, which this one can then replace.
-	nearlyDeadParts = 8
+	// recentTicks is about how far back recentBytes looks. With busyBytes in that time, the log is busy.
+	recentTicks = 32
+	busyBytes   = 32 << 20
 )
-
-// allowance is how much waste the log may hold: one part in `parts` of its live bytes, and some slack.
-type allowance struct{ parts, slackBytes int64 }
-
-// allow is generous to a busy log, since what waits often dies and then needs no copy.
-func (t *tidier) allow(quiet, pressed bool) allowance {
-	switch {
-	case quiet:
-		return allowance{quietParts(t.disk.accounts.all()), 16 << 10}
-	case pressed:
-		return allowance{8, minSegmentBytes}
-	}
-	return allowance{2, maxSegmentBytes + min(t.recentBytes, maxRecentBytes)}
-}
-
-// quietParts is strict with a log of up to 512 MiB, and less so up to 4 GiB. Waste that is spread evenly is given back
-// only by copying everything, which a large log should not do for a hundredth of itself (journal 80).
-func quietParts(accounts []account) int64 {
-	const most, least, leastFromBytes = 64, 8, 4 << 30
-	liveBytes := int64(1)
-	for _, a := range accounts {
-		liveBytes += a.liveBytes
-	}
-	return min(max(least*leastFromBytes/liveBytes, least), most)
-}
 
 // tidier gives the space of purged shards back. It removes the segments that are dead, and while the others
 // waste more than is allowed, it rewrites the most wasteful.
@@ -73,9 +43,9 @@ func startTidier(d *disk, x *index, a *appender, every time.Duration) *tidier {
 	t := &tidier{disk: d, index: x, appender: a, every: every, quietSince: time.Now()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
-	loops.Go(func() { t.repeat(ctx, t.catchUp) })
+	loops.Go(func() { t.repeat(ctx, d.readers.closeIdle, t.catchUp) })
 	// Apart, because the index may wait for room that only the other loop can make.
-	loops.Go(func() { t.repeat(ctx, x.shrinkIfQuiet) })
+	loops.Go(func() { t.repeat(ctx, func() {}, x.shrinkIfQuiet) })
 	t.stop = func() {
 		cancel()
 		loops.Wait()
@@ -83,7 +53,7 @@ func startTidier(d *disk, x *index, a *appender, every time.Duration) *tidier {
 	return t
 }
 
-func (t *tidier) repeat(ctx context.Context, work func(context.Context) error) {
+func (t *tidier) repeat(ctx context.Context, always func(), work func(context.Context) error) {
 	ticker := time.NewTicker(t.every)
 	defer ticker.Stop()
 	for {
@@ -92,7 +62,7 @@ func (t *tidier) repeat(ctx context.Context, work func(context.Context) error) {
 			return
 		case <-ticker.C:
 		}
-		if t.disk.readers.closeIdle(); t.disk.failure() != nil {
+		if always(); t.disk.failure() != nil {
 			continue
 		}
 		if err := work(ctx); err != nil && ctx.Err() == nil && !passing(err) {
@@ -107,6 +77,7 @@ func (t *tidier) catchUp(ctx context.Context) error {
 	// Churn counts a shard when it comes and when it goes.
 	churn := t.disk.churnBytes.Load()
 	t.recentBytes, t.recentMark = t.recentBytes-t.recentBytes/recentTicks+(churn-t.recentMark)/2, churn
+	t.disk.busy.Store(t.recentBytes >= busyBytes)
 	for ctx.Err() == nil {
 		if more, err := t.step(ctx, t.noticeQuiet()); err != nil || !more {
 			return err
@@ -134,12 +105,12 @@ func (t *tidier) step(ctx context.Context, quiet bool) (more bool, err error) {
 		t.disk.keepSpare(0)
 	}
 	if quiet || pressed {
-		t.appender.inTurn((*tails).dropBlank)
+		t.appender.tails.dropBlanks()
 	}
 	if err := t.dropMissing(ctx); err != nil {
 		return false, err
 	}
-	worst, over := t.choose(t.allow(quiet, pressed), quiet || pressed)
+	worst, over := t.choose(quiet, pressed)
 	now := time.Now()
 	if over {
 		t.behindSince.CompareAndSwap(nil, &now)
@@ -147,7 +118,7 @@ func (t *tidier) step(ctx context.Context, quiet bool) (more bool, err error) {
 		t.behindSince.Store(nil)
 		t.disk.keepSpare(t.disk.spareWanted())
 	}
-	if worst.id == 0 || !over && (quiet || worst.fileBytes < minSegmentBytes || worst.liveBytes > worst.fileBytes/nearlyDeadParts) {
+	if worst.id == 0 {
 		return false, nil
 	}
 	if worst.liveBytes > t.disk.availableBytes() {
@@ -160,28 +131,6 @@ func (t *tidier) step(ctx context.Context, quiet bool) (more bool, err error) {
 		t.disk.accounts.change(worst.id, func(a *account) { a.retryAt = now.Add(retryTicks * t.every) })
 	}
 	return err == nil, err
-}
-
-// choose reports whether the log wastes too much, and if so returns the segment that gives most for what must
-// be copied. It passes by those whose copy would not fit, since half a rewrite takes room and gives none.
-func (t *tidier) choose(allowed allowance, tailToo bool) (worst account, over bool) {
-	roomBytes := t.disk.availableBytes() + t.disk.spareBytes()
-	var liveBytes, wasteBytes int64
-	var worstShare float64
-	now := time.Now()
-	for _, a := range t.disk.accounts.all() {
-		if a.missing || a.open && !tailToo {
-			continue
-		}
-		liveBytes += a.liveBytes
-		wasteBytes += a.wasteBytes()
-		share := float64(a.wasteBytes()) / math.Max(1, float64(a.liveBytes))
-		worthwhile := a.wasteBytes() > a.liveBytes/allowed.parts
-		if worthwhile && share > worstShare && a.liveBytes <= roomBytes && !now.Before(a.retryAt) {
-			worst, worstShare = a, share
-		}
-	}
-	return worst, wasteBytes > liveBytes/allowed.parts+allowed.slackBytes
 }
 
 // Usage is what a store has given back since it was opened, and what it has yet to.

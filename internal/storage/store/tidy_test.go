@@ -348,3 +348,16 @@ func TestAListingHasARecordThatMovesUnderIt(t *testing.T) {
 		t.Fatalf("the record has gone from %s to %s, and the listing is %v", before, after, shards)
 	}
 }
+
+func TestABusyLogWastesLessAsRoomGetsShort(t *testing.T) {
+	t.Parallel()
+	const liveBytes = 4 << 30
+	disk := newSmallDisk()
+	r := newRig(t, disk)
+	for freeBytes, wantBytes := range map[int64]int64{1 << 40: liveBytes / 2, 64 << 30: liveBytes / 4, 16 << 30: liveBytes / 10} {
+		disk.capacity.Store(freeBytes + diskBytes(disk, "/"))
+		if a := r.store.tidier.allow(liveBytes, false, false); liveBytes/a.parts+a.slackBytes != wantBytes+maxSegmentBytes {
+			t.Errorf("with %d bytes free it allows %+v", freeBytes, a)
+		}
+	}
+}

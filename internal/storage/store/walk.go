@@ -36,11 +36,15 @@ func (x *index) walk(from block.ShardName, visit func(block.ShardName, place) bo
 		return err
 	}
 	var slice background.Slice
-	return x.scan(shardKeys, from.Append([]byte(shardKeys)), func(key, row []byte) (bool, error) {
-		slice.GiveWay()
-		name, _ := block.ParseShardName(key[len(shardKeys):])
-		p, err := parsePlace(row)
-		return err == nil && visit(name, p), err
+	return x.scan(runKeys, runKey(nil, runOf(from)), func(key, value []byte) (bool, error) {
+		first, _ := block.ParseShardName(key[len(runKeys):])
+		rows, err := parseRun(value)
+		for name, p := range rows.all(first) {
+			if slice.GiveWay(); name.Compare(from) >= 0 && !visit(name, p) {
+				return false, nil
+			}
+		}
+		return err == nil, err
 	})
 }
 
@@ -57,7 +61,7 @@ func (x *index) newestStamp() (newest stamp, err error) {
 
 const (
 	shrinkAfterRows = 1000
-	// The index is rewritten whole once one of its keys in tombstoneParts is a tombstone.
+	// The index is rewritten whole once one of its keys in tombstoneParts is a tombstone, or lies above the last level and so may hide another.
 	tombstoneParts = 16
 )
 
@@ -81,10 +85,12 @@ func (x *index) shrinkIfQuiet(ctx context.Context) error {
 		return x.checked(err)
 	}
 	var keys, tombstones, bytes uint64
-	for _, tables := range levels {
+	for level, tables := range levels {
 		for _, table := range tables {
 			keys += table.Properties.NumEntries
-			tombstones += table.Properties.NumDeletions
+			if tombstones += table.Properties.NumDeletions; level < len(levels)-1 {
+				tombstones += table.Properties.NumEntries
+			}
 			bytes += table.Size
 		}
 	}
