@@ -188,7 +188,7 @@ func forgetOutcome() mutant {
 // evictedTableStaysWhole has readers take a row that memory has dropped for one that does not exist.
 func evictedTableStaysWhole() mutant {
 	return mutant{"miss-evicted-rows", slices.Concat(lostBytes(), lostShard(), lostCommit(), []sign{{"replicas-agree", ""}}), []edit{
-		{"internal/metadata/tables/memory.go", "\t\t\te.forest.setWhole(t, false)\n", ""},
+		{"internal/metadata/tables/memory.go", "\t\t\te.forest.setWhole(&t.whole, false)\n", ""},
 	}}
 }
 

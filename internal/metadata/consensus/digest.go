@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
@@ -33,7 +34,7 @@ const (
 	// On a slow machine a step is charged by its time, so that hashing takes only this part of a core from the commits.
 	hashCoreShare = 6
 	// rowsPerGlance are hashed at once, between two looks at the clock.
-	rowsPerGlance = 64
+	rowsPerGlance = 256
 )
 
 // digests is a replica's part in comparing. It is for any goroutine.
@@ -128,6 +129,19 @@ func (d *digests) noteCompared(index uint64) {
 	d.compared.Store(max(d.compared.Load(), index))
 }
 
+// rowSum adds up the hashes of rows, so it is the same in whatever order memory has them. Replicas are not malicious,
+// and 128 bits leave no room for chance.
+type rowSum struct{ low, high, rows uint64 }
+
+func (s *rowSum) add(row []byte) {
+	hash := xxh3.Hash128(row)
+	s.low, s.high, s.rows = s.low+hash.Lo, s.high+hash.Hi, s.rows+1
+}
+
+func (s *rowSum) appendTo(to []byte) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(to, s.low), s.high), s.rows)
+}
+
 // hash covers what a snapshot would carry: the members, and every row but the replica's own.
 func (h *Host) hash(ctx context.Context, rows *tables.Reader, applied *consensuspb.Applied) ([]byte, error) {
 	shared := applied.CloneVT()
@@ -136,34 +150,30 @@ func (h *Host) hash(ctx context.Context, rows *tables.Reader, applied *consensus
 	if err != nil {
 		return nil, err
 	}
-	sum, pending, cost := sha256.New(), []byte(nil), 0
-	add := func(b []byte) {
-		pending = append(binary.LittleEndian.AppendUint32(pending, uint32(len(b))), b...)
-		cost += len(b)
-	}
-	add(members)
-	cursor := rows.Scan([]byte{1}, []byte{0xff})
-	var slice background.Slice
-	for began, count := time.Now(), 1; cursor.Valid() && err == nil; count++ {
-		add(cursor.Key())
-		add(cursor.Raw())
-		cursor.Next()
-		if cost += rowCostBytes; count%rowsPerGlance == 0 || cost >= hashStepBytes {
-			sum.Write(pending)
-			pending = pending[:0]
-			slice.GiveWay()
-		}
-		if cost >= hashStepBytes {
-			err = h.restFromHashing(ctx, cost, time.Since(began), len(applied.Learners) > 0)
-			began, cost, slice = time.Now(), 0, background.Slice{}
-		}
-	}
-	sum.Write(pending)
-	cursor.Close()
+	sum, err := h.sumRows(ctx, rows, len(applied.Learners) > 0)
 	if err = errors.Join(err, tables.Blame(rows.Err())); err != nil {
 		return nil, err
 	}
-	return sum.Sum(nil), nil
+	return new(sha256.Sum256(sum.appendTo(members)))[:], nil
+}
+
+func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, forLearner bool) (sum rowSum, err error) {
+	var slice background.Slice
+	row, cost, began := []byte(nil), 0, time.Now()
+	for key, raw := range rows.Unsorted(1) {
+		row = append(append(binary.LittleEndian.AppendUint32(row[:0], uint32(len(key))), key...), raw...)
+		sum.add(row)
+		if cost += rowCostBytes + len(row); sum.rows%rowsPerGlance == 0 {
+			slice.GiveWay()
+		}
+		if cost >= hashStepBytes {
+			if err := h.restFromHashing(ctx, cost, time.Since(began), forLearner); err != nil {
+				return sum, err
+			}
+			began, cost, slice = time.Now(), 0, background.Slice{}
+		}
+	}
+	return sum, nil
 }
 
 // restFromHashing follows each step. A learner is filled only after the digest, and its group may be short of a voter

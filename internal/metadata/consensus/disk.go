@@ -70,7 +70,7 @@ func (h *Host) openTables() (paired bool, err error) {
 	}
 	h.db, err = tables.Open(tables.Options{
 		FS: c.FS, Dir: dir, Log: c.Log, Failed: h.fail, Damaged: h.integrity.report, ReadPatience: readPatience,
-		Parts: c.Parts, MemoryBytes: c.MemoryBytes,
+		Parts: c.Parts, Unordered: c.Unordered, MemoryBytes: c.MemoryBytes,
 	})
 	if err != nil {
 		return false, err

@@ -118,7 +118,8 @@ func Open(c Config) (*Server, error) {
 	host, err := consensus.Open(consensus.Config{
 		Outage: s.stopClock,
 		FS:     c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
-		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery, Parts: namespace.Parts(), MemoryBytes: c.MemoryBytes,
+		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
+		Parts: namespace.Parts(), Unordered: namespace.Unordered(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
 	if err != nil {

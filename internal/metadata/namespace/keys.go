@@ -65,6 +65,9 @@ func Parts() []string {
 	return []string{string(tableHeader), string(tableContents), string(tableFiles + 1)}
 }
 
+// Unordered names the tables that only an audit or a snapshot scans.
+func Unordered() []byte { return []byte{tableBlocks} }
+
 // numberedBytes is the length of a table's byte and one number.
 const numberedBytes = 1 + 8
 

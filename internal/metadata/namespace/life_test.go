@@ -133,7 +133,7 @@ func benchmarkLife(t *testing.B, m traffic) {
 }
 
 func warmLife(t *testing.B, m traffic) *life {
-	db, err := tables.Open(tables.Options{Dir: t.TempDir(), Parts: Parts(), MemoryBytes: m.tableBytes})
+	db, err := tables.Open(tables.Options{Dir: t.TempDir(), Parts: Parts(), Unordered: Unordered(), MemoryBytes: m.tableBytes})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -52,7 +52,7 @@ func (db *DB) lookUp(key, to []byte) (value []byte, found bool, err error) {
 
 // readAhead has an expected row looked up, unless memory settles it.
 func (r *Reader) readAhead(key []byte) {
-	if _, settled := r.inGroup(key); settled {
+	if _, settled := r.inGroup(key, hashOf(key)); settled {
 		return
 	}
 	a := &r.db.ahead

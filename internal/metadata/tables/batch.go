@@ -85,7 +85,7 @@ func (b *Batch) Writes() []byte {
 	for _, s := range b.own.cleared {
 		b.Fail(writes.DeleteRange(appendKey(nil, b.group, s.lower), b.prefixed(s.upper), nil))
 	}
-	for _, r := range slices.SortedFunc(b.own.current, func(a, b record) int { return bytes.Compare(a.key(), b.key()) }) {
+	for _, r := range slices.SortedFunc(b.own.current, byKey) {
 		if r.isRow() {
 			b.Fail(writes.Set(b.prefixed(r.key()), r.value(), nil))
 		} else {
@@ -128,20 +128,19 @@ func (b *Batch) Commit() error {
 }
 
 func (b *Batch) apply() {
-	g, redoBytes := b.rows, 0
+	g, waiting := b.rows, &b.own.waiting
 	g.mu.Lock()
-	g.unpin(b.pin)
+	g.unpinLocked(b.pin)
 	e := g.editLocked()
 	defer e.done()
+	waiting.count = 0 // Those were only expected.
 	for _, s := range b.own.cleared {
-		e.deleteRange(s)
-		redoBytes += g.redo.deleteRange(e.generation, s)
+		e.deleteRange(&waiting.lookups, s)
 	}
 	for r := range b.own.current {
-		e.add(&b.own.waiting, r.key(), r.value())
-		redoBytes += g.redo.set(e.generation, r.key(), r.value())
+		e.add(waiting, r.key(), r.value())
 	}
-	e.apply(&b.own.waiting)
+	e.apply(waiting)
+	e.tidy()
 	g.show(&b.Reader)
-	b.db.writer.grow(redoBytes)
 }

@@ -119,7 +119,7 @@ func TestMemoryAndTheRedoLogAreBoundedWithoutAFlushAndBesideAnOldView(t *testing
 		})
 		redoBytes, err := db.pebble.EstimateDiskUsage(redoKey(0, 0, 0), redoKey(1<<30, 0, 0))
 		if bytes := db.memory.bytes.Load(); bytes > memoryBytes || redoBytes > memoryBytes*3/4 || err != nil {
-			t.Fatalf("the trees hold %d bytes, and the redo log %d (%v)", bytes, redoBytes, err)
+			t.Fatalf("the records take %d bytes, and the redo log %d (%v)", bytes, redoBytes, err)
 		}
 		if i == 5000 {
 			old = db.View(1)

@@ -91,8 +91,8 @@ func waiters() map[string]waiter {
 		"an import": {"(*writer).flush", importRow},
 		"a flush":   {"(*writer).flush", func(db *DB) error { return db.Flush(context.Background()) }},
 		"a commit with all memtables full": {"(*writer).awaitRoom", func(db *DB) (err error) {
-			for err == nil {
-				err = commitRow(db, 1, 4<<20)
+			for group := uint64(1); err == nil; group++ {
+				err = commitRow(db, group, 4<<20)
 			}
 			return err
 		}},

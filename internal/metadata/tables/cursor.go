@@ -25,12 +25,13 @@ type Cursor struct {
 	from   source
 	key    []byte
 
-	own, kept  walker
+	own, kept walker
+	// The cursor sees the batch's records before ownEnd.
+	ownEnd     int
 	ownCleared spans
 	*cold      // nil if memory has all the rows
 	closed     bool
-	rootRoom   [2]*node
-	room       [usualKeyBytes]byte
+	room       [usualKeyBytes + usualKeyBytes/2]byte
 }
 
 // cold is a cursor's place in Pebble.
@@ -79,14 +80,21 @@ func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
 		return c
 	}
 	r.work++
-	both := append(append(c.room[:0], lower...), upper...)
+	both := append(append(c.room[:0:usualKeyBytes], lower...), upper...)
 	c.bounds = span{both[:len(lower)], both[len(lower):]}
-	var whole bool
-	if c.kept.roots, whole = r.forest.rootsOf(c.bounds, c.rootRoom[:0:1]); len(c.kept.nodes) == 1 {
-		r.noteScan(c.kept.firstTable, whole)
+	first, last := c.bounds.tables()
+	whole := r.allWhole(first, last)
+	if c.kept.source, c.kept.resume = fromMemory, c.room[usualKeyBytes:usualKeyBytes]; first == last {
+		r.noteScan(first, whole)
 	}
 	if own := r.own; own != nil {
-		c.own.roots, c.ownCleared = own.rootsOf(c.bounds, c.rootRoom[1:1]), own.cleared
+		c.ownEnd, c.ownCleared = len(own.records), own.cleared
+		for table := first; table <= last; table++ {
+			if own.has(table) {
+				c.own.source = fromBatch
+				own.inOrder(table) // A key that is deleted later must be among them.
+			}
+		}
 	}
 	if !whole {
 		bounds := pebble.IterOptions{LowerBound: appendKey(nil, r.group, lower), UpperBound: appendKey(nil, r.group, upper)}
@@ -125,8 +133,8 @@ func (c *Cursor) Seek(key []byte) {
 }
 
 func (c *Cursor) seek(key []byte) {
-	c.own.seek(key, c.bounds.upper)
-	c.kept.seek(key, c.bounds.upper)
+	c.own.seek(c, key)
+	c.kept.seek(c, key)
 	if c.cold != nil {
 		c.reader.rows.demand.seeks[tableOf(key)].Add(1)
 		c.beginGap(key)
@@ -139,24 +147,37 @@ func (c *Cursor) seek(key []byte) {
 func (c *Cursor) settle() {
 	for c.reader.err == nil {
 		c.jump()
-		if c.from, c.key = c.least(); c.from <= fromBatch || c.own.find(c.key) == nil && (c.from == fromMemory || c.kept.find(c.key) == nil) {
+		if c.from, c.key = c.least(); c.from <= fromBatch || c.ownRecord(c.key) == nil && (c.from == fromMemory || c.keptRecord(c.key) == nil) {
 			break
 		}
 		c.pass()
 	}
-	if c.cold != nil && (c.from != fromMemory || c.kept.leaf.record(c.kept.at).stamp().changed() <= c.reader.writing) {
+	if c.cold != nil && (c.from != fromMemory || c.kept.row().stamp().changed() <= c.reader.writing) {
 		c.endGap()
 	}
+}
+
+// ownRecord returns what the batch had written to a key when the cursor was made, or nil.
+func (c *Cursor) ownRecord(key []byte) record {
+	if c.own.source == none {
+		return nil
+	}
+	return c.reader.own.findBefore(c.ownEnd, key, hashOf(key))
+}
+
+func (c *Cursor) keptRecord(key []byte) record {
+	found, _ := c.reader.kept(key, hashOf(key))
+	return found
 }
 
 // jump takes the walk of the group's rows out of what the batch has cleared.
 func (c *Cursor) jump() {
 	for c.kept.valid() {
-		s := c.ownCleared.around(c.kept.key)
+		s := c.ownCleared.around(c.kept.key())
 		if s == nil {
 			return
 		}
-		c.kept.seek(s.upper, c.bounds.upper)
+		c.kept.seek(c, s.upper)
 	}
 }
 
@@ -165,11 +186,11 @@ func (c *Cursor) least() (from source, key []byte) {
 	if c.cold != nil && c.storedValid {
 		from, key = fromPebble, c.stored
 	}
-	if c.kept.valid() && (from == none || bytes.Compare(c.kept.key, key) <= 0) {
-		from, key = fromMemory, c.kept.key
+	if c.kept.valid() && (from == none || bytes.Compare(c.kept.key(), key) <= 0) {
+		from, key = fromMemory, c.kept.key()
 	}
-	if c.own.valid() && (from == none || bytes.Compare(c.own.key, key) <= 0) {
-		from, key = fromBatch, c.own.key
+	if c.own.valid() && (from == none || bytes.Compare(c.own.key(), key) <= 0) {
+		from, key = fromBatch, c.own.key()
 	}
 	return from, key
 }
@@ -177,10 +198,10 @@ func (c *Cursor) least() (from source, key []byte) {
 // pass moves on whatever is at the cursor's key.
 func (c *Cursor) pass() {
 	if c.from == fromBatch {
-		c.own.next(c.bounds.upper)
+		c.own.next(c)
 	}
-	if c.from == fromMemory || c.kept.valid() && bytes.Equal(c.kept.key, c.key) {
-		c.kept.next(c.bounds.upper)
+	if c.from == fromMemory || c.kept.valid() && bytes.Equal(c.kept.key(), c.key) {
+		c.kept.next(c)
 	}
 	if c.cold != nil && c.storedValid && bytes.Equal(c.stored, c.key) {
 		c.moveStored(c.stored, true)
@@ -242,10 +263,10 @@ func (r *Reader) Last(lower, upper []byte) *Cursor {
 	}
 	// Each source need only look beyond what those before it have found, for a row on which they are silent.
 	within, found := c.bounds, false
-	if key := c.own.lastRow(within, func([]byte) bool { return true }); key != nil {
+	if key := c.own.lastRow(c, within, func(key []byte) bool { return c.ownRecord(key).isRow() }); key != nil {
 		within.lower, found = key, true
 	}
-	if key := c.kept.lastRow(within, c.batchIsSilent); key != nil {
+	if key := c.kept.lastRow(c, within, func(key []byte) bool { return c.batchIsSilent(key) && c.keptRecord(key).isRow() }); key != nil {
 		within.lower, found = key, true
 	}
 	if key := c.lastStored(within.lower); key != nil {
@@ -258,7 +279,7 @@ func (r *Reader) Last(lower, upper []byte) *Cursor {
 }
 
 func (c *Cursor) batchIsSilent(key []byte) bool {
-	return c.own.find(key) == nil && c.ownCleared.around(key) == nil
+	return c.ownRecord(key) == nil && c.ownCleared.around(key) == nil
 }
 
 func (c *Cursor) lastStored(lower []byte) []byte {
@@ -269,7 +290,7 @@ func (c *Cursor) lastStored(lower []byte) []byte {
 	r.reads++
 	r.rows.demand.seeks[tableOf(lower)].Add(1)
 	for valid := c.iter.Last(); valid && bytes.Compare(c.iter.Key()[prefixBytes:], lower) >= 0; valid = c.iter.Prev() {
-		if key := c.iter.Key()[prefixBytes:]; c.batchIsSilent(key) && c.kept.find(key) == nil && r.cleared.around(key) == nil {
+		if key := c.iter.Key()[prefixBytes:]; c.batchIsSilent(key) && c.keptRecord(key) == nil && r.cleared.around(key) == nil {
 			return bytes.Clone(key)
 		}
 	}
@@ -290,9 +311,9 @@ func (c *Cursor) Value() []byte { return c.reader.unwrap(c.key, c.Raw()) }
 func (c *Cursor) Raw() []byte {
 	switch c.from {
 	case fromBatch:
-		return c.own.value()
+		return c.own.row().value()
 	case fromMemory:
-		return c.kept.value()
+		return c.kept.row().value()
 	case fromPebble:
 		value, err := c.iter.ValueAndErr()
 		c.reader.Fail(err)

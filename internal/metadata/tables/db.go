@@ -26,13 +26,13 @@ import (
 // DefaultMemoryBytes holds the rows of a million files or so.
 const DefaultMemoryBytes = 512 << 20
 
-// A share is one part in so many of Options.MemoryBytes. The trees get what these leave.
+// A share is one part in so many of Options.MemoryBytes. The records get what these leave.
 const (
 	blockCacheShare, filtersShare = 8, 16
 	// A smaller cache could not keep one file's index and filter, which each lookup would then read again.
 	leastBlockCacheBytes = 8 << 20
 	// Commits wait while maxUnsavedGenerations are not durable.
-	generationShare, maxGenerationBytes, maxUnsavedGenerations = 32, 64 << 20, 4
+	generationShare, maxGenerationBytes, maxUnsavedGenerations = 32, 128 << 20, 4
 	// The redo log is on the disk, but a start replays it into memory, at about 100 MB a second on each core.
 	redoShare, redoBytesPerCore, maxRedoBytes = 2, 256 << 20, 1 << 30
 	// Changes of under one part in leastRedoShare of a generation are written back at once.
@@ -58,6 +58,8 @@ type DB struct {
 
 	groups      sync.Map  // ID → *group
 	scratch     sync.Pool // of *scratch
+	lookups     sync.Pool // of *lookups
+	unordered   []byte
 	memory      memory
 	ahead       readAhead
 	filterBytes atomic.Int64
@@ -101,6 +103,8 @@ type Options struct {
 	// Parts are keys, in order, before which a write-back begins a new file for a busy group. A lookup then meets only the
 	// files of its own part, with their small filters and indexes, and none of the other parts' range deletions.
 	Parts []string
+	// Unordered names the tables that no commit and no request scans. Memory keeps no order of their keys, so a scan must sort them first.
+	Unordered []byte
 }
 
 // Open opens the tables, or creates them. If it is their files that are at fault, the error is an ErrDamaged.
@@ -113,8 +117,9 @@ func Open(o Options) (*DB, error) {
 	}
 	fenced := &fence{FS: o.FS}
 	o.FS = fenced
-	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, readPatience: o.ReadPatience, sharesLookups: tablesOpenSlowly}
+	db := &DB{disk: newDisk(o), fence: fenced, dir: o.Dir, unordered: o.Unordered, readPatience: o.ReadPatience, sharesLookups: tablesOpenSlowly}
 	db.scratch.New = func() any { return newScratch() }
+	db.lookups.New = func() any { return &lookups{} }
 	memoryBytes := cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
 	db.writer = newWriter(db, memoryBytes, o.Parts)
 	db.options = pebbleOptions(db.disk)
@@ -214,17 +219,7 @@ func (db *DB) View(group uint64) *Reader {
 	}
 	db.readers.Add(1)
 	r := &Reader{db: db, group: group, rows: db.groupOf(group)}
-	r.rows.mu.Lock()
-	defer r.rows.mu.Unlock()
-	// With the lock held nothing is committed, so Pebble can have no change that is later than the forest.
-	if r.rows.show(r); r.forest.partial == 0 {
-		return r
-	}
-	if old := r.rows.replaced; old != nil {
-		r.stored, r.err = old.Clone(pebble.CloneOptions{})
-	} else {
-		r.openStored()
-	}
+	r.rows.open(r)
 	return r
 }
 
@@ -235,9 +230,9 @@ func (db *DB) Batch(group uint64) *Batch {
 	}
 	db.readers.Add(1)
 	b := &Batch{Reader{db: db, group: group, rows: db.groupOf(group), own: db.scratch.Get().(*scratch)}}
-	b.rows.mu.Lock()
-	defer b.rows.mu.Unlock()
-	b.rows.show(&b.Reader)
+	b.expected = &b.own.waiting.lookups
+	b.rows.batches.Add(1)
+	b.rows.open(&b.Reader)
 	return b
 }
 

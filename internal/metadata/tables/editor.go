@@ -1,13 +1,17 @@
 package tables
 
-import "bytes"
+import (
+	"bytes"
+	"math/bits"
+	"time"
+)
 
 // editor changes a group's forest while its lock is held.
 type editor struct {
 	*group
-	sharing
-	generation generation
-	grownBytes int
+	// isChanging has a bit for each table that it has asked for. grownBytes leaves out their present sizes.
+	isChanging             [tableCount / 64]uint64
+	grownBytes, wasUnsaved int
 }
 
 // edit takes the lock, until done.
@@ -17,19 +21,66 @@ func (g *group) edit() editor {
 }
 
 func (g *group) editLocked() editor {
-	e := editor{group: g, sharing: sharing{now: g.epoch}, generation: g.db.writer.now()}
-	if n := len(g.pins); n > 0 {
-		e.newestRead = g.pins[n-1]
+	g.moveOn()
+	return editor{group: g, wasUnsaved: g.unsavedBytes}
+}
+
+// table returns one that may be changed until done.
+func (e *editor) table(id int) *table {
+	if e.isChanging[id/64]>>(id%64)&1 == 0 {
+		e.begin(id)
 	}
-	if !e.owns(g.forest.epoch) {
-		g.forest = g.forest.clone(e.now)
+	return e.forest.tables[id]
+}
+
+func (e *editor) begin(id int) {
+	e.isChanging[id/64] |= 1 << (id % 64)
+	if t := e.forest.tables[id]; t == nil {
+		e.forest.plant(id, e.present.epoch, bytes.IndexByte(e.db.unordered, byte(id)) >= 0)
+	} else {
+		e.notePast(t)
+		e.grownBytes -= t.sizeBytes()
+		keepLoads(uint64(t.touchEnds()))
 	}
-	return e
+}
+
+// tidy ends the changes to tables.
+func (e *editor) tidy() {
+	for i := range e.isChanging {
+		for word := &e.isChanging[i]; *word != 0; *word &= *word - 1 {
+			t := e.forest.tables[64*i+bits.TrailingZeros64(*word)]
+			t.clean()
+			e.grownBytes += t.sizeBytes()
+		}
+	}
 }
 
 func (e *editor) done() {
-	e.mu.Unlock()
+	defer e.mu.Unlock()
+	e.tidy()
 	e.db.memory.grow(e.grownBytes)
+	e.db.writer.grow(e.unsavedBytes - e.wasUnsaved)
+}
+
+// recordsPerTurn take about a fifth of a millisecond, for which a commit may have to wait.
+const recordsPerTurn = 2048
+
+// editInTurns repeats a step for as long as it has more to do.
+func (g *group) editInTurns(step func(*editor) (more bool)) {
+	for more := true; more && !g.db.disk.closing.Load(); {
+		e := g.edit()
+		more = step(&e)
+		if e.done(); more {
+			g.giveWayToBatch()
+		}
+	}
+}
+
+// giveWayToBatch comes between two turns with the lock. A batch shares that for each lookup, and would make only one in each gap.
+func (g *group) giveWayToBatch() {
+	if g.batches.Load() > 0 {
+		time.Sleep(restPause / 4)
+	}
 }
 
 // reachesPebble reports whether Pebble may have, or be about to get, a row with a record's key.
@@ -37,66 +88,81 @@ func (g *group) reachesPebble(r record) bool {
 	return r.stamp()&stored != 0 || r.stamp().changed() <= g.writing
 }
 
-// changes are puts and deletions that wait for one descent.
+// changes are puts and deletions that wait to be looked up together.
 type changes struct {
-	descent
-	values [fetchKeys][]byte
+	lookups
+	pairs [fetchKeys]struct{ key, value []byte }
 }
 
 // add has a change made by the next call of apply, if not sooner.
 func (e *editor) add(c *changes, key, value []byte) {
-	c.values[c.count] = value
-	if c.add(e.forest.tree(tableOf(key)).root, key); c.count == fetchKeys {
+	c.pairs[c.count].key, c.pairs[c.count].value = key, value
+	if c.add(key); c.count == fetchKeys {
 		e.apply(c)
 	}
 }
 
 // apply makes the changes in their order.
-func (e *editor) apply(d *changes) {
-	var shapes [fetchKeys]uint32
-	for i, key := range d.keys[:d.count] {
-		shapes[i] = e.forest.tree(tableOf(key)).shapes
+func (e *editor) apply(c *changes) {
+	count := c.count
+	for _, id := range c.tables[:count] {
+		e.table(int(id))
 	}
-	d.run()
-	var p path
-	for i, key := range d.keys[:d.count] {
-		t := e.forest.plant(tableOf(key))
-		if e.grownBytes -= t.bytes; t.root != nil && t.shapes == shapes[i] {
-			t.follow(&p, &d.at[i], key)
-		} else {
-			t.locate(e.sharing, &p, key)
-		}
-		e.set(t, &p, key, d.values[i])
-		e.grownBytes += t.bytes
+	c.fetch(e.forest, e.filter)
+	for i := range count {
+		e.set(e.forest.tables[c.tables[i]], c.pairs[i].key, c.hashes[i], c.pairs[i].value)
 	}
-	d.count = 0
 }
 
-// set puts a row, or deletes it if the value is empty. A row that Pebble never had leaves nothing behind.
-func (e *editor) set(t *tree, p *path, key, value []byte) {
-	made := e.generation.stamp()
-	if p.found && e.reachesPebble(p.record()) || !p.found && !t.whole && e.filter.mayHave(hashOf(key)) {
+// set puts a row, or deletes it if the value is empty. A row that Pebble never had leaves nothing behind, but a note for the redo log.
+func (e *editor) set(t *table, key []byte, hash uint64, value []byte) {
+	made, old := e.generation.stamp(), t.find(key, tagOf(hash))
+	found := old.record != nil
+	if found && e.reachesPebble(old.record) || !found && !t.whole && e.filter.mayHave(hash) {
 		made |= stored
 	}
+	if found && old.record.stamp().changed() == e.generation {
+		e.unsavedBytes -= changeBytes(key, old.record.value())
+	}
 	if len(value) > 0 || made&stored != 0 {
-		t.put(e.sharing, p, made, key, value)
-	} else if p.found {
-		t.remove(e.sharing, p)
+		e.unsavedBytes += changeBytes(key, value)
+		t.put(&old, made, key, value)
+	} else if found {
+		e.logDeletion(isKey, key, nil)
+		t.remove(&old)
 	}
 }
 
-func (e *editor) deleteRange(s span) {
+// deleteRange leaves the deletions that are there. They still hide what Pebble has.
+func (e *editor) deleteRange(x *lookups, s span) {
 	inPebble := false
-	for table, last := s.tables(); table <= last; table++ {
-		t := e.forest.tree(table)
-		inPebble = inPebble || !t.whole
-		e.grownBytes -= t.bytes
-		t.removeRange(e.sharing, s, func(r record) { inPebble = inPebble || e.reachesPebble(r) })
-		e.grownBytes += t.bytes
+	for id, last := s.tables(); id <= last; id++ {
+		inPebble = inPebble || !e.forest.isWhole(id)
+		if e.forest.tables[id] != nil && e.removeRows(x, e.table(id), s) {
+			inPebble = true
+		}
 	}
-	if inPebble {
+	if e.logDeletion(isRange, s.lower, s.upper); inPebble {
 		e.hide(span{bytes.Clone(s.lower), bytes.Clone(s.upper)})
 	}
+}
+
+// removeRows reports whether Pebble may have any of them.
+func (e *editor) removeRows(x *lookups, t *table, within span) (inPebble bool) {
+	for more := true; more; more = x.keys.len() == fetchKeys {
+		for !t.order.ready() {
+			t.sortSome()
+		}
+		x.keys.truncate(0)
+		t.order.root.list(&x.keys, within, fetchKeys)
+		x.fetchListed(e.forest)
+		for i := range x.keys.len() {
+			old := t.find(x.keys.at(i), tagOf(x.hashes[i]))
+			inPebble = inPebble || e.reachesPebble(old.record)
+			t.remove(&old)
+		}
+	}
+	return inPebble
 }
 
 // hide needs the lock.
@@ -106,22 +172,18 @@ func (g *group) hide(more ...span) {
 
 // keepCopies adds those of some records, which were read from Pebble, whose keys have not changed since.
 func (e *editor) keepCopies(records []byte) {
-	var p path
-	for r := range eachRecord(records) {
-		t := e.forest.plant(tableOf(r.key()))
-		e.grownBytes -= t.bytes
-		if t.locate(e.sharing, &p, r.key()); !p.found && e.cleared.around(r.key()) == nil {
-			t.put(e.sharing, &p, e.generation.stamp()|stored|copied, r.key(), r.value())
+	for _, r := range eachRecord(records) {
+		t := e.table(tableOf(r.key()))
+		if old := t.find(r.key(), tagOf(hashOf(r.key()))); old.record == nil && e.cleared.around(r.key()) == nil {
+			t.put(&old, stored, r.key(), r.value())
 		}
-		e.grownBytes += t.bytes
 	}
-	e.db.memory.countCopies(len(records))
 }
 
-// drop empties memory of the group's records.
+// drop empties memory of the group's records, and leaves the old forest to its readers. The editor may have changed no table.
 func (e *editor) drop(whole bool) {
 	for _, t := range e.forest.planted {
-		e.grownBytes -= t.bytes
+		e.grownBytes -= t.sizeBytes()
 	}
-	e.forest, e.loading = newForest(e.now, whole), false
+	e.forest, e.loading = newForest(whole), false
 }

@@ -3,97 +3,118 @@ package tables
 // The processor can wait for about fetchKeys misses of its cache at once.
 const fetchKeys, cacheLineBytes = 32, 64
 
-// descent finds the leaves of several keys. A lookup is mostly a wait for the processor's cache, so it goes down the trees
-// for all of them together, a level at a time, and has the waits overlap.
-type descent struct {
-	count int
-	keys  [fetchKeys][]byte
-	// nodes has each key's, at one level and in the end its leaf. at has the places of the children that lead there.
-	nodes [fetchKeys]*node
-	at    [fetchKeys][maxDepth]uint8
-	// sum has the compiler keep loads whose only use is to fill the cache.
-	sum uint64
+// lookups are keys that are about to be looked up. That is mostly two waits for the processor's cache, one for the slot and one for
+// the record, so those are read for all the keys together, and the waits overlap.
+type lookups struct {
+	count  int
+	tables [fetchKeys]uint8
+	hashes [fetchKeys]uint64
+	// keys and swept are room for scans.
+	keys  keyList
+	swept []record
 }
 
-func (d *descent) add(root *node, key []byte) {
-	d.keys[d.count], d.nodes[d.count] = key, root
-	d.count++
+func (x *lookups) add(key []byte) {
+	x.tables[x.count], x.hashes[x.count] = uint8(tableOf(key)), hashOf(key)
+	x.count++
 }
 
-func (d *descent) run() {
-	var room, lows, highs [fetchKeys]uint8
-	going := room[:0]
-	for i, root := range d.nodes[:d.count] {
-		if root != nil {
-			going = append(going, uint8(i))
-		}
-	}
-	for depth := 0; len(going) > 0; depth++ {
-		for _, i := range going {
-			d.sum += d.nodes[i].touch()
-		}
-		for _, i := range going {
-			low, high := d.nodes[i].candidates(d.keys[i])
-			lows[i], highs[i] = uint8(low), uint8(high)
-		}
-		for _, i := range going {
-			d.sum += d.nodes[i].touchCandidates(int(lows[i]), int(highs[i]))
-		}
-		deeper := going[:0]
-		for _, i := range going {
-			if n := d.nodes[i]; n.children != nil {
-				at := n.childAmong(d.keys[i], int(lows[i]), int(highs[i]))
-				d.nodes[i], d.at[i][depth], deeper = n.children[at], uint8(at), append(deeper, i)
+// fetch needs the lock, which may be shared. It empties the list, but leaves the hashes.
+func (x *lookups) fetch(f *forest, absent *filter) {
+	var sum uint64
+	for i, id := range x.tables[:x.count] {
+		if t := f.tables[id]; t != nil {
+			if sum += uint64(t.touchSlot(tagOf(x.hashes[i]))) + uint64(t.pages.end); !t.whole {
+				absent.prefetch(x.hashes[i])
 			}
 		}
-		going = deeper
 	}
-}
-
-// touch reads each line of a node.
-func (n *node) touch() uint64 {
-	s := &n.slots
-	return uint64(len(n.data)) + uint64(n.rows) + s[0] + s[8] + s[16] + s[24] + s[32] + s[40] + s[48] + s[56]
-}
-
-// touchCandidates reads what a search will need next.
-func (n *node) touchCandidates(low, high int) (sum uint64) {
-	if n.children != nil && n.children[low] != nil {
-		sum++
-	}
-	for _, slot := range n.slots[low:high] {
-		if at := int(slot & placeMask); at < len(n.data) {
-			sum += uint64(n.data[at] + n.data[min(at+cacheLineBytes-1, len(n.data)-1)])
+	for i, id := range x.tables[:x.count] {
+		if t := f.tables[id]; t != nil {
+			sum += uint64(t.touchRecord(tagOf(x.hashes[i])))
 		}
 	}
-	return sum
+	x.count = 0
+	keepLoads(sum)
 }
 
-// expected are keys that a batch is about to read.
-type expected struct {
-	descent
-	keyBytes []byte
+// fetchListed fetches the keys that a scan has listed.
+func (x *lookups) fetchListed(f *forest) {
+	x.count = 0
+	for i := range x.keys.len() {
+		x.add(x.keys.at(i))
+	}
+	x.fetch(f, nil)
 }
 
-// Expect says that a batch is about to read a key, and changes nothing but how long that takes. The batch then waits for the
-// processor's cache, or for the disk, once for all the expected keys.
+// keepLoads has the compiler keep those whose only use is to fill the cache.
+//
+//go:noinline
+func keepLoads(uint64) {}
+
+func (t *table) touchSlot(of tag) slot {
+	s := t.index.shardOf(of)
+	home := s.home(of)
+	return s.slots[home] + s.slots[min(home+3, len(s.slots)-1)]
+}
+
+func (t *table) touchRecord(of tag) byte {
+	s := t.index.shardOf(of)
+	found := s.slots[s.seek(s.home(of), of)]
+	if found == 0 {
+		return 0
+	}
+	r := t.pages.record(found.place())
+	return r[0] + r[min(cacheLineBytes, len(r)-1)]
+}
+
+// touchEnds reads what adding a key will write to.
+func (t *table) touchEnds() (sum byte) {
+	if waiting := t.order.waiting; len(waiting) < cap(waiting) {
+		sum = waiting[:cap(waiting)][len(waiting)]
+	}
+	if len(t.pages.inUse) > 0 {
+		records := t.pages.numbered[t.pages.last].records
+		room := records[:cap(records)]
+		sum += room[min(len(records), len(room)-1)] + room[min(len(records)+cacheLineBytes, len(room)-1)]
+	}
+	return sum + byte(t.order.sizeBytes)
+}
+
+// touchAll spares a walk from record to record its waits, of which none could begin before the last had ended.
+func touchAll(records []byte) {
+	var sum byte
+	for i := 0; i < min(len(records), maxPageBytes); i += cacheLineBytes {
+		sum += records[i]
+	}
+	keepLoads(uint64(sum))
+}
+
+// lookups returns the reader's, which it borrows until it is closed.
+func (r *Reader) lookups() *lookups {
+	if r.expected == nil {
+		r.expected = r.db.lookups.Get().(*lookups)
+	}
+	return r.expected
+}
+
+// Expect says that a key is about to be read, and changes nothing but how long that takes. The reader then waits for the
+// processor's cache, and a batch for the disk, once for all the expected keys.
 func (r *Reader) Expect(key []byte) {
-	if r.own == nil {
+	if r.db == nil {
 		return
 	}
-	if r.forest.partial > 0 && r.db.ahead.worthwhile() {
+	if r.own != nil && r.partial && r.db.ahead.worthwhile() {
 		r.readAhead(key)
 	}
-	x := &r.own.expected
-	x.keyBytes = append(x.keyBytes, key...)
-	if x.add(r.forest.tree(tableOf(key)).root, x.keyBytes[len(x.keyBytes)-len(key):]); x.count == fetchKeys {
-		x.fetch()
+	x := r.lookups()
+	if x.add(key); x.count == fetchKeys {
+		r.fetch()
 	}
 }
 
-func (x *expected) fetch() {
-	x.run()
-	x.reset()
+func (r *Reader) fetch() {
+	r.rows.mu.RLock()
+	r.expected.fetch(r.forest, r.filter)
+	r.rows.mu.RUnlock()
 }
-
-func (x *expected) reset() { x.count, x.keyBytes = 0, x.keyBytes[:0] }

@@ -93,6 +93,12 @@ func (f *newFiles) end() error {
 	return f.err
 }
 
+// take ends the files of another, whose keys are all later, and makes them its own.
+func (f *newFiles) take(other *newFiles) {
+	f.err = cmp.Or(f.end(), other.end())
+	f.paths, other.paths = append(f.paths, other.paths...), nil
+}
+
 // ingest has Pebble take the files, and drop what it has in a range if that is not empty, in one durable step.
 func (f *newFiles) ingest(excised pebble.KeyRange) error {
 	ctx, err := context.Background(), f.end()

@@ -16,7 +16,7 @@ import (
 // filteredKeys are many more than memory holds, so most rows are in Pebble alone, behind the filter.
 const filteredKeys = 20_000
 
-// everyRow checks a reader by a lookup of every key that there could be, and by a scan, as a digest or a snapshot makes it.
+// everyRow checks a reader by a lookup of every key that there could be, by a snapshot's scan and by a digest's sweep.
 func (m model) everyRow(t *testing.T, r *Reader) {
 	for i := range filteredKeys {
 		want, has := m[string(name(i))]
@@ -34,6 +34,17 @@ func (m model) everyRow(t *testing.T, r *Reader) {
 	}
 	if !maps.Equal(scanned, m) || r.Err() != nil {
 		t.Errorf("a scan of group %d has %d rows, want %d (%v)", r.Group(), len(scanned), len(m), r.Err())
+	}
+	for key, raw := range r.Unsorted(0) {
+		var e consensuspb.Entry
+		if want, has := scanned[string(key)]; !has || e.UnmarshalVT(raw[1:]) != nil || string(e.Data) != want {
+			t.Errorf("a sweep of group %d has %q twice, or as %q", r.Group(), key, e.Data)
+			return
+		}
+		delete(scanned, string(key))
+	}
+	if len(scanned) > 0 {
+		t.Errorf("a sweep of group %d lacks %d rows (%v)", r.Group(), len(scanned), r.Err())
 	}
 }
 
@@ -93,7 +104,7 @@ func TestFiltersHideNoRowWhileTheyAreRenewedBesideWriteBacksAndImports(t *testin
 			groups := []*history{{states: []model{{}}}, {states: []model{{}}}, {states: []model{{}}}}
 			filtered := 0
 			for range 3 {
-				db := open(t, Options{FS: fs, MemoryBytes: 256 << 10 << seed})
+				db := open(t, Options{FS: fs, MemoryBytes: 64 << 10 << seed})
 				for group, h := range groups {
 					h.recover(t, db, uint64(group))
 				}

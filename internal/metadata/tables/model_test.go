@@ -219,8 +219,10 @@ func (h *history) step(t *testing.T, db *DB, group uint64, random *rand.Rand) {
 		t.Errorf("a new view has state %d of %d", n, h.newest())
 	}
 	h.states[h.newest()].check(t, r, random, nil)
+	r.rows.mu.Lock()
+	defer r.rows.mu.Unlock()
 	for _, each := range r.forest.planted {
-		checkTree(t, each)
+		checkTable(t, each)
 	}
 }
 
@@ -270,7 +272,7 @@ func agreeWithAMap(t *testing.T, hook disktest.Hook) {
 			groups := []*history{{states: []model{{}}}, {states: []model{{}}}}
 			for range 4 {
 				fs.SetHook(hook)
-				db := open(t, Options{FS: fs, MemoryBytes: 32 << 10 << (2 * (seed % 4)), Parts: []string{string(modelKey(100)), string(modelKey(101)), string(modelKey(400))}})
+				db := open(t, Options{FS: fs, MemoryBytes: 32 << 10 << (2 * (seed % 4)), Unordered: []byte("c"), Parts: []string{string(modelKey(100)), string(modelKey(101)), string(modelKey(400))}})
 				for group, h := range groups {
 					h.recover(t, db, uint64(group))
 				}

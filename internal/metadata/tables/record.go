@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -8,65 +9,73 @@ import (
 )
 
 const (
-	recordHeadBytes = 10
-	maxKeyBytes     = math.MaxUint16
+	// A record's head has a stamp, the sizes of its value and key, the bytes that it leaves unused, and whether it is dead.
+	valueSizeAt, keySizeAt, unusedAt, deadAt, recordHeadBytes = 4, 8, 10, 11, 12
+	// Records begin at multiples of alignBytes.
+	alignBytes  = 8
+	maxKeyBytes = math.MaxUint16
 )
 
 // generation is the tables' clock. Each flush ends one.
 type generation uint32
 
 // lastGeneration leaves some slack in a stamp. The highest load takes over ten years to reach it, and a start with no redo log begins anew.
-const lastGeneration = 1<<(32-flagBits) - 1<<20
+const lastGeneration = 1<<30 - 1<<20
 
-// stamp has the generation in which a record was made, and two flags.
+// stamp has the generation in which a record was changed, which is 0 for a copy of Pebble's row, and a flag.
 type stamp uint32
 
-const (
-	// stored says that Pebble may have had a row of that key when the record was made.
-	stored stamp = 1 << iota
-	// copied says that the record is no change, but a copy of Pebble's row.
-	copied
-	flagBits = iota
-)
+// stored says that Pebble may have had a row of that key when the record was made.
+const stored stamp = 1
 
-func (g generation) stamp() stamp      { return stamp(g) << flagBits }
-func (s stamp) generation() generation { return generation(s >> flagBits) }
+func (g generation) stamp() stamp   { return stamp(g) << 1 }
+func (s stamp) changed() generation { return generation(s >> 1) }
 
-// changed returns the generation of a change, and 0 for a copy.
-func (s stamp) changed() generation {
-	if s&copied != 0 {
-		return 0
-	}
-	return s.generation()
-}
-
-// record is a stamp, the sizes of a key and a value, and their bytes. Other records may follow it in the slice.
-// One without a value is a deletion.
+// record is a head, a key and a value. Other records may follow it in the slice. One without a value is a deletion.
 type record []byte
 
+func roomFor(keyBytes, valueBytes int) int {
+	return (recordHeadBytes + keyBytes + valueBytes + alignBytes - 1) &^ (alignBytes - 1)
+}
+
 func appendRecord(to []byte, s stamp, key, value []byte) []byte {
-	to = appendBlankRecord(to, s, key, len(value))
-	copy(to[len(to)-len(value):], value)
+	to, r := appendBlankRecord(to, s, key, len(value))
+	copy(r.value(), value)
 	return to
 }
 
 // appendBlankRecord leaves the value to be filled in.
-func appendBlankRecord(to []byte, s stamp, key []byte, valueBytes int) []byte {
-	start, size := len(to), recordHeadBytes+len(key)+valueBytes
-	to = slices.Grow(to, size)[:start+size]
-	binary.LittleEndian.PutUint64(to[start:], uint64(s)|uint64(valueBytes)<<32)
-	binary.LittleEndian.PutUint16(to[start+8:], uint16(len(key)))
-	copy(to[start+recordHeadBytes:], key)
-	return to
+func appendBlankRecord(to []byte, s stamp, key []byte, valueBytes int) ([]byte, record) {
+	start, room := len(to), roomFor(len(key), valueBytes)
+	to = slices.Grow(to, room)[:start+room]
+	r := record(to[start:])
+	binary.LittleEndian.PutUint64(r, uint64(s)|uint64(valueBytes)<<32)
+	binary.LittleEndian.PutUint32(r[keySizeAt:], uint32(len(key)|(room-recordHeadBytes-len(key)-valueBytes)<<16))
+	copy(r[recordHeadBytes:], key)
+	return to, r
 }
 
-func (r record) setStamp(s stamp) { binary.LittleEndian.PutUint32(r, uint32(s)) }
+// overwrite reports whether a value fits the record's room, and if so puts it there.
+func (r record) overwrite(s stamp, value []byte) bool {
+	unused := r.valueBytes() + int(r[unusedAt]) - len(value)
+	if unused < 0 || unused > math.MaxUint8 {
+		return false
+	}
+	binary.LittleEndian.PutUint64(r, uint64(s)|uint64(len(value))<<32)
+	r[unusedAt] = byte(unused)
+	copy(r[r.keyEnd():], value)
+	return true
+}
+
+// A record dies while readers have it, so only those who hold its group's lock may look.
+func (r record) dead() bool { return r[deadAt] != 0 }
+func (r record) markDead()  { r[deadAt] = 1 }
 
 func (r record) stamp() stamp    { return stamp(binary.LittleEndian.Uint32(r)) }
-func (r record) valueBytes() int { return int(binary.LittleEndian.Uint32(r[4:])) }
-func (r record) keyEnd() int     { return recordHeadBytes + int(binary.LittleEndian.Uint16(r[8:])) }
-func (r record) sizeBytes() int  { return r.keyEnd() + r.valueBytes() }
-func (r record) isRow() bool     { return r.valueBytes() > 0 }
+func (r record) valueBytes() int { return int(binary.LittleEndian.Uint32(r[valueSizeAt:])) }
+func (r record) keyEnd() int     { return recordHeadBytes + int(binary.LittleEndian.Uint16(r[keySizeAt:])) }
+func (r record) roomBytes() int  { return r.keyEnd() + r.valueBytes() + int(r[unusedAt]) }
+func (r record) isRow() bool     { return r != nil && r.valueBytes() > 0 }
 
 func (r record) key() []byte {
 	end := r.keyEnd()
@@ -74,15 +83,17 @@ func (r record) key() []byte {
 }
 
 func (r record) value() []byte {
-	end := r.sizeBytes()
+	end := r.keyEnd() + r.valueBytes()
 	return r[r.keyEnd():end:end]
 }
 
-// eachRecord yields records that lie end to end.
-func eachRecord(records []byte) iter.Seq[record] {
-	return func(yield func(record) bool) {
-		for r := record(records); len(r) > 0 && yield(r); {
-			r = r[r.sizeBytes():]
+func byKey(a, b record) int { return bytes.Compare(a.key(), b.key()) }
+
+// eachRecord yields records that lie end to end, with their offsets.
+func eachRecord(records []byte) iter.Seq2[int, record] {
+	return func(yield func(int, record) bool) {
+		for at := 0; at < len(records) && yield(at, records[at:]); {
+			at += record(records[at:]).roomBytes()
 		}
 	}
 }

@@ -14,13 +14,15 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// The redo log makes changes durable in the order in which they were made, which costs little more than a copy. Each flush
-// adds a file of it to Pebble, beyond every group's rows, where no compaction comes. Its keys are a generation, a group and a
-// number, and its values are chunks. The first byte of a chunk is its kind.
+// The redo log makes changes durable without sorting them, which costs little more than a copy. Each flush adds a file of it to Pebble,
+// beyond every group's rows, where no compaction comes. For each group that has the deletions since the last flush, and then the records
+// that have changed since, as they are now. Its keys are a generation, a group and a number, and its values are chunks.
+// The first byte of a chunk is its kind.
 const (
 	// A chunk of changes has, for each, the sizes of two strings and then those. They are a key and its value, or the ends
 	// of a deleted range. The first size is doubled, and odd for a range.
-	changesChunk = 1
+	changesChunk   = 1
+	isKey, isRange = 0, 1
 	// A replacedChunk voids the group's earlier ones, since Pebble has been given other rows.
 	replacedChunk = 2
 
@@ -40,10 +42,19 @@ func redoUpTo(g generation) pebble.KeyRange {
 	return pebble.KeyRange{Start: redoKey(0, 0, 0), End: redoKey(g+1, 0, 0)}
 }
 
-// redo has a group's changes that are not durable yet. Its methods return how many bytes they add or drop.
+// changeBytes is about what a chunk takes for one.
+func changeBytes(first, second []byte) int { return 2 + len(first) + len(second) }
+
+func appendChange(to []byte, kind uint64, first, second []byte) []byte {
+	to = binary.AppendUvarint(binary.AppendUvarint(to, uint64(len(first))<<1|kind), uint64(len(second)))
+	return append(append(to, first...), second...)
+}
+
+// redo is a group's part in the log.
 type redo struct {
-	chunks []chunk
-	// saved is the last generation in which the log on the disk has a chunk of the group.
+	// deletions are those that have left no record, and are not durable yet.
+	deletions []chunk
+	// saved is the last generation in which the log on the disk may have a chunk of the group. The writer's token guards it.
 	saved generation
 }
 
@@ -52,42 +63,66 @@ type chunk struct {
 	data       []byte
 }
 
-func (r *redo) set(g generation, key, value []byte) int { return r.add(g, 0, key, value) }
-
-func (r *redo) deleteRange(g generation, s span) int { return r.add(g, 1, s.lower, s.upper) }
-
-// add begins each generation with a small chunk, since most groups are nearly idle.
-func (r *redo) add(g generation, isRange uint64, first, second []byte) (addedBytes int) {
-	size, last := 2*binary.MaxVarintLen32+len(first)+len(second), len(r.chunks)-1
-	if last < 0 || r.chunks[last].generation != g {
-		addedBytes = firstChunkBytes
-	} else if data := r.chunks[last].data; len(data)+size > cap(data) {
-		addedBytes = min(2*cap(data), chunkBytes)
+// logDeletion begins each generation with a small chunk, since most groups are nearly idle. It needs the lock.
+func (g *group) logDeletion(kind uint64, first, second []byte) {
+	r := &g.redo
+	size, last, newBytes := 2*binary.MaxVarintLen32+len(first)+len(second), len(r.deletions)-1, 0
+	if last < 0 || r.deletions[last].generation != g.generation {
+		newBytes = firstChunkBytes
+	} else if data := r.deletions[last].data; len(data)+size > cap(data) {
+		newBytes = min(2*cap(data), chunkBytes)
 	}
-	if addedBytes > 0 {
-		addedBytes, last = max(addedBytes, 1+size), last+1
-		r.chunks = append(r.chunks, chunk{g, append(make([]byte, 0, addedBytes), changesChunk)})
+	if newBytes > 0 {
+		r.deletions, last = append(r.deletions, chunk{g.generation, append(make([]byte, 0, max(newBytes, 1+size)), changesChunk)}), last+1
 	}
-	data := binary.AppendUvarint(binary.AppendUvarint(r.chunks[last].data, uint64(len(first))<<1|isRange), uint64(len(second)))
-	r.chunks[last].data = append(append(data, first...), second...)
-	return addedBytes
+	r.deletions[last].data = appendChange(r.deletions[last].data, kind, first, second)
+	g.unsavedBytes += changeBytes(first, second)
 }
 
-// upTo returns the chunks of a generation that has ended, and those before. They no longer change.
+// upTo returns the deletions of a generation that has ended, and of those before. They no longer change.
 func (r *redo) upTo(g generation) []chunk {
-	if later := slices.IndexFunc(r.chunks, func(c chunk) bool { return c.generation > g }); later >= 0 {
-		return r.chunks[:later]
+	if later := slices.IndexFunc(r.deletions, func(c chunk) bool { return c.generation > g }); later >= 0 {
+		return r.deletions[:later]
 	}
-	return r.chunks
+	return r.deletions
 }
 
-func (r *redo) dropUpTo(g generation) (droppedBytes int) {
-	dropped := r.upTo(g)
-	for _, c := range dropped {
-		droppedBytes += cap(c.data)
+func (r *redo) dropUpTo(g generation) { r.deletions = slices.Delete(r.deletions, 0, len(r.upTo(g))) }
+
+// redoWriter writes one flush's part of the log, a group at a time.
+type redoWriter struct {
+	files         newFiles
+	generation    generation
+	group         uint64
+	chunks, bytes int
+	chunk         []byte
+}
+
+func (w *redoWriter) begin(group uint64, deletions []chunk) {
+	w.group, w.chunks, w.chunk = group, 0, append(w.chunk[:0], changesChunk)
+	for _, c := range deletions {
+		w.write(c.data)
 	}
-	r.chunks = slices.Delete(r.chunks, 0, len(dropped))
-	return droppedBytes
+}
+
+func (w *redoWriter) add(r record) {
+	if w.chunk = appendChange(w.chunk, isKey, r.key(), r.value()); len(w.chunk) >= chunkBytes {
+		w.end()
+	}
+}
+
+// end reports whether the group has had any chunk.
+func (w *redoWriter) end() bool {
+	if len(w.chunk) > 1 {
+		w.write(w.chunk)
+	}
+	w.chunk = w.chunk[:1]
+	return w.chunks > 0
+}
+
+func (w *redoWriter) write(data []byte) {
+	w.files.setChunk(redoKey(w.generation, w.group, w.chunks), data)
+	w.chunks, w.bytes = w.chunks+1, w.bytes+len(data)
 }
 
 // replay makes again the changes that the redo log has. Pebble's rows may have some of them already, which does no harm.
@@ -109,7 +144,10 @@ func (w *writer) replay() error {
 		close(queue)
 	}
 	err = errors.Join(err, workers.Wait())
-	w.endGeneration()
+	ended := w.endGeneration()
+	for _, g := range w.db.allGroups() {
+		g.saved, g.generation = ended, ended+1
+	}
 	return err
 }
 
@@ -149,7 +187,9 @@ func (c loggedChunk) replay() error {
 	e := c.group.edit()
 	defer e.done()
 	e.generation, e.redo.saved = c.generation, c.generation
-	return e.replay(c.data[1:])
+	err := e.replay(c.data[1:])
+	e.redo.deletions, e.unsavedBytes = nil, 0
+	return err
 }
 
 func (e *editor) replay(data []byte) error {
@@ -162,11 +202,11 @@ func (e *editor) replay(data []byte) error {
 			return errors.New("a chunk of the redo log is malformed")
 		}
 		first, rest := data[n+m:][:doubled/2], data[n+m:][doubled/2:]
-		if doubled%2 == 0 {
+		if doubled%2 == isKey {
 			e.add(&waiting, first, rest[:secondBytes])
 		} else {
 			e.apply(&waiting)
-			e.deleteRange(span{first, rest[:secondBytes]})
+			e.deleteRange(&waiting.lookups, span{first, rest[:secondBytes]})
 		}
 		data = rest[secondBytes:]
 	}

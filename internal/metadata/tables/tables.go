@@ -32,17 +32,6 @@ type Row interface {
 // usualKeyBytes is room for a key that spares most an allocation.
 const usualKeyBytes = 96
 
-// moment is a group as it was at one time.
-type moment struct {
-	forest   *forest
-	cleared  spans
-	filter   *filter
-	pin      epoch
-	writing  generation
-	rewrites uint64
-	crowded  bool // memory was
-}
-
 // Reader reads one group's rows. It is for one goroutine at a time.
 //
 // Keys that begin with a zero byte belong to consensus, and none may begin with 0xff.
@@ -52,6 +41,9 @@ type Reader struct {
 	own  *scratch // nil in a view
 
 	moment
+	// gone finds the records that have died since then, by table.
+	gone     map[int]*goneIndex
+	expected *lookups // nil until a view needs it
 	// stored is Pebble's rows. It is an iterator, not one of Pebble's snapshots: an import takes rows from under those, and
 	// closing one waits for the manifest. A batch needs none, and reads Pebble as it is, since no later change can have got there.
 	// Nor does a view whose tables are all whole.
@@ -136,10 +128,7 @@ func (r *Reader) Close() {
 	if r.spare != nil {
 		r.Fail(r.spare.Close())
 	}
-	if r.own != nil {
-		r.own.reset()
-		r.db.scratch.Put(r.own)
-	}
+	r.giveBack()
 	r.leave()
 	if r.reads > 0 {
 		r.db.reads.Add(r.reads)
@@ -148,21 +137,35 @@ func (r *Reader) Close() {
 	}
 	r.db.readers.Add(-1)
 	r.db.users.Done()
-	r.db, r.own, r.stored, r.spare, r.moment, r.copies = nil, nil, nil, nil, moment{}, nil
+	r.db, r.own, r.stored, r.spare, r.moment, r.copies, r.gone, r.expected = nil, nil, nil, nil, moment{}, nil, nil, nil
+}
+
+// giveBack returns the memory that the reader has borrowed.
+func (r *Reader) giveBack() {
+	if r.expected != nil {
+		r.expected.count, r.expected.swept = 0, nil
+	}
+	if r.own != nil {
+		r.rows.batches.Add(-1)
+		r.own.reset()
+		r.db.scratch.Put(r.own)
+	} else if r.expected != nil {
+		r.db.lookups.Put(r.expected)
+	}
 }
 
 // leave gives up the reader's moment. Its copies are kept unless there has been a write-back, after which memory may no
 // longer know of a later change.
 func (r *Reader) leave() {
 	g := r.rows
-	g.mu.Lock()
-	if g.unpin(r.pin); len(r.copies) == 0 || g.rewrites != r.rewrites || r.err != nil || r.db.memory.farExceeded() {
-		g.mu.Unlock()
+	if g.unpin(r.pin); len(r.copies) == 0 || r.err != nil || r.db.memory.farExceeded() {
 		return
 	}
-	e := g.editLocked()
+	e := g.edit()
 	defer e.done()
-	e.keepCopies(r.copies)
+	if g.rewrites == r.rewrites {
+		e.keepCopies(r.copies)
+	}
 }
 
 // open reports whether there is anything to read or write, and fails if there is not.
@@ -205,29 +208,30 @@ func (r *Reader) Value(key []byte) (encoded []byte, found bool) {
 
 // inMemory reports whether memory settles what a key has, and if so returns its value, which is empty if it has none.
 func (r *Reader) inMemory(key []byte) (value []byte, settled bool) {
+	if r.expected != nil && r.expected.count > 0 {
+		r.fetch()
+	}
+	hash := hashOf(key)
 	if own := r.own; own != nil {
-		if own.expected.count > 0 {
-			own.expected.fetch()
-		}
-		if found := own.find(key); found != nil {
+		if found := own.findBefore(len(own.records), key, hash); found != nil {
 			return found.value(), true
 		} else if own.cleared.around(key) != nil {
 			return nil, true
 		}
 	}
-	return r.inGroup(key)
+	return r.inGroup(key, hash)
 }
 
 // inGroup is inMemory without a batch's own writes.
-func (r *Reader) inGroup(key []byte) (value []byte, settled bool) {
-	t := r.forest.tree(tableOf(key))
-	if found := t.root.find(key); found != nil {
+func (r *Reader) inGroup(key []byte, hash uint64) (value []byte, settled bool) {
+	found, whole := r.kept(key, hash)
+	if found != nil {
 		if r.crowded && found.stamp().changed() <= r.writing {
 			r.rows.demand.spared[tableOf(key)].Add(1)
 		}
 		return found.value(), true
 	}
-	return nil, t.whole || r.cleared.around(key) != nil || !r.filter.mayHave(hashOf(key))
+	return nil, whole || r.cleared.around(key) != nil || !r.filter.mayHave(hash)
 }
 
 func (r *Reader) inPebble(key []byte) (value []byte, found bool) {

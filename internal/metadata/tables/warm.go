@@ -22,7 +22,7 @@ type demand struct {
 	// seeks have reached Pebble in each table since it was last loaded, and misses are the lookups that found nothing there.
 	seeks  [tableCount]atomic.Uint32
 	misses atomic.Int64
-	// spared counts the seeks that each table's tree has saved while memory was crowded.
+	// spared counts the seeks that each table's records have saved while memory was crowded.
 	spared [tableCount]atomic.Uint32
 	// unheeded counts the seeks since the group was last looked at, of which it takes patience.
 	unheeded, patience atomic.Int64
@@ -113,15 +113,13 @@ func (g *group) findPartial() (partial []int, err error) {
 	e := g.edit()
 	defer e.done()
 	for table, has := range inPebble {
-		if has && !e.forest.plant(table).whole {
+		if has && !e.table(table).whole {
 			partial = append(partial, table)
+		} else if !has && e.forest.tables[table] != nil {
+			e.forest.setWhole(&e.table(table).whole, true)
 		}
 	}
-	for table, has := range inPebble {
-		if !has {
-			e.forest.setWhole(e.forest.tree(table), true)
-		}
-	}
+	e.forest.setWhole(&e.forest.restWhole, true)
 	return partial, nil
 }
 
@@ -169,7 +167,7 @@ func (g *group) loadSome(table int, within span) (rest *span, err error) {
 		return nil, nil
 	}
 	if e.keepCopies(records); rest == nil {
-		e.forest.setWhole(e.forest.plant(table), true)
+		e.forest.setWhole(&e.table(table).whole, true)
 	}
 	return rest, nil
 }

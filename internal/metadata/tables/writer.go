@@ -19,10 +19,10 @@ const youth = 30 * time.Second
 type writer struct {
 	db    *DB
 	parts []string
-	// A flush is due when unsavedBytes reach a quarter of generationBytes, and is behind when they reach all.
+	// A flush is due when unsavedBytes reach generationBytes, and is behind when they reach twice that.
 	generationBytes, maxRedoBytes int64
 	unsavedBytes                  atomic.Int64
-	// generation is read with a group's lock, once for a batch. So who ends it and then takes that lock sees all of its batches.
+	// generation is that of the next flush. A group goes on to it when the last one takes its changes.
 	generation atomic.Uint32
 
 	wake  chan struct{}
@@ -68,13 +68,17 @@ func (w *writer) logged(upTo generation, bytes int) {
 	w.flushes[len(w.flushes)-1].bytes += int64(bytes)
 }
 
-func (w *writer) full() bool { return w.unsavedBytes.Load() >= w.generationBytes/4 }
+func (w *writer) full() bool { return w.unsavedBytes.Load() >= w.generationBytes }
 
 func (w *writer) grow(bytes int) {
 	if bytes == 0 {
 		return
 	}
-	if w.db.disk.flushesBehind.Store(w.unsavedBytes.Add(int64(bytes)) >= w.generationBytes); w.full() {
+	unsavedBytes, behind := w.unsavedBytes.Add(int64(bytes)), &w.db.disk.flushesBehind
+	if is := unsavedBytes >= 2*w.generationBytes; behind.Load() != is {
+		behind.Store(is)
+	}
+	if unsavedBytes >= w.generationBytes && len(w.wake) == 0 {
 		w.signal()
 	}
 }
@@ -199,7 +203,7 @@ func (w *writer) keepSaving() bool {
 
 // emptyRedo writes every change back now, or failing that, with the next flush. It needs the token.
 func (w *writer) emptyRedo() {
-	if len(w.flushes) > 0 && w.save(w.endGeneration()) != nil {
+	if len(w.flushes) > 0 && w.save(w.now()) != nil {
 		w.wantsAll.Store(true)
 		w.want()
 	}
@@ -213,7 +217,7 @@ func (w *writer) dueForWriteBack(all bool) generation {
 	}
 	// The log would save nothing on changes that are few, or old already.
 	if all || redoBytes < w.generationBytes/leastRedoShare || time.Since(w.lastFlush) >= 2*youth {
-		return w.endGeneration()
+		return w.now()
 	}
 	upTo := w.written
 	if len(w.flushes) == 0 || redoBytes <= w.maxRedoBytes && time.Since(w.flushes[0].at) < 2*youth {
