@@ -49,7 +49,7 @@ func (e *editor) tidy() {
 	for i := range e.isChanging {
 		for word := &e.isChanging[i]; *word != 0; *word &= *word - 1 {
 			t := e.forest.tables[64*i+bits.TrailingZeros64(*word)]
-			t.clean()
+			t.tidy()
 			e.grownBytes += t.sizeBytes()
 		}
 	}

@@ -70,24 +70,20 @@ func (t *table) touchRecord(of tag) byte {
 
 // touchEnds reads what adding a key will write to.
 func (t *table) touchEnds() (sum byte) {
-	if waiting := t.order.waiting; len(waiting) < cap(waiting) {
-		sum = waiting[:cap(waiting)][len(waiting)]
-	}
 	if len(t.pages.inUse) > 0 {
 		records := t.pages.numbered[t.pages.last].records
 		room := records[:cap(records)]
 		sum += room[min(len(records), len(room)-1)] + room[min(len(records)+cacheLineBytes, len(room)-1)]
 	}
-	return sum + byte(t.order.sizeBytes)
+	return sum + byte(t.order.unlisted)
 }
 
-// touchAll spares a walk from record to record its waits, of which none could begin before the last had ended.
-func touchAll(records []byte) {
-	var sum byte
-	for i := 0; i < min(len(records), maxPageBytes); i += cacheLineBytes {
-		sum += records[i]
+// touchAll spares a search or a walk its waits, of which none could begin before the last had ended.
+func touchAll(bytes []byte) (sum int) {
+	for i := 0; i < len(bytes); i += cacheLineBytes {
+		sum += int(bytes[i])
 	}
-	keepLoads(uint64(sum))
+	return sum
 }
 
 // lookups returns the reader's, which it borrows until it is closed.

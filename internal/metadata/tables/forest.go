@@ -40,7 +40,7 @@ func (f *forest) setWhole(flag *bool, whole bool) {
 }
 
 func (f *forest) plant(id int, now epoch, unordered bool) {
-	t := &table{index: newIndex(), whole: true, planted: now, noted: now, order: order{kept: !unordered, optional: unordered}}
+	t := &table{index: newIndex(), whole: true, planted: now, noted: now, order: order{onDemand: unordered}}
 	f.setWhole(&t.whole, f.restWhole)
 	f.tables[id] = t
 }

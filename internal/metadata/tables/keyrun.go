@@ -138,7 +138,8 @@ type keyList struct {
 	ends  []uint32
 }
 
-func (l *keyList) len() int { return len(l.ends) }
+func (l *keyList) len() int       { return len(l.ends) }
+func (l *keyList) sizeBytes() int { return cap(l.bytes) + 4*cap(l.ends) }
 
 func (l *keyList) start(i int) uint32 {
 	if i == 0 {

@@ -28,7 +28,7 @@ type branch struct {
 }
 
 func (b *branch) sizeBytes() int {
-	return branchBytes + cap(b.bounds.bytes) + 4*cap(b.bounds.ends) + keyNodeBytes*cap(b.children)
+	return branchBytes + b.bounds.sizeBytes() + keyNodeBytes*cap(b.children)
 }
 
 func (n *keyNode) overfull() bool {
@@ -36,6 +36,45 @@ func (n *keyNode) overfull() bool {
 }
 
 func (n *keyNode) empty() bool { return n.keys == 0 && n.branch == nil }
+
+// fetch goes down to the leaves of up to fetchKeys keys together, a level at a time, so that the waits for the processor's cache overlap.
+func (s *keySet) fetch(keys [][]byte) {
+	var nodes [fetchKeys]*keyNode
+	for i := range keys {
+		nodes[i] = &s.root
+	}
+	for len(keys) > 0 {
+		sum := 0
+		for i, n := range nodes[:len(keys)] {
+			if i == 0 || n != nodes[i-1] {
+				sum += n.touch()
+			}
+		}
+		if keepLoads(uint64(sum)); nodes[0].branch == nil { // All leaves lie equally deep.
+			return
+		}
+		for i, key := range keys {
+			b := nodes[i].branch
+			nodes[i] = &b.children[b.bounds.countUpTo(key)]
+		}
+		for _, n := range nodes[:len(keys)] {
+			sum += n.keys
+		}
+		keepLoads(uint64(sum))
+	}
+}
+
+// touch reads the lines that a search of the node may need, unless its keys are long.
+func (n *keyNode) touch() (sum int) {
+	keys := []byte(n.run)
+	if b := n.branch; b != nil {
+		keys = b.bounds.bytes
+		for i := 0; i < b.bounds.len(); i += cacheLineBytes / 4 {
+			sum += int(b.bounds.ends[i])
+		}
+	}
+	return sum + touchAll(keys[:min(len(keys), 16*cacheLineBytes)])
+}
 
 // add does nothing if the key is there.
 func (s *keySet) add(key []byte) {

@@ -1,77 +1,84 @@
 package tables
 
-import "encoding/binary"
-
 const (
-	// Changes wait until they take one part in waitingKeysShare of their table's size, or maxWaitingBytes.
-	leastWaitingBytes, waitingKeysShare, maxWaitingBytes = 256, 16, 4 << 10
-	// A waiting change is one of these, the size of a key, and the key.
-	keyAdded, keyRemoved, waitingHeadBytes = 1, 0, 3
-	// An order that is kept only for scans goes after as many changes without one as it has keys, and so many more.
-	leastIdleChanges = 1024
+	// Removed keys wait until they take one part in removedShare of their table's size, or maxRemovedBytes.
+	leastRemovedBytes, removedShare, maxRemovedBytes = 256, 16, 4 << 10
+	// A scan has at most maxUnlisted rows to sort in, which takes a few milliseconds. Beyond that commits list the oldest, listedAtOnce at a time.
+	maxUnlisted, listedAtOnce = 16 << 10, 256
 )
 
-// order has the keys of a table's rows, for scans. Overwriting or moving a row does not concern it. New and removed keys wait in a list,
-// until a scan needs them or there are many, so that a commit touches one line of memory for them, and not a path through a tree.
+// order has the keys of a table's rows, for scans. Overwriting or moving a row does not concern it. A new row is listed only when a scan
+// needs that or many have come after it, so one that dies before then costs the order nothing.
 type order struct {
-	waiting []byte
-	// kept is false in an unordered table that nobody scans.
-	kept, optional bool
-	// While building is set, rows from the position builtTo on may be missing.
-	building    bool
-	builtTo     position
-	idleChanges int
+	// So many rows are not listed. None of them lies before the position from.
+	unlisted int
+	from     position
+	// onDemand says that only a scan lists rows, however many there are.
+	onDemand bool
+	// removed are keys that the set still has.
+	removed keyList
 	keySet
 }
 
-func (o *order) ready() bool { return o.kept && !o.building && len(o.waiting) == 0 }
+func (o *order) ready() bool { return o.unlisted == 0 && o.removed.len() == 0 }
 
-// note follows a change in whether a key has a row.
-func (t *table) note(change byte, key []byte) {
-	o := &t.order
-	if !o.kept {
-		return
+// noteNewRow comes before its record is appended.
+func (t *table) noteNewRow() {
+	if t.order.unlisted++; t.order.unlisted == 1 {
+		t.order.from = t.pages.end
 	}
-	if len(o.waiting)+waitingHeadBytes+len(key) > min(leastWaitingBytes+t.pages.liveBytes/waitingKeysShare, maxWaitingBytes) {
-		if o.catchUp(); o.optional && o.idleChanges > o.keys+leastIdleChanges {
-			*o = order{optional: true}
-			return
-		}
-	}
-	o.waiting = append(append(o.waiting, change, byte(len(key)), byte(len(key)>>8)), key...)
 }
 
-func (o *order) catchUp() {
-	for rest := o.waiting; len(rest) > 0; o.idleChanges++ {
-		end := waitingHeadBytes + int(binary.LittleEndian.Uint16(rest[1:]))
-		if key := rest[waitingHeadBytes:end]; rest[0] == keyAdded {
-			o.add(key)
-		} else {
+// unlist comes before a row is deleted or dropped.
+func (t *table) unlist(row record) {
+	o := &t.order
+	if row.state() == stateNew {
+		o.unlisted--
+		return
+	}
+	row.setState(stateNew)
+	if len(o.removed.bytes)+len(row.key()) > min(leastRemovedBytes+t.pages.liveBytes/removedShare, maxRemovedBytes) {
+		o.dropRemoved()
+	}
+	o.removed.add(row.key())
+}
+
+func (o *order) dropRemoved() {
+	var room [fetchKeys][]byte
+	for next := 0; next < o.removed.len(); {
+		keys := room[:0]
+		for ; next < o.removed.len() && len(keys) < fetchKeys; next++ {
+			keys = append(keys, o.removed.at(next))
+		}
+		o.fetch(keys)
+		for _, key := range keys {
 			o.remove(key)
 		}
-		rest = rest[end:]
 	}
-	o.waiting = o.waiting[:0]
+	o.removed.truncate(0)
 }
 
-// sortSome takes the order a short step towards being ready. One that is kept needs only one.
+// sortSome takes the order a short step towards being ready.
 func (t *table) sortSome() {
 	o := &t.order
-	if !o.kept {
-		o.kept, o.building = true, true
-	}
-	o.catchUp()
-	if o.idleChanges = 0; !o.building {
-		return
-	}
-	if i := t.pages.firstFrom(o.builtTo); i < len(t.pages.inUse) {
-		next := &t.pages.numbered[t.pages.inUse[i]]
-		for _, r := range eachRecord(next.records) {
-			if !r.dead() && r.isRow() {
-				o.add(r.key())
+	o.dropRemoved() // Such a key may have a new row.
+	var room [fetchKeys][]byte
+	for turn := 0; turn < listedAtOnce/fetchKeys && o.unlisted > 0; turn++ {
+		p, keys := &t.pages.numbered[t.pages.last], room[:0]
+		if o.from < p.start {
+			p = &t.pages.numbered[t.pages.inUse[t.pages.firstFrom(o.from)]]
+		}
+		for o.from = max(o.from, p.start); o.from < p.end() && len(keys) < min(fetchKeys, o.unlisted); {
+			r := record(p.records[o.from-p.start:])
+			if o.from += position(r.roomBytes()); r.state() == stateNew && r.isRow() {
+				r.setState(stateListed)
+				keys = append(keys, r.key())
 			}
 		}
-		o.builtTo = next.end()
+		o.fetch(keys)
+		for _, key := range keys {
+			o.add(key)
+		}
+		o.unlisted -= len(keys)
 	}
-	o.building = t.pages.firstFrom(o.builtTo) < len(t.pages.inUse)
 }

@@ -91,7 +91,7 @@ func (p *pages) begin(room int) {
 func (p *pages) kill(at place) {
 	r, in := p.record(at), &p.numbered[at.page()]
 	room := r.roomBytes()
-	r.markDead()
+	r.setState(stateDead)
 	p.liveBytes, p.deadBytes = p.liveBytes-room, p.deadBytes+room
 	if in.liveBytes -= uint32(room); in.liveBytes == 0 && at.page() != p.last {
 		p.release(at.page())

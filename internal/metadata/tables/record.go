@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A record's head has a stamp, the sizes of its value and key, the bytes that it leaves unused, and whether it is dead.
-	valueSizeAt, keySizeAt, unusedAt, deadAt, recordHeadBytes = 4, 8, 10, 11, 12
+	// A record's head has a stamp, the sizes of its value and key, the bytes that it leaves unused, and its state.
+	valueSizeAt, keySizeAt, unusedAt, stateAt, recordHeadBytes = 4, 8, 10, 11, 12
 	// Records begin at multiples of alignBytes.
 	alignBytes  = 8
 	maxKeyBytes = math.MaxUint16
@@ -67,9 +67,16 @@ func (r record) overwrite(s stamp, value []byte) bool {
 	return true
 }
 
-// A record dies while readers have it, so only those who hold its group's lock may look.
-func (r record) dead() bool { return r[deadAt] != 0 }
-func (r record) markDead()  { r[deadAt] = 1 }
+// A record's state changes while readers have it, so only those who hold its group's lock may look.
+const (
+	stateNew    = iota
+	stateListed // in its table's order
+	stateDead
+)
+
+func (r record) dead() bool          { return r[stateAt] == stateDead }
+func (r record) state() byte         { return r[stateAt] }
+func (r record) setState(state byte) { r[stateAt] = state }
 
 func (r record) stamp() stamp    { return stamp(binary.LittleEndian.Uint32(r)) }
 func (r record) valueBytes() int { return int(binary.LittleEndian.Uint32(r[valueSizeAt:])) }

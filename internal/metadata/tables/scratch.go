@@ -75,7 +75,7 @@ func (s *scratch) add(key []byte, valueBytes int) (value []byte) {
 	slot := s.slot(key, half)
 	earlier := uint32(*slot)
 	if earlier != 0 {
-		record(s.records[earlier-1:]).markDead()
+		record(s.records[earlier-1:]).setState(stateDead)
 	} else {
 		s.keys++
 	}

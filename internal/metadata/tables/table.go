@@ -21,7 +21,7 @@ type table struct {
 const tableBytes = 384
 
 func (t *table) sizeBytes() int {
-	return tableBytes + t.index.sizeBytes + t.pages.sizeBytes + t.order.sizeBytes + cap(t.order.waiting)
+	return tableBytes + t.index.sizeBytes + t.pages.sizeBytes + t.order.sizeBytes + t.order.removed.sizeBytes()
 }
 
 // entry is a key's slot and record, if it has one. Any change to the table ends its use.
@@ -55,17 +55,18 @@ func (t *table) findBefore(end position, key []byte, of tag) record {
 // put gives a key another record, in the place of the old one if no reader has that.
 func (t *table) put(old *entry, made stamp, key, value []byte) {
 	t.newest = max(t.newest, made.changed())
-	if wasRow := old.record.isRow(); wasRow && len(value) == 0 {
-		t.note(keyRemoved, key)
-	} else if !wasRow && len(value) > 0 {
-		t.note(keyAdded, key)
+	isNewRow := !old.record.isRow() && len(value) > 0
+	if isNewRow {
+		t.noteNewRow()
+	} else if old.record.isRow() && len(value) == 0 {
+		t.unlist(old.record)
 	}
 	if old.record == nil {
 		t.index.add(old.tag.at(t.pages.add(made, key, value)))
 		return
 	}
 	at := old.place()
-	if n := len(t.pasts); (n == 0 || t.pages.position(at) >= t.pasts[n-1].end) && old.record.overwrite(made, value) {
+	if n := len(t.pasts); !isNewRow && (n == 0 || t.pages.position(at) >= t.pasts[n-1].end) && old.record.overwrite(made, value) {
 		in := &t.pages.numbered[at.page()]
 		in.newest = max(in.newest, made.changed())
 		return
@@ -75,14 +76,17 @@ func (t *table) put(old *entry, made stamp, key, value []byte) {
 
 // move appends a record in the place of another.
 func (t *table) move(old *entry, made stamp, value []byte) {
+	state := old.record.state()
 	t.kill(old)
-	old.shard.slots[old.at] = old.tag.at(t.pages.add(made, old.record.key(), value))
+	at := t.pages.add(made, old.record.key(), value)
+	t.pages.record(at).setState(state)
+	old.shard.slots[old.at] = old.tag.at(at)
 }
 
 // remove drops a record that was found.
 func (t *table) remove(old *entry) {
 	if old.record.isRow() {
-		t.note(keyRemoved, old.record.key())
+		t.unlist(old.record)
 	}
 	t.kill(old)
 	t.index.remove(old.shard, old.at)
@@ -122,8 +126,11 @@ func (t *table) visit(number uint32, wanted func(record) bool, change func(entry
 	}
 }
 
-// clean moves the living records out of the emptiest pages, until dead ones take little memory.
-func (t *table) clean() {
+// tidy follows changes. It moves the living records out of the emptiest pages, until dead ones take little memory.
+func (t *table) tidy() {
+	for t.order.unlisted > maxUnlisted && !t.order.onDemand {
+		t.sortSome()
+	}
 	for t.pages.wasteful() {
 		t.cleanPage(t.pages.emptiest())
 	}
@@ -144,6 +151,6 @@ func (t *table) cleanPage(number uint32) {
 func (t *table) shrink() {
 	if t.pages.liveBytes == 0 {
 		t.index, t.pages = newIndex(), pages{end: t.pages.end}
-		t.order = order{kept: !t.order.optional, optional: t.order.optional}
+		t.order = order{onDemand: t.order.onDemand}
 	}
 }

@@ -17,7 +17,7 @@ import (
 func checkTable(t *testing.T, tb *table) {
 	t.Helper()
 	var counted pages
-	records := 0
+	records, rows := 0, map[byte]int{}
 	for _, number := range tb.pages.inUse {
 		p, live := &tb.pages.numbered[number], 0
 		for offset, r := range eachRecord(p.records) {
@@ -28,7 +28,9 @@ func checkTable(t *testing.T, tb *table) {
 			if found.record == nil || found.place() != placeOf(number, offset) || r.stamp().changed() > min(p.newest, tb.newest) {
 				t.Fatalf("%.40q is out of reach", r.key())
 			}
-			live, records = live+r.roomBytes(), records+1
+			if live, records = live+r.roomBytes(), records+1; r.isRow() {
+				rows[r.state()]++
+			}
 		}
 		if live != int(p.liveBytes) || p.start < counted.end {
 			t.Fatalf("a page at %d, after %d, has %d living bytes and counts %d", p.start, counted.end, live, p.liveBytes)
@@ -43,6 +45,9 @@ func checkTable(t *testing.T, tb *table) {
 	}
 	if p := &tb.pages; records != 0 || p.wasteful() || counted.liveBytes != p.liveBytes || counted.deadBytes != p.deadBytes || counted.sizeBytes != p.sizeBytes {
 		t.Fatalf("the index lacks %d records, or the pages have %+v and count %d, %d and %d", records, counted, p.liveBytes, p.deadBytes, p.sizeBytes)
+	}
+	if o := &tb.order; rows[stateNew] != o.unlisted || rows[stateListed] != o.keys-o.removed.len() {
+		t.Fatalf("the rows' states are %v, and the order has %d, of which %d are removed, and lacks %d", rows, o.keys, o.removed.len(), o.unlisted)
 	}
 	checkKeySet(t, &tb.order.keySet)
 }
@@ -234,20 +239,23 @@ func TestAScanOfMemoryDoesNotStepOverDeletions(t *testing.T) {
 	}
 }
 
-func TestAnUnorderedTableKeepsAnOrderOnlyWhileItIsScanned(t *testing.T) {
-	db := open(t, Options{FS: disktest.New(), Unordered: name(0)[:1]})
-	must(t, db.Erase(1))
-	churn := func() (kept bool) {
-		for i := range 2 * leastIdleChanges {
-			write(t, db, func(b *Batch) { b.Put(name(i+1), row("")); b.Delete(name(i)) })
+func TestRowsAreSortedOnlyForAScanOrWhenManyWait(t *testing.T) {
+	for unordered, wantSorted := range map[string]bool{"": true, string(name(0)[:1]): false} {
+		db := open(t, Options{FS: disktest.New(), Unordered: []byte(unordered)})
+		must(t, db.Erase(1))
+		for i := range 2 * maxUnlisted {
+			write(t, db, func(b *Batch) { b.Put(name(i+100), row("")); b.Delete(name(i)) })
 		}
-		return db.groupOf(1).forest.tables[name(0)[0]].order.kept
-	}
-	for range 2 {
-		if churn() {
-			t.Fatal("it keeps an order that nobody uses")
+		o := &db.groupOf(1).forest.tables[name(0)[0]].order
+		if o.keys > 0 {
+			t.Fatal("rows that died young were sorted")
 		}
-		wantRows(t, db, 1, string(name(2*leastIdleChanges))+"=")
+		for i := range 2 * maxUnlisted {
+			write(t, db, func(b *Batch) { b.Put(name(i), row("")) })
+		}
+		if (o.keys > 0) != wantSorted || (o.unlisted <= maxUnlisted) != wantSorted {
+			t.Fatalf("with %q unordered, %d rows are sorted and %d are not", unordered, o.keys, o.unlisted)
+		}
 	}
 }
 
