@@ -111,12 +111,12 @@ func (l Label) String() string {
 	raw = binary.BigEndian.AppendUint64(raw, l.Seed)
 	raw = binary.BigEndian.AppendUint32(raw, l.Commit)
 	raw = binary.BigEndian.AppendUint32(raw, l.Seal)
-	return base64.RawURLEncoding.EncodeToString(raw)
+	return string(base64.RawURLEncoding.AppendEncode(make([]byte, 0, 2*labelBytes), raw))
 }
 
 // ParseLabel is the inverse of String.
 func ParseLabel(text string) (Label, bool) {
-	raw, err := base64.RawURLEncoding.DecodeString(text)
+	raw, err := base64.RawURLEncoding.AppendDecode(make([]byte, 0, 2*labelBytes), []byte(text))
 	if err != nil || len(raw) != labelBytes || raw[0] != labelFormat {
 		return Label{}, false
 	}

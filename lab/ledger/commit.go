@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/lab/content"
 	"github.com/tidewater-imaging/varve/lab/target"
 	"github.com/tidewater-imaging/varve/lab/workload"
@@ -18,6 +19,7 @@ type Write struct {
 	Delete, Copy bool
 
 	ifVersion uint64
+	place     *place
 }
 
 // Commit is a commit that has been begun.
@@ -32,6 +34,27 @@ type Commit struct {
 	beganAt   time.Time
 	// version is 0 until the commit is known to have been applied.
 	version uint64
+
+	request target.Commit
+}
+
+// usualFiles is how many a commit may have, and take one allocation.
+const usualFiles = 3
+
+// newCommit copies the writes, and makes room for as many changes.
+func newCommit(writes []Write) *Commit {
+	if len(writes) > usualFiles {
+		return &Commit{writes: append([]Write(nil), writes...), request: target.Commit{Changes: make([]target.Change, len(writes))}}
+	}
+	c := new(usualCommit)
+	c.writes, c.request.Changes = append(c.writeRoom[:0], writes...), c.changeRoom[:len(writes)]
+	return &c.Commit
+}
+
+type usualCommit struct {
+	Commit
+	writeRoom  [usualFiles]Write
+	changeRoom [usualFiles]target.Change
 }
 
 func (c *Commit) write(w *Write, version uint64) write {
@@ -44,28 +67,32 @@ func (c *Commit) write(w *Write, version uint64) write {
 // Begin records that a commit is about to be sent, and returns the request to send. Its conditions name
 // the versions last learned. Every Begin is followed by an End.
 func (n *Namespace) Begin(writes []Write, condition string) (*Commit, *target.Commit) {
-	c := &Commit{Serial: n.ledger.commitSerial.Add(1), writes: writes, condition: condition, beganAt: time.Now()}
-	request := &target.Commit{Namespace: n.Name, Changes: make([]target.Change, len(writes))}
+	prefetch.Object(&n.state)
+	c := newCommit(writes)
+	c.Serial, c.condition, c.beganAt, c.request.Namespace = n.ledger.commitSerial.Add(1), condition, time.Now(), n.Name
 	if condition == workload.OnHead {
-		request.IfHead = &c.ifHead
+		c.request.IfHead = &c.ifHead
 	}
-	for i := range writes {
-		request.Changes[i] = n.change(c, &writes[i])
+	for i := range c.writes {
+		c.request.Changes[i] = n.change(c, &c.writes[i])
 	}
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c.began, c.ifHead = n.floor, n.head
 	n.open++
-	for i := range writes {
-		w := &writes[i]
-		p := n.place(w.Key.Slot)
-		n.places.open(p, openWrite{c, w})
-		if w.Key.Serial == 0 {
-			w.ifVersion = p.learned
+	for i := range c.writes {
+		w := &c.writes[i]
+		w.place = n.place(w.Key.Slot)
+		prefetch.Object(w.place)
+	}
+	for i := range c.writes {
+		w := &c.writes[i]
+		if n.places.open(c, w); w.Key.Serial == 0 {
+			w.ifVersion = w.place.learned
 		}
 	}
-	return c, request
+	return c, &c.request
 }
 
 // Abandon returns a request whose files are never to be committed. They bear a serial of their own and are in no
@@ -86,7 +113,7 @@ func (n *Namespace) change(c *Commit, w *Write) target.Change {
 	case w.Copy:
 		return target.Change{Path: tree.Path(w.Key), From: tree.Path(workload.Key{Slot: w.Key.Slot})}
 	}
-	change := n.Put(w.Key, w.Content, c.Serial)
+	change := n.putOf(w.Key, &w.Content, c.Serial)
 	if c.condition == workload.OnPaths {
 		change.IfVersion = &w.ifVersion
 	}
@@ -95,6 +122,11 @@ func (n *Namespace) change(c *Commit, w *Write) target.Change {
 
 // End records and judges the store's answer. A commit that is left in doubt stays open: it may be applied at any time.
 func (n *Namespace) End(c *Commit, outcome target.Outcome, err error) {
+	prefetch.Object(&n.state)
+	prefetch.Object(c)
+	for i := range c.writes {
+		prefetch.Object(c.writes[i].place)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	code := errs.Code(err)
@@ -129,9 +161,9 @@ func (n *Namespace) acknowledge(c *Commit, version uint64) {
 		switch {
 		case w.Key.Serial != 0:
 		case w.Delete:
-			n.known(w.Key.Slot).learn(0, version)
+			w.place.learn(0, version)
 		default:
-			n.known(w.Key.Slot).learn(version, version)
+			w.place.learn(version, version)
 		}
 	}
 }
@@ -181,14 +213,14 @@ func (n *Namespace) apply(c *Commit, version uint64) {
 	}
 	for i := range c.writes {
 		w := &c.writes[i]
-		n.insert(n.known(w.Key.Slot), w.Key, c.write(w, version))
+		n.insert(w.place, w.Key, c.write(w, version))
 	}
 }
 
 func (n *Namespace) close(c *Commit) {
 	n.open--
-	for _, w := range c.writes {
-		n.places.close(n.known(w.Key.Slot), c)
+	for i := range c.writes {
+		n.places.close(&c.writes[i])
 	}
 }
 

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/tidewater-imaging/varve/lab/target"
 	"github.com/tidewater-imaging/varve/lab/workload"
 )
@@ -77,11 +75,11 @@ func (n *Namespace) mayHaveChanged(key workload.Key, diff *target.Diff) bool {
 	if !n.ledger.Owns(key.Slot) {
 		return diff.From < diff.To
 	}
-	writes, p := n.history(key, exactly(diff.To))
+	writes, p, whole := n.history(key, window{diff.From, diff.To}, make([]write, 0, usualWrites))
 	if upTo(writes, diff.From) < upTo(writes, diff.To) {
 		return true
 	}
-	return p != nil && (diff.From < p.forgottenBelow || slices.ContainsFunc(n.openAt(key.Slot), func(o openWrite) bool { return o.Key == key }))
+	return !whole || p != nil && n.places.hasOpen(p, func(o openWrite) bool { return o.Key == key })
 }
 
 // checkLeftOut judges the paths that a version changed and the diff does not have. No two writes to a path bear

@@ -3,32 +3,28 @@ package ledger
 import (
 	"fmt"
 	"math"
-	"slices"
 	"sort"
 
 	"github.com/tidewater-imaging/varve/lab/workload"
 )
 
-// maxHistory bounds the writes remembered for one path. A read of a version older than all of them
-// has only its bytes and its label checked.
-const maxHistory = 1024
+// usualWrites are looked at without an allocation.
+const usualWrites = 4
 
 // earlierCommit stands for the serial of an earlier run's commit, which only its version identifies.
 const earlierCommit = math.MaxUint32
 
-// place is what has happened at one slot since the preload.
+// place is what has happened at one slot since the preload. It fills one line of the cache.
 type place struct {
-	// writes is the common path's history, by version. It is complete from forgottenBelow on.
-	writes         list
-	forgottenBelow uint64
+	// newest is the record of the common path's last write, and open the link to its first in flight or in doubt.
+	newest, open  uint32
+	newestVersion uint64
 	// beside holds the new paths, by serial. Each is written once.
 	beside list
 	// learned is the common path's version, 0 for absent, as of the namespace's version learnedAt.
 	learned, learnedAt uint64
 	// A read at version seenAt found the write of seenVersion, so none may turn out to lie between the two.
 	seenVersion, seenAt uint64
-	// open is where its writes in flight or in doubt are listed, counting from 1.
-	open uint32
 }
 
 // write is a change to one path that is known to have been applied.
@@ -43,16 +39,7 @@ type write struct {
 	deleted, copied, conditional bool
 }
 
-type newPath struct {
-	serial uint32
-	write
-}
-
-// openWrite is a change that is in flight or in doubt.
-type openWrite struct {
-	commit *Commit
-	*Write
-}
+type newPath struct{ serial, record uint32 }
 
 // sighting is what an answer said of one path.
 type sighting struct {
@@ -115,7 +102,7 @@ func (n *Namespace) judge(what string, key workload.Key, s sighting, when window
 	if n.explains(key, s, when) {
 		return true
 	}
-	writes, _ := n.history(key, when)
+	writes, _, _ := n.history(key, when, nil)
 	due := writes[max(upTo(writes, when.from), 1)-1]
 	expected := sighting{!due.deleted, due.version, due.size, due.commit, true}.String()
 	if due.copied {
@@ -125,42 +112,45 @@ func (n *Namespace) judge(what string, key workload.Key, s sighting, when window
 	return false
 }
 
-// history returns the known writes of a path, and its place if that may hold more.
-func (n *Namespace) history(key workload.Key, when window) ([]write, *place) {
+// history returns the known writes of a path that may be seen from the window's start on, and its place if that may hold more.
+// It reports false if some lie too far back.
+func (n *Namespace) history(key workload.Key, when window, room []write) (_ []write, _ *place, whole bool) {
+	if when.to <= n.preloaded && key.Serial == 0 {
+		return append(room, n.initial(key.Slot)), nil, true
+	}
 	p := n.known(key.Slot)
 	switch {
-	case when.to <= n.preloaded && key.Serial == 0:
-		return []write{n.initial(key.Slot)}, nil
 	case when.to <= n.preloaded:
 		p = nil
 	case key.Serial == 0 && p == nil:
-		return []write{n.first(key.Slot)}, nil
+		return append(room, n.first(key.Slot)), nil, true
 	case key.Serial == 0:
-		return n.writes.items(p.writes), p
+		writes, whole := n.visibleFrom(p, when.from, room)
+		return writes, p, whole
 	case p != nil:
 		beside := n.newPaths.items(p.beside)
 		if i, ok := find(beside, key.Serial); ok {
-			return []write{{deleted: true}, beside[i].write}, p
+			return append(room, write{deleted: true}, n.records.at(beside[i].record).write()), p, true
 		}
 	}
-	return []write{{deleted: true}}, p
+	return append(room, write{deleted: true}), p, true
 }
 
 func (n *Namespace) explains(key workload.Key, s sighting, when window) bool {
 	if when.to > n.preloaded && n.othersExplain(key, s) {
 		return true
 	}
-	writes, p := n.history(key, when)
-	oldest := n.oldestVisible(writes, when.from)
-	if p != nil && key.Serial == 0 && oldest < p.forgottenBelow {
+	writes, p, whole := n.history(key, when, make([]write, 0, usualWrites))
+	if !whole {
 		return true
 	}
+	oldest := n.oldestVisible(writes, when.from)
 	for i := upTo(writes, when.to) - 1; i >= 0 && writes[i].version >= oldest; i-- {
 		if n.matches(key, writes[i], s) {
 			return true
 		}
 	}
-	return p != nil && n.openExplains(key, s, window{oldest, when.to})
+	return p != nil && n.openExplains(p, key, s, window{oldest, when.to})
 }
 
 // othersExplain reports whether another generator, or an earlier run, could have left the path as it was seen.
@@ -220,8 +210,8 @@ func (n *Namespace) matches(key workload.Key, w write, s sighting) bool {
 
 // openExplains reports whether a write in flight or in doubt, applied within the window, would explain the sighting.
 // A file's label proves which one it was. Then all of that commit has been applied, and is expected from here on.
-func (n *Namespace) openExplains(key workload.Key, s sighting, applied window) bool {
-	for _, o := range n.openAt(key.Slot) {
+func (n *Namespace) openExplains(p *place, key workload.Key, s sighting, applied window) bool {
+	for o := range n.places.openAt(p) {
 		w := o.commit.write(o.Write, 0)
 		tooOld := s.version != 0 && (s.version <= applied.from || s.version <= w.began)
 		if o.Key != key || w.began >= applied.to || tooOld {
@@ -242,36 +232,41 @@ func (n *Namespace) openExplains(key workload.Key, s sighting, applied window) b
 func (n *Namespace) insert(p *place, key workload.Key, w write) {
 	if key.Serial != 0 {
 		i, _ := find(n.newPaths.items(p.beside), key.Serial)
-		n.newPaths.insert(&p.beside, i, newPath{key.Serial, w})
+		n.newPaths.insert(n.ledger.memory, &p.beside, i, newPath{key.Serial, n.keep(w, 0)})
 		return
 	}
 	if p.seenVersion < w.version && w.version <= p.seenAt {
 		n.Wrongf("%s was changed by version %d, yet a read at version %d had found it as of %d",
 			n.ledger.Tree.Path(key), w.version, p.seenAt, p.seenVersion)
 	}
-	if w.version < p.forgottenBelow {
+	// Most writes are their path's newest, and have no condition that needs a look at the one before.
+	if w.version >= p.newestVersion && (!w.conditional || w.ifVersion != 0 && p.newestVersion <= w.ifVersion) {
+		p.newest, p.newestVersion = n.keep(w, p.newest), w.version
 		return
 	}
-	i := upTo(n.writes.items(p.writes), w.version)
-	n.writes.insert(&p.writes, i, w)
-	writes := n.writes.items(p.writes)
-	for next := max(i, 1); next <= i+1 && next < len(writes); next++ {
-		n.checkCondition(key, writes[next-1], writes[next])
+	var after *record
+	link := &p.newest
+	for *link != 0 && n.records.at(*link).version > w.version {
+		after = n.records.at(*link)
+		link = &after.previous
 	}
-	if len(writes) > maxHistory {
-		p.forgottenBelow = writes[maxHistory/2].version
-		n.writes.dropFirst(&p.writes, maxHistory/2)
+	if *link != 0 {
+		n.checkCondition(p, key, n.records.at(*link).write(), w)
 	}
+	if after != nil {
+		n.checkCondition(p, key, w, after.write())
+	}
+	*link, p.newestVersion = n.keep(w, *link), max(p.newestVersion, w.version)
 }
 
 // checkCondition checks a write's condition against the newest write known before it. Unknown ones may lie between.
-func (n *Namespace) checkCondition(key workload.Key, before, w write) {
+func (n *Namespace) checkCondition(p *place, key workload.Key, before, w write) {
 	switch {
 	case !w.conditional:
 		return
 	case w.ifVersion != 0 && before.version <= w.ifVersion:
 		return
-	case w.ifVersion == 0 && (before.deleted || slices.ContainsFunc(n.openAt(key.Slot), func(o openWrite) bool { return o.Delete })):
+	case w.ifVersion == 0 && (before.deleted || n.places.hasOpen(p, func(o openWrite) bool { return o.Delete })):
 		return
 	}
 	n.Wrongf("version %d wrote %s on the condition that it was at version %d, but version %d had changed it",

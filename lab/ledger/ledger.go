@@ -1,7 +1,8 @@
 // Package ledger remembers what a generator has written and been told, and judges every answer against that.
 //
 // It raises no false alarm: an answer is wrong only if no order of the writes that were acknowledged, are in
-// flight or were left in doubt explains it. It keeps four bytes for a preloaded path until that is written again.
+// flight or were left in doubt explains it. It keeps four bytes for a preloaded path until that is written again,
+// and then 32 for each write.
 //
 // Each path is written by one generator alone, which therefore knows its whole history. Of another generator's
 // path it can still check the bytes, that they belong to that path, and the version that was read.
@@ -42,15 +43,19 @@ type Ledger struct {
 	Namespaces []*Namespace
 
 	config Config
+	memory *memory
 	// madeAt is a time before every version.
 	madeAt time.Time
 	// No group overwrites or deletes a path whose index is this high.
 	publishedBelow, deletedBelow int
 	// changesKept is the number of versions over which a diff is checked for paths that it leaves out.
-	changesKept              int64
-	commitSerial, pathSerial atomic.Uint32
+	changesKept int64
 	// adoptedSerial is the last that earlier runs gave to a new path.
 	adoptedSerial uint32
+
+	// Every commit writes these, so they keep clear of the lines that all only read.
+	_                        [lineBytes]byte
+	commitSerial, pathSerial atomic.Uint32
 
 	mu       sync.Mutex
 	wrong    int64
@@ -59,6 +64,13 @@ type Ledger struct {
 
 // Namespace is what is known of one namespace.
 type Namespace struct {
+	state
+	// recent is a ring of versions.
+	recent [maxRecent]uint64
+}
+
+// state is the part of a Namespace that every commit looks at.
+type state struct {
 	Name   string
 	ledger *Ledger
 	number uint64
@@ -74,19 +86,21 @@ type Namespace struct {
 	floor uint64
 	// head is the newest version learned from a commit or a conflict, which is what a condition names.
 	head uint64
-	// The lists of the places lie in the two slabs.
+	// The writes of the places lie in records, and their lists of new paths in the slab.
 	places   places
-	writes   slab[write]
+	records  pile[record]
 	newPaths slab[newPath]
 	// open counts the commits in flight or in doubt.
 	open uint64
 	// made holds the versions that commits have made, and won those that a winning condition on the head named.
 	made, won versionSet
-	recent    []uint64
 	// births is in the order of versions.
-	births []birth
+	births    []birth
+	lastBirth birth
 	// changes holds the newest of this generator's commits, each at its version modulo the length.
 	changes []change
+	// remembered counts the versions that have ever been among the recent ones.
+	remembered uint64
 }
 
 // batch is a commit of the preload. It wrote this generator's paths from firstSlot up to the next batch's.
@@ -97,7 +111,7 @@ type batch struct {
 
 // New returns the Ledger of a run whose namespaces are still empty.
 func New(config Config) *Ledger {
-	l := &Ledger{Tree: config.Workload.Tree(), config: config, madeAt: time.Now()}
+	l := &Ledger{Tree: config.Workload.Tree(), config: config, memory: new(memory), madeAt: time.Now()}
 	for _, g := range config.Workload.Groups {
 		switch g.Op {
 		case workload.Publish:
@@ -109,10 +123,7 @@ func New(config Config) *Ledger {
 		}
 	}
 	for i := range config.Workload.Namespaces {
-		l.Namespaces = append(l.Namespaces, &Namespace{
-			Name: fmt.Sprintf("%s-%d", config.Run, i), ledger: l, number: uint64(i),
-			made: versionSet{}, won: versionSet{},
-		})
+		l.Namespaces = append(l.Namespaces, &Namespace{state: state{Name: fmt.Sprintf("%s-%d", config.Run, i), ledger: l, number: uint64(i)}})
 	}
 	return l
 }
@@ -158,7 +169,11 @@ func (n *Namespace) Preload(slot uint32) (content.Content, bool) {
 
 // Put returns the change by which a commit, or with serial 0 the preload, writes content to a path.
 func (n *Namespace) Put(key workload.Key, c content.Content, serial uint32) target.Change {
-	label := content.Label{Seed: c.Seed, Commit: serial, Seal: n.seal(key, c, serial)}
+	return n.putOf(key, &c, serial)
+}
+
+func (n *Namespace) putOf(key workload.Key, c *content.Content, serial uint32) target.Change {
+	label := content.Label{Seed: c.Seed, Commit: serial, Seal: n.seal(key, *c, serial)}
 	return target.Change{Path: n.ledger.Tree.Path(key), Data: c, Size: c.Size, Label: label.String()}
 }
 
@@ -192,12 +207,27 @@ func (n *Namespace) Start(preloaded uint64) {
 	n.remember(preloaded)
 }
 
-// versionSet holds a bit for each version.
-type versionSet map[uint64]uint64
+// versionSet holds a bit for each version. The word of the highest is kept at hand.
+type versionSet struct {
+	topIndex, top uint64
+	lower         map[uint64]uint64
+}
 
 // add reports whether the version is new to the set.
-func (s versionSet) add(version uint64) bool {
-	word, bit := s[version/64], uint64(1)<<(version%64)
-	s[version/64] = word | bit
+func (s *versionSet) add(version uint64) bool {
+	index, word, bit := version/64, s.top, uint64(1)<<(version%64)
+	switch {
+	case index < s.topIndex:
+		word = s.lower[index]
+		s.lower[index] = word | bit
+	case index > s.topIndex:
+		if s.lower == nil {
+			s.lower = map[uint64]uint64{}
+		}
+		s.lower[s.topIndex] = s.top
+		word, s.topIndex, s.top = 0, index, bit
+	default:
+		s.top |= bit
+	}
 	return word&bit == 0
 }

@@ -1,16 +1,22 @@
 package ledger
 
-import "slices"
+import "iter"
 
 // places finds what has happened at a slot. Maps would do, but each look at one that large waits for memory three times (journal 119).
 type places struct {
-	// numbers has one for each of this generator's paths, by index, and counts from 1.
+	pile[place]
+	// numbers has one for each of this generator's paths, by index.
 	numbers []uint32
-	chunks  []*[chunkItems]place
-	count   uint32
-	// opens has the lists of writes in flight or in doubt, and unused the numbers of the empty ones.
-	opens  [][]openWrite
-	unused []uint32
+	// opens holds the lists of writes in flight or in doubt, and one that begins at unused. Their links count from 1.
+	opens  []openWrite
+	unused uint32
+}
+
+// openWrite is a change that is in flight or in doubt.
+type openWrite struct {
+	commit *Commit
+	*Write
+	next uint32
 }
 
 // known returns a slot's place, or nil if nothing was ever sent there.
@@ -20,7 +26,7 @@ func (n *Namespace) known(slot uint32) *place {
 		return nil
 	}
 	if number := n.places.numbers[index/parts]; number != 0 {
-		return &n.places.chunks[(number-1)/chunkItems][(number-1)%chunkItems]
+		return n.places.at(number)
 	}
 	return nil
 }
@@ -30,48 +36,51 @@ func (n *Namespace) place(slot uint32) *place {
 	if p := n.known(slot); p != nil {
 		return p
 	}
-	ps, tree, parts := &n.places, n.ledger.Tree, n.ledger.config.Parts
+	ps, l := &n.places, n.ledger
 	if ps.count == 0 {
-		ps.numbers = make([]uint32, int(tree.Slots())/parts+1)
+		ps.numbers = allot[uint32](l.memory, int(l.Tree.Slots())/l.config.Parts+1)
 	}
-	if ps.count%chunkItems == 0 {
-		ps.chunks = append(ps.chunks, new([chunkItems]place))
-	}
-	ps.count++
-	ps.numbers[tree.Index(slot)/parts] = ps.count
-	p, first := n.known(slot), n.first(slot)
-	if n.writes.insert(&p.writes, 0, first); !first.deleted {
+	first := n.first(slot)
+	p := place{newest: n.keep(first, 0), newestVersion: first.version}
+	if !first.deleted {
 		p.learned = first.version
 	}
-	return p
+	ps.numbers[l.Tree.Index(slot)/l.config.Parts] = ps.add(l.memory, p)
+	return n.known(slot)
 }
 
-// openAt returns a slot's writes in flight or in doubt.
-func (n *Namespace) openAt(slot uint32) []openWrite {
-	if p := n.known(slot); p != nil && p.open != 0 {
-		return n.places.opens[p.open-1]
+// openAt yields a place's writes in flight or in doubt.
+func (ps *places) openAt(p *place) iter.Seq[openWrite] {
+	return func(yield func(openWrite) bool) {
+		for link := p.open; link != 0 && yield(ps.opens[link-1]); link = ps.opens[link-1].next {
+		}
 	}
-	return nil
 }
 
-func (ps *places) open(p *place, w openWrite) {
-	switch last := len(ps.unused) - 1; {
-	case p.open != 0:
-	case last >= 0:
-		p.open, ps.unused = ps.unused[last], ps.unused[:last]
-	default:
-		ps.opens = append(ps.opens, nil)
-		p.open = uint32(len(ps.opens))
+func (ps *places) hasOpen(p *place, matches func(openWrite) bool) bool {
+	for o := range ps.openAt(p) {
+		if matches(o) {
+			return true
+		}
 	}
-	ps.opens[p.open-1] = append(ps.opens[p.open-1], w)
+	return false
 }
 
-func (ps *places) close(p *place, c *Commit) {
-	if p.open == 0 {
-		return
+func (ps *places) open(c *Commit, w *Write) {
+	if ps.unused == 0 {
+		ps.opens = append(ps.opens, openWrite{})
+		ps.unused = uint32(len(ps.opens))
 	}
-	list := &ps.opens[p.open-1]
-	if *list = slices.DeleteFunc(*list, func(o openWrite) bool { return o.commit == c }); len(*list) == 0 {
-		p.open, ps.unused = 0, append(ps.unused, p.open)
+	link := ps.unused
+	ps.unused = ps.opens[link-1].next
+	ps.opens[link-1], w.place.open = openWrite{c, w, w.place.open}, link
+}
+
+func (ps *places) close(w *Write) {
+	for link := &w.place.open; *link != 0; link = &ps.opens[*link-1].next {
+		if o := &ps.opens[*link-1]; o.Write == w {
+			*o, *link, ps.unused = openWrite{next: ps.unused}, o.next, *link
+			return
+		}
 	}
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/tidewater-imaging/varve/lab/content"
 	"github.com/tidewater-imaging/varve/lab/target"
@@ -30,16 +29,18 @@ func (v View) span() window {
 	return since(v.floor)
 }
 
-// remember keeps a version among the recent ones, of which there are few enough that retention should cover them.
+// remember keeps a version among the recent ones.
 func (n *Namespace) remember(version uint64) {
-	keep := uint64(maxRecent)
+	n.recent[n.remembered%n.recentKept()] = version
+	n.remembered++
+}
+
+// recentKept is few enough that retention should cover them.
+func (n *Namespace) recentKept() uint64 {
 	if retain := n.ledger.config.Workload.Retain; retain != (workload.Retain{}) {
-		keep = min(keep, max(retain.Versions/2, 1))
+		return min(maxRecent, max(retain.Versions/2, 1))
 	}
-	if uint64(len(n.recent)) >= keep {
-		n.recent = slices.Delete(n.recent, 0, 1)
-	}
-	n.recent = append(n.recent, version)
+	return maxRecent
 }
 
 // Head returns a View of the newest version.
@@ -59,7 +60,7 @@ func (n *Namespace) View(at string, random *rand.Rand) View {
 	case at == workload.AtSnapshot:
 		return View{Ref: target.Ref{Pinned: true, Version: n.preloaded, Snapshot: PreloadSnapshot}}
 	}
-	return Numbered(n.recent[random.IntN(len(n.recent))])
+	return Numbered(n.recent[random.Uint64N(min(n.remembered, n.recentKept()))])
 }
 
 // Numbered returns a View of a version that nothing but retention keeps.
@@ -154,7 +155,7 @@ func (n *Namespace) checkStamp(key workload.Key, s sighting, at uint64) bool {
 func (n *Namespace) LikelySize(v View, slot uint32) int64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	when := v.span()
-	writes, _ := n.history(workload.Key{Slot: slot}, when)
+	when := exactly(v.span().to)
+	writes, _, _ := n.history(workload.Key{Slot: slot}, when, make([]write, 0, usualWrites))
 	return writes[max(upTo(writes, when.to), 1)-1].size
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -35,13 +36,13 @@ func (n *Namespace) keepVersions() uint64 { return max(n.ledger.config.Workload.
 // noteBirth keeps enough births to tell a version's age closely. One that is left out only makes versions seem older.
 func (n *Namespace) noteBirth(b birth) {
 	keepFor := n.keepFor()
-	for len(n.births) > 0 && time.Since(n.births[0].after) > keepFor {
-		n.births = n.births[1:]
+	if b.version <= n.lastBirth.version || b.after.Sub(n.lastBirth.after) <= keepFor/maxBirths {
+		return
 	}
-	last := len(n.births) - 1
-	if last < 0 || (b.version > n.births[last].version && b.after.Sub(n.births[last].after) > keepFor/maxBirths) {
-		n.births = append(n.births, b)
+	if len(n.births) > 2*maxBirths {
+		n.births = slices.DeleteFunc(n.births, func(old birth) bool { return b.after.Sub(old.after) > keepFor })
 	}
+	n.births, n.lastBirth = append(n.births, b), b
 }
 
 // young reports whether whatever was the head at that time is still retained for its age.

@@ -1,8 +1,5 @@
 package ledger
 
-// chunkItems is the least that a slab asks of Go at a time.
-const chunkItems = 1024
-
 // slab holds many short lists of items without pointers. As slices of their own they would be millions of objects, and
 // Go's collector would hold up the jobs for 100 ms whenever it went through them (journal 79).
 type slab[Item any] struct{ chunks [][]Item }
@@ -18,11 +15,11 @@ func (s *slab[Item]) items(l list) []Item {
 }
 
 // insert moves a list that is full to twice the room. What it leaves is not used again.
-func (s *slab[Item]) insert(l *list, at int, item Item) {
+func (s *slab[Item]) insert(m *memory, l *list, at int, item Item) {
 	if l.length == l.room {
 		room := max(2*l.room, 2)
 		if last := len(s.chunks) - 1; last < 0 || cap(s.chunks[last])-len(s.chunks[last]) < int(room) {
-			s.chunks = append(s.chunks, make([]Item, 0, max(room, chunkItems)))
+			s.chunks = append(s.chunks, allot[Item](m, int(max(room, chunkItems)))[:0])
 		}
 		last := len(s.chunks) - 1
 		offset := len(s.chunks[last])
@@ -34,9 +31,4 @@ func (s *slab[Item]) insert(l *list, at int, item Item) {
 	items := s.items(*l)
 	copy(items[at+1:], items[at:])
 	items[at] = item
-}
-
-func (s *slab[Item]) dropFirst(l *list, count int) {
-	items := s.items(*l)
-	l.length = uint32(copy(items, items[count:]))
 }

@@ -21,6 +21,10 @@ const (
 	// spareDescriptors is left for the metrics, the meeting and the runtime.
 	spareDescriptors = 1024
 	maxJobs          = 1_000_000
+	// One job in so many may have a connection beyond its share: for a hedge, a probe or an upload.
+	jobsPerSpare = 4
+	// usualFiles are drawn without an allocation.
+	usualFiles = 4
 )
 
 // group is this generator's share of one of the workload's groups, for one trial.
@@ -43,7 +47,12 @@ type job struct {
 	// local is its number in this generator's share of the group, and global that in the whole group.
 	local, global int
 	conn          target.Conn
-	random        *rand.Rand
+	// All that an operation needs lies side by side, to be fetched at once.
+	random   *rand.Rand
+	draws    rand.Rand
+	source   rand.PCG
+	limiter  limiter
+	slotRoom [usualFiles]uint32
 }
 
 // jobsOf returns the numbers of the jobs of a group that one part runs.
@@ -78,7 +87,7 @@ func (r *run) jobsOf(part, number int, g *workload.Group) []int {
 // errTooManyJobs means that the generator, and not the store, is the limit.
 var errTooManyJobs = errors.New("too many jobs for this process's limit on open files; raise it, or use more parts")
 
-// idleConnections returns how many idle connections the jobs can keep in all, which is at least one each. Each may have one more in use.
+// idleConnections returns how many idle connections the jobs can keep in all, which is at least one each.
 func (r *run) idleConnections(load float64) (int, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
@@ -92,7 +101,7 @@ func (r *run) idleConnections(load float64) (int, error) {
 		jobs += len(r.jobsOf(r.Part, number, &g))
 	}
 	descriptors := int(min(limit.Cur, math.MaxInt32))
-	if idle := descriptors - min(spareDescriptors, descriptors/4) - jobs; idle >= jobs {
+	if idle := descriptors - min(spareDescriptors, descriptors/4) - jobs/jobsPerSpare; idle >= jobs {
 		return idle, nil
 	}
 	return 0, fmt.Errorf("%d jobs, %d files: %w", jobs-1, descriptors, errTooManyJobs)
@@ -112,8 +121,10 @@ func (t *trial) newGroup(number int, w *workload.Group) *group {
 		g.paths = w.Path.Pick.Among(w.Path.Count, 0, 1)
 	}
 	for local, global := range mine {
-		random := rand.New(rand.NewPCG(t.seed(g), content.Mix(uint64(global))))
-		g.jobs = append(g.jobs, &job{trial: t, group: g, local: local, global: global, random: random})
+		j := &job{trial: t, group: g, local: local, global: global}
+		j.source.Seed(t.seed(g), content.Mix(uint64(global)))
+		j.draws, j.random = *rand.New(&j.source), &j.draws
+		g.jobs = append(g.jobs, j)
 	}
 	return g
 }
@@ -130,7 +141,7 @@ func (j *job) warm(ctx context.Context, maxIdle int) (err error) {
 		j.conn = nil
 		return err
 	}
-	for i, last := j.reach(); i <= last; i++ {
+	for _, i := range j.reach() {
 		name := j.ledger.Namespaces[i].Name
 		if err := j.persist(ctx, 0, func(ctx context.Context) error { return j.conn.Warm(ctx, name) }); err != nil {
 			return fmt.Errorf("cannot reach %s: %w", name, err)
@@ -139,22 +150,19 @@ func (j *job) warm(ctx context.Context, maxIdle int) (err error) {
 	return nil
 }
 
-// reach returns the first and the last of the namespaces that the job is likely to be given.
-func (j *job) reach() (first, last int) {
+// reach returns the namespaces that the job is likely to be given.
+func (j *job) reach() []int {
 	g, reach := j.group, warmNeighbours
 	if g.Rate == 0 {
 		reach = 0
 	}
-	at := func(position int) int {
-		return g.namespaces.At(min(max(float64(position)/float64(len(g.jobs)), 0), 1), j.global)
-	}
-	return at(j.local - reach), at(j.local + 1 + reach)
+	at := func(position int) float64 { return min(max(float64(position)/float64(len(g.jobs)), 0), 1) }
+	return g.namespaces.Between(at(j.local-reach), at(j.local+1+reach), j.global)
 }
 
 // homesInReach counts the homes of those, since the job needs a connection for each.
 func (j *job) homesInReach() int {
-	first, last := j.reach()
-	return len(slices.Compact(slices.Sorted(slices.Values(j.homes[first : last+1]))))
+	return len(slices.CompactFunc(j.reach(), func(a, b int) bool { return j.homes[a] == j.homes[b] }))
 }
 
 // shareOut meets the needs as evenly as a total allows, and spreads what is left. It gives each at least one.
@@ -175,15 +183,15 @@ func shareOut(total int, needs []int) []int {
 	return shares
 }
 
-// slots returns the slots of up to n different paths.
+// slots returns the slots of up to n different paths. They last until the next call.
 func (j *job) slots(n int) []uint32 {
 	g := j.group
 	job, jobs := j.global, g.Jobs
 	if g.Commits() {
 		job, jobs = j.local, len(g.jobs)
 	}
-	slots := make([]uint32, 0, n)
-	for _, index := range g.paths.Distinct(n, j.random, job, jobs) {
+	slots := j.slotRoom[:0]
+	for _, index := range g.paths.Distinct(make([]int, 0, usualFiles), n, j.random, job, jobs) {
 		slots = append(slots, j.ledger.Tree.Slot(index))
 	}
 	return slots

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/lab/ledger"
 	"github.com/tidewater-imaging/varve/lab/report"
 	"github.com/tidewater-imaging/varve/lab/schedule"
@@ -27,6 +28,7 @@ type operation struct {
 
 // perform does one operation, and records it whatever happens.
 func (j *job) perform(ctx context.Context, a schedule.Arrival) {
+	prefetch.Object(j)
 	g := j.group
 	index := g.namespaces.At(a.Point, j.global)
 	o := &operation{job: j, due: a.Due, namespace: j.ledger.Namespaces[index], index: index}

@@ -53,10 +53,8 @@ func (o *operation) readOne(ctx context.Context, view ledger.View, slot uint32) 
 		read.Offset = o.random.Int64N(max(size-read.Length, 0) + 1)
 		read.Large = read.Large && read.Length >= largeFileBytes
 	}
-	l := o.limiters.Get().(*limiter)
-	defer o.limiters.Put(l)
-	defer l.end()
-	ctx = l.begin(ctx, o.timeout(o.largestFile))
+	ctx = o.limiter.begin(ctx, o.timeout(o.largestFile))
+	defer o.limiter.end()
 	for {
 		bytes, err := o.check(ctx, o.conn, view, ledger.Path{Namespace: n, Key: workload.Key{Slot: slot}}, read)
 		switch {

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,8 +22,7 @@ import (
 // trial is one timed part, at one load.
 type trial struct {
 	*run
-	groups   []*group
-	limiters sync.Pool // of *limiter
+	groups []*group
 	// homes has that of each namespace, as the timed part starts.
 	homes []string
 
@@ -34,7 +34,6 @@ type trial struct {
 func (r *run) trial(ctx context.Context, load float64, duration time.Duration) (*report.Report, error) {
 	r.trials++
 	t := &trial{run: r, failures: map[[2]string]string{}}
-	t.limiters.New = func() any { return new(limiter) }
 	scaled := r.workload.WithLoad(load)
 	for i := range scaled.Groups {
 		t.groups = append(t.groups, t.newGroup(i, &scaled.Groups[i]))
@@ -126,6 +125,10 @@ func (t *trial) connect(ctx context.Context, load float64) error {
 	var jobs []*job
 	var needs []int
 	for _, g := range t.groups {
+		if len(g.jobs) > 0 {
+			// A job that stands in for its neighbours then keeps to one home, and one connection, as a real one does.
+			g.namespaces.Arrange(func(a, b int) int { return strings.Compare(t.homes[a], t.homes[b]) })
+		}
 		for _, j := range g.jobs {
 			jobs, needs = append(jobs, j), append(needs, j.homesInReach())
 		}

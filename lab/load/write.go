@@ -24,7 +24,7 @@ func (o *operation) publish(ctx context.Context) {
 	if !o.abilities.Versioned {
 		condition = workload.NoCondition
 	}
-	writes := o.drawFiles()
+	writes := o.drawFiles(make([]ledger.Write, 0, usualFiles))
 	commit, request := n.Begin(writes, condition)
 	request.Protection = o.protection()
 	if o.happens(g.Resend) {
@@ -47,7 +47,7 @@ func (o *operation) abandon(ctx context.Context) {
 		o.skip(ctx)
 		return
 	}
-	writes := o.drawFiles()
+	writes := o.drawFiles(nil)
 	request := o.namespace.Abandon(writes)
 	request.Protection, request.TTL = o.protection(), time.Duration(o.group.AbandonTTLS*float64(time.Second))
 	bounded, cancel := context.WithTimeout(ctx, o.timeout(request.Bytes()))
@@ -67,9 +67,8 @@ func (o *operation) protection() string {
 	return o.group.Protection
 }
 
-func (o *operation) drawFiles() []ledger.Write {
+func (o *operation) drawFiles(writes []ledger.Write) []ledger.Write {
 	files, common := o.files(), 0
-	writes := make([]ledger.Write, 0, files)
 	for range files {
 		if o.happens(o.group.NewPaths) {
 			writes = append(writes, ledger.Write{Key: o.ledger.NewPath(o.slots(1)[0]), Content: o.drawContent()})
@@ -93,7 +92,7 @@ func (o *operation) drawContent() content.Content {
 }
 
 func (o *operation) copyOrDelete(ctx context.Context) {
-	var writes []ledger.Write
+	writes := make([]ledger.Write, 0, usualFiles)
 	for _, slot := range o.slots(o.files()) {
 		if o.group.Op == workload.Copy {
 			writes = append(writes, ledger.Write{Key: o.ledger.NewPath(slot), Copy: true})
@@ -115,10 +114,9 @@ func (o *operation) commit(ctx context.Context, commit *ledger.Commit, request *
 }
 
 func (o *operation) send(ctx context.Context, request *target.Commit) (target.Outcome, error) {
-	l := o.limiters.Get().(*limiter)
-	defer o.limiters.Put(l)
-	defer l.end()
-	return o.conn.Commit(l.begin(ctx, o.timeout(request.Bytes())), request)
+	ctx = o.limiter.begin(ctx, o.timeout(request.Bytes()))
+	defer o.limiter.end()
+	return o.conn.Commit(ctx, request)
 }
 
 // resend repeats an acknowledged publish, as a job would that had lost the answer. It is one more operation, due at once.

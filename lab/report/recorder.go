@@ -37,11 +37,26 @@ type Recorder struct {
 	start    time.Time
 	duration time.Duration
 
+	// Operations are counted many at a time, since each would else wait for five histograms to come from another core.
+	gathering sync.Mutex
+	gathered  []ending
+
 	mu              sync.Mutex
+	spare           []ending
 	total           Figures
 	seconds         []Figures
 	gateways, homes Places
 }
+
+// ending is an operation that has yet to be counted. Its times are from the start.
+type ending struct {
+	Way
+	due, ended time.Duration
+	result     Result
+	bytes      int64
+}
+
+const endingsGathered = 512
 
 // NewRecorder returns a Recorder for a timed part.
 func NewRecorder(start time.Time, duration time.Duration) *Recorder {
@@ -55,9 +70,29 @@ func (r *Recorder) Record(due, ended time.Time, result Result, bytes int64) {
 
 // RecordBy also counts the operation for its gateway and its home.
 func (r *Recorder) RecordBy(way Way, due, ended time.Time, result Result, bytes int64) {
+	e := ending{way, due.Sub(r.start), ended.Sub(r.start), result, bytes}
+	r.gathering.Lock()
+	r.gathered = append(r.gathered, e)
+	full := len(r.gathered) == endingsGathered
+	r.gathering.Unlock()
+	if full {
+		r.countGathered()
+	}
+}
+
+func (r *Recorder) countGathered() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	latency := ended.Sub(due)
+	r.gathering.Lock()
+	r.gathered, r.spare = r.spare[:0], r.gathered
+	r.gathering.Unlock()
+	for i := range r.spare {
+		r.count(&r.spare[i])
+	}
+}
+
+func (r *Recorder) count(e *ending) {
+	way, result, latency := e.Way, e.result, e.ended-e.due
 	if result > Absent {
 		// A fast refusal must not improve the percentiles.
 		latency = max(latency, Deadline+time.Microsecond)
@@ -70,13 +105,13 @@ func (r *Recorder) RecordBy(way Way, due, ended time.Time, result Result, bytes 
 		places = append(places, r.homes.at(way.Home))
 	}
 	r.total.count(result, latency, runDigits)
-	for _, f := range append(places, r.second(due)) {
+	for _, f := range append(places, r.second(e.due)) {
 		f.count(result, latency, secondDigits)
 	}
-	if result == OK && ended.Sub(r.start) <= r.duration {
-		for _, f := range append(places, &r.total, r.second(ended)) {
+	if result == OK && e.ended <= r.duration {
+		for _, f := range append(places, &r.total, r.second(e.ended)) {
 			f.Done++
-			f.Bytes += bytes
+			f.Bytes += e.bytes
 		}
 	}
 }
@@ -85,14 +120,14 @@ func (r *Recorder) RecordBy(way Way, due, ended time.Time, result Result, bytes 
 func (r *Recorder) RecordRefusedAttempt(took time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, f := range [2]*Figures{&r.total, r.second(time.Now())} {
+	for _, f := range [2]*Figures{&r.total, r.second(time.Since(r.start))} {
 		f.RefusedAttempts++
 		f.RefusalHistogram.record(took.Microseconds(), 1, secondDigits)
 	}
 }
 
-func (r *Recorder) second(t time.Time) *Figures {
-	return &r.seconds[min(max(int(t.Sub(r.start)/time.Second), 0), len(r.seconds)-1)]
+func (r *Recorder) second(t time.Duration) *Figures {
+	return &r.seconds[min(max(int(t/time.Second), 0), len(r.seconds)-1)]
 }
 
 func (f *Figures) count(result Result, latency time.Duration, digits int) {
@@ -119,6 +154,7 @@ func (f *Figures) counters() [15]*int64 {
 
 // AddGroup puts a group into the report, with what its Recorder has counted.
 func (r *Report) AddGroup(name string, group Group, recorder *Recorder) {
+	recorder.countGathered()
 	recorder.mu.Lock()
 	defer recorder.mu.Unlock()
 	group.Figures = recorder.total

@@ -3,6 +3,7 @@ package workload
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sort"
 )
 
@@ -80,6 +81,8 @@ type Picker struct {
 	choices       int
 	// cumulative holds Zipf's shares. The standard library's generator needs an exponent above 1.
 	cumulative []float64
+	// order, if set, has the choice at each place along the line.
+	order []int
 }
 
 // Among returns a Picker of first, first+stride, … below count. There must be at least one.
@@ -116,17 +119,52 @@ func (k *Picker) At(point float64, job int) int {
 		return job % k.choices
 	case k.pick.Fixed != nil:
 		return min(*k.pick.Fixed/k.stride, k.choices-1)
-	case k.pick.Zipf != nil:
+	}
+	return k.choiceAt(k.placeAt(point))
+}
+
+func (k *Picker) placeAt(point float64) int {
+	if k.pick.Zipf != nil {
 		return min(sort.SearchFloat64s(k.cumulative, point), k.choices-1)
 	}
 	return min(int(point*float64(k.choices)), k.choices-1)
 }
 
-// Distinct returns the indexes of n different choices, or of all if there are fewer, for one of `jobs` jobs.
+func (k *Picker) choiceAt(place int) int {
+	if k.order == nil {
+		return place
+	}
+	return k.order[place]
+}
+
+// Between returns all that At gives from one point to another, in order.
+func (k *Picker) Between(from, to float64, job int) (choices []int) {
+	if k.pick.Own || k.pick.Fixed != nil {
+		return []int{k.At(from, job)}
+	}
+	for place, last := k.placeAt(from), k.placeAt(to); place <= last; place++ {
+		choices = append(choices, k.choiceAt(place))
+	}
+	return choices
+}
+
+// Arrange sorts the choices along the line, where each keeps its room. It may be called once.
+func (k *Picker) Arrange(compare func(a, b int) int) {
+	for choice := range k.choices {
+		k.order = append(k.order, choice)
+	}
+	slices.SortStableFunc(k.order, compare)
+	below, sum := append([]float64{0}, k.cumulative...), 0.0
+	for place := range k.cumulative {
+		sum += below[k.order[place]+1] - below[k.order[place]]
+		k.cumulative[place] = sum
+	}
+}
+
+// Distinct appends the indexes of n different choices, or of all if there are fewer, for one of `jobs` jobs.
 // A fixed pick goes on to the choices that follow it, and an own pick to those that are no other job's first.
-func (k *Picker) Distinct(n int, random *rand.Rand, job, jobs int) []int {
+func (k *Picker) Distinct(indexes []int, n int, random *rand.Rand, job, jobs int) []int {
 	n = min(n, k.choices)
-	indexes := make([]int, 0, n)
 	// after[c] is set for each choice taken, and is where to look next. It keeps a long run of taken choices cheap.
 	after := map[int]int{}
 	for i := range n {

@@ -37,7 +37,7 @@ func FuzzWorkloads(f *testing.F) {
 			}
 			// A Zipf pick takes memory for each choice.
 			count := min(g.Path.Count, 1000)
-			for _, index := range g.Path.Pick.Among(count, 0, 1).Distinct(3, random, g.Jobs-1, g.Jobs) {
+			for _, index := range g.Path.Pick.Among(count, 0, 1).Distinct(nil, 3, random, g.Jobs-1, g.Jobs) {
 				key := Key{Slot: tree.Slot(index), Serial: uint32(g.Limit)}
 				path := tree.Path(key)
 				if back, ok := tree.Key(path); index < 0 || index >= count || !ok || back != key || tree.Index(key.Slot) != index || len(path) > 1024 {

@@ -116,12 +116,12 @@ func TestAmountsKeepToTheirBoundsAndMedian(t *testing.T) {
 func TestThePathsOfOneOperationDiffer(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, pick := range []Pick{{Uniform: true}, {Zipf: new(9.0)}, {Fixed: new(4)}, {Own: true}} {
-		got := pick.Among(6, 0, 1).Distinct(100, random, 1, 2)
+		got := pick.Among(6, 0, 1).Distinct(nil, 100, random, 1, 2)
 		if slices.Sort(got); !slices.Equal(got, []int{0, 1, 2, 3, 4, 5}) {
 			t.Errorf("%+v gave %v", pick, got)
 		}
 	}
-	if got := (&Pick{Own: true}).Among(100, 0, 1).Distinct(3, random, 1, 10); !slices.Equal(got, []int{1, 11, 21}) {
+	if got := (&Pick{Own: true}).Among(100, 0, 1).Distinct(nil, 3, random, 1, 10); !slices.Equal(got, []int{1, 11, 21}) {
 		t.Errorf("job 1 of 10 got %v, which are not all its own", got)
 	}
 }

@@ -23,8 +23,11 @@ func Prefer(heapBytes int64) {
 	steps := make([][]byte, heapBytes/stepBytes)
 	for i := range steps {
 		steps[i] = make([]byte, stepBytes)
-		_ = syscall.Madvise(steps[i], syscall.MADV_HUGEPAGE) // Likewise.
+		Advise(steps[i])
 	}
 	runtime.KeepAlive(steps)
 	debug.FreeOSMemory()
 }
+
+// Advise asks for them for one stretch of memory.
+func Advise(memory []byte) { _ = syscall.Madvise(memory, syscall.MADV_HUGEPAGE) }

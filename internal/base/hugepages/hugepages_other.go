@@ -4,3 +4,6 @@ package hugepages
 
 // Prefer does nothing here.
 func Prefer(int64) {}
+
+// Advise does nothing here.
+func Advise([]byte) {}

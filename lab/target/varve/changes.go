@@ -2,7 +2,6 @@ package varve
 
 import (
 	"io"
-	"sync"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/lab/target"
@@ -10,11 +9,9 @@ import (
 
 // translation is a commit's changes as the client takes them. It serves one commit after another.
 type translation struct {
-	changes []client.Change
-	puts    []*put
+	changes [3]client.Change
+	puts    [3]put
 }
-
-var translations = sync.Pool{New: func() any { return new(translation) }}
 
 type put struct {
 	change   *target.Change
@@ -26,21 +23,15 @@ type source struct{ io.SectionReader }
 
 func (*source) Close() error { return nil }
 
-func newPut() *put {
-	p := &put{metadata: map[string]string{}}
-	p.open = func() (io.ReadCloser, error) { return &source{*p.change.Open()}, nil }
-	return p
-}
-
 func (t *translation) changesOf(commit *target.Commit) []client.Change {
-	t.changes = t.changes[:0]
-	for i := range commit.Changes {
-		if i == len(t.puts) {
-			t.puts = append(t.puts, newPut())
-		}
-		t.changes = append(t.changes, t.puts[i].translate(&commit.Changes[i]))
+	changes, puts := t.changes[:], t.puts[:]
+	if count := len(commit.Changes); count > len(changes) {
+		changes, puts = make([]client.Change, count), make([]put, count)
 	}
-	return t.changes
+	for i := range commit.Changes {
+		changes[i] = puts[i].translate(&commit.Changes[i])
+	}
+	return changes[:len(commit.Changes)]
 }
 
 func (p *put) translate(change *target.Change) client.Change {
@@ -49,6 +40,8 @@ func (p *put) translate(change *target.Change) client.Change {
 		return client.Delete(change.Path).MissingOK()
 	case change.From != "":
 		return client.Copy(change.From, change.Path).MissingOK()
+	case p.open == nil:
+		p.metadata, p.open = map[string]string{}, func() (io.ReadCloser, error) { return &source{*p.change.Open()}, nil }
 	}
 	p.change, p.metadata[labelKey] = change, change.Label
 	put := client.Put(change.Path, client.Opener(change.Size, p.open)).WithMetadata(p.metadata)

@@ -5,10 +5,11 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/lab/target"
 )
 
@@ -47,9 +48,9 @@ func (t Target) Metrics(ctx context.Context) (target.Metrics, error) {
 
 // Connect implements target.Target.
 func (t Target) Connect(_ context.Context, maxIdle int) (target.Conn, error) {
-	c, config := &conn{refused: func(time.Duration) {}}, t.Config
+	c, config := &conn{refused: func(time.Duration) {}, translation: new(translation)}, t.Config
 	config.OnRefusal = func(took time.Duration) { c.refused(took) }
-	config.OnAnswer = func(gateway string) { c.gateway.Store(&gateway) }
+	config.OnAnswer = c.hear
 	config.MaxIdleConnections = maxIdle
 	var err error
 	c.client, err = client.New(config)
@@ -57,16 +58,25 @@ func (t Target) Connect(_ context.Context, maxIdle int) (target.Conn, error) {
 }
 
 type conn struct {
-	client  *client.Client
-	refused func(time.Duration)
-	gateway atomic.Pointer[string]
+	client      *client.Client
+	refused     func(time.Duration)
+	translation *translation
+
+	// A transaction is renewed in the background, so answers can come on several goroutines.
+	mu      sync.Mutex
+	gateway string
+}
+
+func (c *conn) hear(gateway string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gateway = gateway
 }
 
 func (c *conn) Gateway() string {
-	if url := c.gateway.Load(); url != nil {
-		return *url
-	}
-	return ""
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gateway
 }
 
 func (c *conn) Home(ctx context.Context, namespace string) (string, error) {
@@ -100,11 +110,12 @@ func (c *conn) Warm(ctx context.Context, namespace string) (err error) {
 
 func (c *conn) Commit(ctx context.Context, commit *target.Commit) (target.Outcome, error) {
 	options := client.PublishOptions{Key: commit.Key, IfHead: commit.IfHead, Protection: commit.Protection}
-	c.gateway.Store(nil)
-	t := translations.Get().(*translation)
-	outcome, err := c.client.Publish(ctx, commit.Namespace, t.changesOf(commit), options)
-	if err == nil { // An upload that has failed may still be reading.
-		translations.Put(t)
+	prefetch.Object(c.client)
+	prefetch.Object(c.translation)
+	c.hear("")
+	outcome, err := c.client.Publish(ctx, commit.Namespace, c.translation.changesOf(commit), options)
+	if err != nil && client.Code(err) != client.Conflict { // An upload that has failed before its end may still be reading.
+		c.translation = new(translation)
 	}
 	return target.Outcome{Version: outcome.Version, Replayed: outcome.Replayed}, err
 }
@@ -126,6 +137,7 @@ func address(namespace string, at target.Ref, path string) client.Address {
 }
 
 func (c *conn) Read(ctx context.Context, read target.Read) (*target.File, error) {
+	prefetch.Object(c.client)
 	options := client.ReadOptions{Offset: read.Offset, Length: read.Length, Large: read.Large}
 	r, err := c.client.Open(ctx, address(read.Namespace, read.At, read.Path), options)
 	if read.Length > 0 && client.Code(err) == client.Invalid {
