@@ -48,18 +48,20 @@ const (
 // Change is one part of a commit: a Put, Delete, Copy, Move or Restore. The order of changes does not matter.
 // Sources are read as they were before the commit, a path may be written only once, and a write wins over a deletion.
 type Change struct {
-	op          operation
-	recursive   bool
-	missingOK   bool
-	path        string
-	from        string
-	fromRef     string
-	source      Source
-	contentType string
-	metadata    map[string]string
-	s3Headers   map[string]string
-	ifVersion   *uint64
-	ifSeen      *varvepb.Seen
+	op           operation
+	recursive    bool
+	missingOK    bool
+	hasIfVersion bool
+	path         string
+	from         string
+	fromRef      string
+	source       Source
+	contentType  string
+	metadata     map[string]string
+	s3Headers    map[string]string
+	// ifVersion counts only if hasIfVersion is set.
+	ifVersion uint64
+	ifSeen    *varvepb.Seen
 }
 
 // Put writes a file, whose type is the ContentTypeOf its path.
@@ -105,7 +107,10 @@ func (c Change) WithS3Headers(headers map[string]string) Change { c.s3Headers = 
 
 // IfVersion makes the commit a Conflict unless each path that the change writes or deletes was last
 // written by that version. 0 means absent.
-func (c Change) IfVersion(version uint64) Change { c.ifVersion = &version; return c }
+func (c Change) IfVersion(version uint64) Change {
+	c.ifVersion, c.hasIfVersion = version, true
+	return c
+}
 
 // IfAbsent makes the commit a Conflict if a path that the change writes exists.
 func (c Change) IfAbsent() Change { return c.IfVersion(0) }
@@ -141,16 +146,19 @@ func (c *Change) check() error {
 
 // encodedChange has room for a put, so that one can be encoded without an allocation.
 type encodedChange struct {
-	change varvepb.Change
-	op     varvepb.Change_Put
-	put    varvepb.Put
-	size   uint64
+	change          varvepb.Change
+	op              varvepb.Change_Put
+	put             varvepb.Put
+	size, ifVersion uint64
 }
 
 func (c *Change) encode() *varvepb.Change { return c.encodeIn(new(encodedChange)) }
 
 func (c *Change) encodeIn(e *encodedChange) *varvepb.Change {
-	e.change = varvepb.Change{Path: c.path, Recursive: c.recursive, IfVersion: c.ifVersion, IfSeen: c.ifSeen}
+	e.change = varvepb.Change{Path: c.path, Recursive: c.recursive, IfSeen: c.ifSeen}
+	if c.hasIfVersion {
+		e.change.IfVersion, e.ifVersion = &e.ifVersion, c.ifVersion
+	}
 	switch c.op {
 	case opPut:
 		e.put = varvepb.Put{ContentType: c.contentType, Metadata: c.metadata, S3Headers: c.s3Headers}

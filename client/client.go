@@ -99,15 +99,15 @@ func LoadConfig(file string) (Config, error) {
 
 // Client speaks to one cluster. It is safe for concurrent use, and has its own connections.
 type Client struct {
+	// What a small request touches lies here, and not behind pointers, so that it can be fetched at once (journal 200).
 	config    Config
 	transport http.RoundTripper
 	// own carries the small requests in its place, unless the Config has a Transport.
-	own           *pool
-	authorization string
-	cluster       oneCluster
-	gateways      *gateways
-	clocks        clocks
-	pace          pace
+	own      pool
+	cluster  oneCluster
+	gateways gateways
+	clocks   clocks
+	pace     pace
 	// statusTurn counts the times that Status has left its gateway for another.
 	statusTurn atomic.Uint64
 	branches   sync.Map // branchName → uint64
@@ -122,16 +122,16 @@ func New(config Config) (*Client, error) {
 	config.RetryBudget = cmp.Or(config.RetryBudget, 15*time.Second)
 	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, 4*time.Second)
 	config.AnswerTimeout = cmp.Or(config.AnswerTimeout, 20*time.Second)
-	gateways, err := newGateways(config.URLs())
-	if err != nil {
+	c := &Client{config: config, transport: config.Transport}
+	gateways := &c.gateways
+	if err := gateways.list(config.URLs()); err != nil {
 		return nil, err
 	}
 	// Without TLS, an address might be another cluster's, and would be sent the key in the clear.
 	plain := slices.ContainsFunc(gateways.urls, func(url string) bool { return !strings.HasPrefix(url, "https://") })
 	gateways.mayAdd = !config.OnlyEndpoints && gateways.listed > 1 && !plain
-	c := &Client{config: config, transport: config.Transport, authorization: config.authorization(), gateways: gateways}
 	if c.transport == nil {
-		c.own = &pool{Transport: newTransport(config)}
+		c.own.open(config)
 		if err := config.Secure(c.own.Transport); err != nil {
 			return nil, err
 		}
@@ -153,8 +153,7 @@ func newTransport(config Config) *http.Transport {
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 64,
 		MaxIdleConns:        cmp.Or(config.MaxIdleConnections, 512),
-		// Shorter than a gateway's own limit: a write into a connection that is being closed is in doubt.
-		IdleConnTimeout: 50 * time.Second,
+		IdleConnTimeout:     idleTimeout,
 		// An upload waits for the gateway's consent until the watchdog gives up on it.
 		ExpectContinueTimeout: time.Hour,
 	}
@@ -162,7 +161,7 @@ func newTransport(config Config) *http.Transport {
 
 // Close drops the client's idle connections. A Transport from the Config is left to its owner.
 func (c *Client) Close() {
-	if c.own != nil {
+	if c.own.Transport != nil {
 		c.own.CloseIdleConnections()
 	}
 }

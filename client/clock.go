@@ -9,9 +9,6 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// maxClocks bounds the namespaces that a client remembers. To forget one costs one GetNamespace.
-const maxClocks = 4096
-
 // clock is what was last heard of a namespace's logged time, on which request IDs are born (rule 9).
 type clock struct {
 	namespaceID uint64
@@ -35,31 +32,30 @@ func (k clock) mint() *varvepb.RequestId {
 
 type clocks struct {
 	mu     sync.Mutex
-	byName map[string]clock
+	byName byNamespace[clock]
 }
 
 func (ks *clocks) get(namespace string) (clock, bool) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
-	k, ok := ks.byName[namespace]
-	return k, ok
+	if k := ks.byName.get(namespace); k != nil {
+		return *k, true
+	}
+	return clock{}, false
 }
 
 func (ks *clocks) hear(namespace string, id, loggedMs uint64) clock {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
-	if ks.byName == nil || len(ks.byName) > maxClocks {
-		ks.byName = map[string]clock{}
-	}
 	k := clock{namespaceID: id, loggedMs: loggedMs, heard: time.Now()}
-	ks.byName[namespace] = k
+	ks.byName.set(namespace, k)
 	return k
 }
 
 func (ks *clocks) forget(namespace string) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
-	delete(ks.byName, namespace)
+	ks.byName.remove(namespace)
 }
 
 // clock returns the namespace's clock, and asks for it only the first time.

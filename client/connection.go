@@ -10,10 +10,13 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"syscall"
-	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
+	"github.com/tidewater-imaging/varve/internal/base/socket"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // usualHeadBytes is a generous guess at a request's head, without its path.
@@ -25,18 +28,23 @@ var errSpoiled = errors.New("the idle connection cannot be used")
 // connection is one of the pool's.
 type connection struct {
 	net.Conn
-	in *bufio.Reader
+	client *Client
+	in     bufio.Reader
 	// socket lies beneath any TLS.
-	socket net.Conn
+	socket *socket.Conn
 	raw    syscall.RawConn
 	// gateway is a URL, and host and root are its parts.
 	gateway, host, root string
-	// used is zero until it has been idle.
-	used time.Time
+	// used is set once it has been idle.
+	used bool
+	// usual is what follows the path in each request that is meant for that cluster. It begins in `room`.
+	usual   []byte
+	cluster *[]string
+	room    [224]byte
 
 	// These are made once, since each would be an allocation. interrupt closes the socket under whoever uses it.
 	interrupt func()
-	whenReady func(socket uintptr) bool
+	whenReady func(fd uintptr) bool
 
 	// The request that is being sent. written is set if any of it may have left.
 	text    []byte
@@ -44,40 +52,44 @@ type connection struct {
 	err     error
 }
 
-func dial(ctx context.Context, like *http.Transport, gateway string) (*connection, error) {
+func (c *Client) dial(ctx context.Context, gateway string) (*connection, error) {
 	to, err := url.Parse(gateway)
 	if err != nil {
 		return nil, unsendable{err}
 	}
-	socket, err := like.DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
+	plain, err := c.own.DialContext(ctx, "tcp", net.JoinHostPort(to.Hostname(), cmp.Or(to.Port(), to.Scheme)))
 	if err != nil {
 		return nil, err
 	}
-	c := &connection{Conn: socket, socket: socket, gateway: gateway, host: to.Host, root: to.EscapedPath()}
-	c.interrupt, c.whenReady = func() { _ = socket.Close() }, c.writeIfQuiet
-	if c.raw, err = socket.(syscall.Conn).SyscallConn(); err != nil {
-		_ = socket.Close()
-		return nil, err
-	}
-	if to.Scheme == "https" {
-		config := like.TLSClientConfig.Clone()
+	s := socket.New(plain)
+	conn := &connection{Conn: s, client: c, socket: s, gateway: gateway, host: to.Host, root: to.EscapedPath()}
+	conn.interrupt, conn.whenReady = func() { _ = s.Close() }, conn.writeIfQuiet
+	conn.raw, _ = s.SyscallConn() // It never fails.
+	if s.CoverPolling(); to.Scheme == "https" {
+		config := c.own.TLSClientConfig.Clone()
 		config.ServerName = to.Hostname()
-		secured := tls.Client(socket, config)
+		secured := tls.Client(s, config)
 		if err := secured.HandshakeContext(ctx); err != nil {
-			_ = socket.Close()
+			_ = s.Close()
 			return nil, err
 		}
-		c.Conn = secured
+		conn.Conn = secured
+		s.CoverTLS(secured)
 	}
-	c.in = bufio.NewReader(c.Conn)
-	return c, nil
+	conn.in.Reset(conn.Conn)
+	return conn, nil
 }
 
 // send writes a request, unless the connection is spoiled.
 func (c *connection) send(m *message) error {
+	if c.written = false; c.usual == nil || c.cluster != m.cluster {
+		if err := c.meanFor(m.cluster); err != nil {
+			return err
+		}
+	}
 	buffer := recycle.Get(usualHeadBytes + len(m.path) + len(m.body))
-	c.text, c.written, c.err = c.appendRequest(buffer[:0], m), false, nil
-	if c.used.IsZero() {
+	c.text, c.err = c.appendRequest(buffer[:0], m), nil
+	if !c.used {
 		c.write()
 		return c.err
 	}
@@ -89,11 +101,14 @@ func (c *connection) send(m *message) error {
 
 // writeIfQuiet has Go wait for the answer once it has written, and is then called again. So the read that finds the socket
 // quiet also stands for the one that Go would try in vain before it waits.
-func (c *connection) writeIfQuiet(socket uintptr) (done bool) {
-	switch {
+func (c *connection) writeIfQuiet(fd uintptr) (done bool) {
+	switch prefetch.Object(c); {
 	case c.written:
+		prefetch.Callers()
+		prefetch.Object(c.client)
+		c.socket.Prefetch()
 		return true
-	case isQuiet(socket):
+	case socket.IsQuiet(fd):
 		c.write()
 	default:
 		c.err = errSpoiled
@@ -103,7 +118,7 @@ func (c *connection) writeIfQuiet(socket uintptr) (done bool) {
 
 // hasSpoken reports whether some of an answer has come, and is yet to be read. It may be called while another goroutine waits for that.
 func (c *connection) hasSpoken() (spoken bool) {
-	_ = c.raw.Control(func(socket uintptr) { spoken = hasBytes(socket) }) // One that is closed has not.
+	_ = c.raw.Control(func(fd uintptr) { spoken = socket.HasBytes(fd) }) // One that is closed has not.
 	return spoken
 }
 
@@ -113,21 +128,40 @@ func (c *connection) write() {
 	c.text, c.written = nil, true
 }
 
+func (c *connection) meanFor(cluster *[]string) error {
+	var fs fields
+	fs.add("Host", c.host)
+	if fs.add("Authorization", c.client.own.authorization); cluster != nil {
+		fs.add(varvepb.HeaderCluster, (*cluster)[0])
+	}
+	if err := fs.check(); err != nil {
+		return err
+	}
+	c.usual, c.cluster = fs.appendTo(append(c.room[:0], " HTTP/1.1\r\n"...)), cluster
+	return nil
+}
+
 func (c *connection) appendRequest(text []byte, m *message) []byte {
-	line := func(parts ...string) {
-		for _, part := range parts {
-			text = append(text, part...)
-		}
-		text = append(text, "\r\n"...)
-	}
-	line(m.method, " ", c.root, m.path, " HTTP/1.1\r\nHost: ", c.host)
-	for _, f := range m.fields.all() {
-		line(f.name, ": ", f.value)
-	}
+	text = append(append(append(append(text, m.method...), ' '), c.root...), m.path...)
+	text = m.fields.appendTo(append(text, c.usual...))
 	if m.method == http.MethodPost {
-		text = strconv.AppendInt(append(text, "Content-Length: "...), int64(len(m.body)), 10)
-		line()
+		text = append(strconv.AppendInt(append(text, "Content-Length: "...), int64(len(m.body)), 10), "\r\n"...)
 	}
-	line()
-	return append(text, m.body...)
+	return append(append(text, "\r\n"...), m.body...)
+}
+
+func (fs *fields) check() error {
+	for _, f := range fs.all() {
+		if strings.Contains(f.value, "\r") || strings.Contains(f.value, "\n") {
+			return errors.New("the header " + f.name + " holds a line break")
+		}
+	}
+	return nil
+}
+
+func (fs *fields) appendTo(text []byte) []byte {
+	for _, f := range fs.all() {
+		text = append(append(append(append(text, f.name...), ": "...), f.value...), "\r\n"...)
+	}
+	return text
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
@@ -36,11 +37,11 @@ type gateways struct {
 	mu      sync.Mutex
 	urls    []string
 	hashes  []uint64
-	avoided map[int]avoidance
+	avoided exceptions[avoidance]
 	// late is the last avoidance for lateness, which outlives the gateway's next answer.
 	late  avoidance
-	lags  map[int]*lag
-	homes map[string]*home
+	lags  exceptions[*lag]
+	homes byNamespace[home]
 	// scouting is set while a gateway that is not listed is being probed.
 	scouting bool
 }
@@ -52,11 +53,12 @@ type avoidance struct {
 	mute bool
 }
 
-func newGateways(endpoints []string) (*gateways, error) {
+// list takes those of the config.
+func (g *gateways) list(endpoints []string) error {
 	if len(endpoints) == 0 {
-		return nil, errs.New(Invalid, "no endpoint was given")
+		return errs.New(Invalid, "no endpoint was given")
 	}
-	g := &gateways{avoided: map[int]avoidance{}, lags: map[int]*lag{}, homes: map[string]*home{}, salt: rand.Uint64()}
+	g.salt = rand.Uint64()
 	for _, endpoint := range endpoints {
 		if !strings.Contains(endpoint, "://") {
 			endpoint = "http://" + endpoint
@@ -64,14 +66,14 @@ func newGateways(endpoints []string) (*gateways, error) {
 		endpoint = strings.TrimSuffix(endpoint, "/")
 		u, err := url.Parse(endpoint)
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" || strings.ContainsAny(endpoint, "?#") {
-			return nil, errs.New(Invalid, "%.80q is not an endpoint: write HOST:PORT or http://HOST:PORT", endpoint)
+			return errs.New(Invalid, "%.80q is not an endpoint: write HOST:PORT or http://HOST:PORT", endpoint)
 		}
 		if hash := hashString(endpoint); !slices.Contains(g.hashes, hash) {
-			g.urls, g.hashes = append(g.urls, endpoint), append(g.hashes, hash)
+			g.urls, g.hashes = append(g.urls, unique.Make(endpoint).Value()), append(g.hashes, hash)
 		}
 	}
 	g.listed = len(g.urls)
-	return g, nil
+	return nil
 }
 
 func (g *gateways) url(i int) string {
@@ -157,19 +159,19 @@ func (g *gateways) avoidLate(i int) {
 		span = min(2*g.late.span, maxAvoid)
 	}
 	g.late = avoidance{until: now.Add(span + rand.N(span/2)), span: span, mute: true}
-	g.avoided[i] = g.late
+	g.avoided.set(i, g.late)
 }
 
 func (g *gateways) extend(i int, now time.Time, mute bool) {
 	old := g.avoided[i]
 	span := min(max(2*old.span, minAvoid), maxAvoid)
-	g.avoided[i] = avoidance{until: now.Add(span + rand.N(span/2)), span: span, mute: mute}
+	g.avoided.set(i, avoidance{until: now.Add(span + rand.N(span/2)), span: span, mute: mute})
 }
 
 func (g *gateways) trust(i int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.avoided, i)
+	g.avoided.remove(i)
 }
 
 func hashString(s string) uint64 {

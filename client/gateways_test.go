@@ -14,8 +14,8 @@ func shuffledGateways(t *testing.T) *gateways {
 	for _, i := range rand.Perm(12) {
 		endpoints = append(endpoints, fmt.Sprintf("10.0.0.%d:9400", i))
 	}
-	g, err := newGateways(endpoints)
-	wantCode(t, err, "")
+	g := new(gateways)
+	wantCode(t, g.list(endpoints), "")
 	return g
 }
 
@@ -37,8 +37,8 @@ func TestAnAvoidedGatewayIsPickedOnlyWhenNoOtherIsLeft(t *testing.T) {
 
 func TestAMuteGatewayGetsNoRequestUntilAProbeHasHadAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, err := newGateways([]string{"a:1", "b:1"})
-		if err != nil {
+		g := new(gateways)
+		if err := g.list([]string{"a:1", "b:1"}); err != nil {
 			t.Fatal(err)
 		}
 		alive, usual := false, g.pick(7, nil)

@@ -12,15 +12,16 @@ import (
 )
 
 const (
-	// maxHomes and maxAdded bound the namespaces, and the gateways beyond its config, that a client remembers.
-	maxHomes, maxAdded = 4096, 1024
+	// maxAdded bounds the gateways beyond its config that a client remembers.
+	maxAdded = 1024
 	// A client uses one of a home's gateways for each so many operations that it has under way.
 	inFlightPerGateway = 16
 )
 
 // home is the gateways that a reply has named for a namespace. They are few, so that batches form.
 type home struct {
-	header string
+	// header is the hash of the text that named them.
+	header uint64
 	// count is how many were named, and named holds those that this client may use, in its own order of preference.
 	count int
 	named []int
@@ -29,12 +30,13 @@ type home struct {
 }
 
 func (g *gateways) hear(namespace, header string) {
+	hash := hashString(header)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if old := g.homes[namespace]; old != nil && old.header == header {
+	if old := g.homes.get(namespace); old != nil && old.header == hash {
 		return
 	}
-	h := &home{header: header, standby: -1}
+	h := home{header: hash, standby: -1}
 	for address := range strings.FieldsSeq(header) {
 		if address, is := strings.CutPrefix(address, varvepb.StandbyMark); is {
 			h.standby = g.find(address)
@@ -47,10 +49,7 @@ func (g *gateways) hear(namespace, header string) {
 	}
 	// With one order for all its namespaces a client needs few connections, and few clients move when a list changes.
 	slices.SortFunc(h.named, func(a, b int) int { return cmp.Compare(mix(g.hashes[b]^g.salt), mix(g.hashes[a]^g.salt)) })
-	if len(g.homes) >= maxHomes {
-		clear(g.homes)
-	}
-	g.homes[namespace] = h
+	g.homes.set(namespace, h)
 }
 
 // find returns the gateway at an address, or -1. One that it adds counts as mute until a probe has reached it, since
@@ -65,7 +64,7 @@ func (g *gateways) find(address string) int {
 		return -1
 	}
 	g.urls, g.hashes = append(g.urls, "https://"+address), append(g.hashes, hashString("https://"+address))
-	g.avoided[len(g.urls)-1] = avoidance{mute: true}
+	g.avoided.set(len(g.urls)-1, avoidance{mute: true})
 	return len(g.urls) - 1
 }
 
@@ -73,7 +72,7 @@ func (g *gateways) find(address string) int {
 func (g *gateways) pickFor(namespace string, tried []int) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	h := g.homes[namespace]
+	h := g.homes.get(namespace)
 	if h == nil {
 		return g.pickListed(g.salt, 0, tried)
 	}
@@ -102,7 +101,7 @@ func (g *gateways) pickOther(h *home, tried []int) int {
 		return h.named[i]
 	}
 	// Clients that cannot use the home's gateways agree on as many of their own.
-	return g.pickListed(hashString(h.header), int(g.salt%uint64(max(min(h.count, g.listed), 1))), tried)
+	return g.pickListed(h.header, int(g.salt%uint64(max(min(h.count, g.listed), 1))), tried)
 }
 
 // scout probes, in the background, a gateway that is not listed and is due. It does one at a time.

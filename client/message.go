@@ -16,6 +16,8 @@ type message struct {
 	method, path string
 	body         []byte
 	fields       fields
+	// cluster is the one that it is meant for, if that is known.
+	cluster *[]string
 }
 
 // fields has room for all the headers that a request can have.
@@ -68,14 +70,12 @@ func (w *watchdog) hearInterim(header http.Header) {
 // send takes the client's own pool if that can carry the message, and else its transport.
 func (w *watchdog) send(m *message) (*incoming, error) {
 	c := w.client
-	if c.own == nil || !fitsPool(m) {
+	if c.own.Transport == nil || !fitsPool(m) {
 		return w.roundTrip(m)
 	}
-	cluster := c.cluster.known()
-	m.fields.add("Authorization", c.authorization)
-	m.fields.add(varvepb.HeaderCluster, cluster)
+	m.cluster = c.cluster.id.Load()
 	a, err := c.own.send(w, m)
-	if err == nil && cluster == "" {
+	if err == nil && m.cluster == nil {
 		if err = c.cluster.hear(a.cluster); err != nil {
 			a.close()
 		}

@@ -8,11 +8,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 // maxPooledBody fits a socket's buffer, so it is written whether or not the gateway reads it before it refuses.
 const maxPooledBody = 64 << 10
+
+// idleTimeout is shorter than a gateway's own limit: a write into a connection that is being closed is in doubt.
+const idleTimeout = 50 * time.Second
 
 // pool makes small requests on the caller's goroutine, with one write each. net/http passes each through two more
 // goroutines, which costs more than all else that the client does (journal 61). Uploads are left to it.
@@ -20,24 +27,39 @@ type pool struct {
 	// Transport has the settings, and makes the requests that do not fit the pool.
 	*http.Transport
 
+	authorization string
+	maxIdle       int
+	// last is the connection that the next request is likely to take.
+	last atomic.Pointer[connection]
+
 	mu sync.Mutex
-	// idle has the one that was used last at its end.
-	idle []*connection
+	// idle has the one that was used last at its end. It begins in `room`.
+	idle []idler
+	room [3]idler
+}
+
+type idler struct {
+	*connection
+	gateway string
+	since   time.Time
+}
+
+func (p *pool) open(config Config) {
+	p.Transport, p.authorization, p.idle = newTransport(config), config.authorization(), p.room[:0]
+	p.maxIdle = p.MaxIdleConns
 }
 
 // fitsPool leaves a path that is yet to be escaped to net/http.
 func fitsPool(m *message) bool {
-	return canPeek && len(m.body) <= maxPooledBody && isPrintable(m.path) && !strings.Contains(m.path, " ")
+	return socket.Available && len(m.body) <= maxPooledBody && isPrintable(m.path) && !strings.Contains(m.path, " ")
 }
 
 func (p *pool) send(w *watchdog, m *message) (*incoming, error) {
 	w.unsent.Store(true)
-	for _, f := range m.fields.all() {
-		if strings.Contains(f.value, "\r") || strings.Contains(f.value, "\n") {
-			return nil, errors.New("the header " + f.name + " holds a line break")
-		}
+	if err := m.fields.check(); err != nil {
+		return nil, err
 	}
-	for {
+	for operation := w.of; ; {
 		c, err := p.take(w)
 		if err != nil {
 			return nil, err
@@ -46,6 +68,9 @@ func (p *pool) send(w *watchdog, m *message) (*incoming, error) {
 		a.body = &a.pooled
 		w.hold(c)
 		err = c.send(m)
+		prefetch.Object(w)
+		prefetch.Object(a)
+		prefetch.Object(operation)
 		if w.unsent.Store(!c.written); err == nil {
 			err = a.readHead(m.method)
 		}
@@ -66,12 +91,12 @@ func (a *incoming) readHead(method string) error {
 			return cutShort(err)
 		}
 		if method != http.MethodHead {
-			if a.head, b.plain = readPlainHead(b.conn.in); b.plain {
+			if a.head, b.plain = readPlainHead(&b.conn.in); b.plain {
 				b.left, b.ended = a.length, a.length == 0
 				return nil
 			}
 		}
-		response, err := http.ReadResponse(b.conn.in, &http.Request{Method: method}) //nolint:bodyclose // That would read it to its end.
+		response, err := http.ReadResponse(&b.conn.in, &http.Request{Method: method}) //nolint:bodyclose // That would read it to its end.
 		if err != nil {
 			return err
 		}
@@ -134,34 +159,41 @@ func (b *pooledBody) Close() error {
 }
 
 func (p *pool) take(w *watchdog) (*connection, error) {
-	for c := p.takeIdle(w.url); c != nil; c = p.takeIdle(w.url) {
-		if time.Since(c.used) < p.IdleConnTimeout {
-			return c, nil
-		}
-		_ = c.socket.Close()
+	if c := p.takeIdle(w.url); c != nil {
+		c.socket.Prefetch()
+		return c, nil
 	}
 	w.setDialling(true)
 	defer w.setDialling(false)
-	return dial(w.context(), p.Transport, w.url)
+	return w.client.dial(w.context(), w.url)
 }
 
+// takeIdle makes room for a new connection if it finds none, so that a job never needs more descriptors than it may keep.
 func (p *pool) takeIdle(gateway string) *connection {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.trim(p.maxIdle)
 	for i, c := range slices.Backward(p.idle) {
 		if c.gateway == gateway {
 			p.idle = slices.Delete(p.idle, i, i+1)
-			return c
+			return c.connection
 		}
 	}
+	p.trim(p.maxIdle - 1)
 	return nil
 }
 
 func (p *pool) put(c *connection) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c.used, p.idle = time.Now(), append(p.idle, c)
-	for len(p.idle) > p.MaxIdleConns || c.used.Sub(p.idle[0].used) > p.IdleConnTimeout {
+	p.trim(p.maxIdle - 1)
+	c.used, p.idle = true, append(p.idle, idler{c, c.gateway, time.Now()})
+	p.last.Store(c)
+}
+
+// trim closes all but so many, and those that have been idle for too long.
+func (p *pool) trim(keep int) {
+	for len(p.idle) > keep || len(p.idle) > 0 && time.Since(p.idle[0].since) >= idleTimeout {
 		_ = p.idle[0].socket.Close()
 		p.idle = slices.Delete(p.idle, 0, 1)
 	}
@@ -171,8 +203,5 @@ func (p *pool) CloseIdleConnections() {
 	p.Transport.CloseIdleConnections()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, c := range p.idle {
-		_ = c.socket.Close()
-	}
-	p.idle = nil
+	p.trim(0)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 )
 
 const (
@@ -37,6 +39,7 @@ type retrier struct {
 
 // near returns a retrier for small work, which keeps to the namespace's own gateways so that batches form.
 func (c *Client) near(namespace string) *retrier {
+	prefetch.Object(c.own.last.Load())
 	r := c.newRetrier(0)
 	r.namespace = namespace
 	return r
@@ -52,7 +55,7 @@ func (c *Client) briefRead(namespace string) *retrier {
 func (c *Client) anywhere() *retrier { return c.newRetrier(rand.Uint64()) }
 
 func (c *Client) newRetrier(key uint64) *retrier {
-	r := &retrier{gateways: c.gateways, key: key, budget: c.config.RetryBudget, onRefusal: c.config.OnRefusal, onAnswer: c.config.OnAnswer}
+	r := &retrier{gateways: &c.gateways, key: key, budget: c.config.RetryBudget, onRefusal: c.config.OnRefusal, onAnswer: c.config.OnAnswer}
 	r.progressed()
 	return r
 }

@@ -47,11 +47,11 @@ func (g *gateways) noteAnswer(i int, took time.Duration, busy bool) {
 	l := g.lags[i]
 	if l == nil {
 		l = &lag{mean: slowAnswer, trialAt: now.Add(trialAfter + rand.N(trialSpread)), pause: minAvoid, rival: -1}
-		g.lags[i] = l
+		g.lags.set(i, l)
 	}
 	switch l.mean += (min(took, 2*l.mean) - l.mean) / 4; {
 	case l.mean <= slowAnswer:
-		delete(g.lags, i)
+		g.lags.remove(i)
 	case now.Before(l.trialAt) || l.rivalsTurn():
 	case l.answers == 0 && busy && rand.N(busyTrialSpread) > trialSpread:
 		l.trialAt = now.Add(trialSpread)

@@ -161,7 +161,7 @@ func checkApart(parts [][]Change) error {
 		for i := range part {
 			c := &part[i]
 			readsSource := (c.op == opCopy || c.op == opMove) && c.fromRef == ""
-			readsPath := c.ifVersion != nil || c.op == opDelete && !c.missingOK
+			readsPath := c.hasIfVersion || c.op == opDelete && !c.missingOK
 			// A restore changes only what differs, and so reads its folder. Which paths a folder's change writes is not known here.
 			overwrites := c.op == opRestore && changed.meets(c.path) || c.op != opDelete && filled.meets(c.path)
 			if c.op != opDelete && !c.recursive && written[c.path] {

@@ -115,9 +115,17 @@ func (w *watchdog) ended() error {
 func (w *watchdog) hold(c *connection) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.held, w.unhook = c, context.AfterFunc(w.parent, c.interrupt); w.cause != nil {
+	if w.held, w.unhook = c, afterEnd(w.parent, c.interrupt); w.cause != nil {
 		c.interrupt()
 	}
+}
+
+// afterEnd is context.AfterFunc, which would put a context of its own around one that has the method.
+func afterEnd(ctx context.Context, f func()) (stop func() bool) {
+	if able, is := ctx.(interface{ AfterFunc(func()) func() bool }); is {
+		return able.AfterFunc(f)
+	}
+	return context.AfterFunc(ctx, f)
 }
 
 func (w *watchdog) setDialling(dialling bool) {

@@ -47,6 +47,7 @@ func layers() [][]string {
 		{"internal/metadata/tables"},
 		{"internal/metadata/tables/disktest"},
 		{"internal/base/admission", "internal/base/arena", "internal/base/block", "internal/base/cite", "internal/base/names", "internal/base/trust"},
+		{"internal/base/socket"},
 		{"internal/base/errs", "internal/base/era", "internal/base/background", "internal/base/build", "internal/base/hugepages", "internal/base/machine", "internal/base/prefetch", "internal/base/recycle", "internal/base/textfile", "internal/base/fuzztest", "internal/base/knownbug", "internal/base/trust/trusttest"},
 		{"proto/"},
 	}
@@ -57,7 +58,7 @@ func layers() [][]string {
 // Nor must the audit.
 func only() map[string][]string {
 	return map[string][]string{
-		"client": {"internal/base/errs", "internal/base/era", "internal/base/names", "internal/base/prefetch", "internal/base/recycle", "internal/base/textfile", "proto/varvepb"},
+		"client": {"internal/base/errs", "internal/base/era", "internal/base/names", "internal/base/prefetch", "internal/base/recycle", "internal/base/socket", "internal/base/textfile", "proto/varvepb"},
 		"lab/":   {"client", "internal/base/errs", "internal/base/hugepages", "internal/base/names", "internal/base/prefetch", "internal/base/textfile", "internal/base/trust", "internal/cli/dev", "proto/"},
 		"internal/upkeep/audit": {
 			"internal/metadata/cluster", "internal/metadata/consensus", "internal/storage/store", "internal/base/transport", "internal/metadata/tables", "internal/base/block", "internal/base/errs",

@@ -2,16 +2,15 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 )
@@ -70,6 +69,9 @@ func (l *connections) Accept() (net.Conn, error) {
 	l.limit.Store(int64(min(maxFiles()/2, maxConnections)))
 	for idle := l.surplus(); idle != nil; idle = l.surplus() {
 		_ = idle.Close()
+	}
+	if own := socket.New(raw); own != nil {
+		raw = own
 	}
 	c := &connection{Conn: raw, of: l}
 	c.rest()
@@ -163,13 +165,8 @@ func (c *connection) CloseWrite() error {
 	return nil
 }
 
-// SyscallConn lets TLS use the socket itself.
-func (c *connection) SyscallConn() (syscall.RawConn, error) {
-	if system, ok := c.Conn.(syscall.Conn); ok {
-		return system.SyscallConn()
-	}
-	return nil, errors.ErrUnsupported
-}
+// NetConn lets the layers above use the socket itself.
+func (c *connection) NetConn() net.Conn { return c.Conn }
 
 type connectionKey struct{}
 

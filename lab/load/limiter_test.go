@@ -33,3 +33,23 @@ func TestEachOperationHasItsOwnTimeLimitWhateverBecameOfTheLast(t *testing.T) {
 		l.end()
 	})
 }
+
+func TestWhatIsTiedToAnOperationEndsWithItsTimeLimitUnlessItWasUntied(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l limiter
+		stop := context.AfterFunc(l.begin(t.Context(), time.Second), func() { t.Error("it was called after all") })
+		if l.end(); !stop() {
+			t.Error("it could not be stopped")
+		}
+		began, ctx := time.Now(), l.begin(t.Context(), 2*time.Second)
+		first, cancelFirst := context.WithCancel(ctx)
+		defer cancelFirst()
+		second, cancelSecond := context.WithCancel(ctx)
+		defer cancelSecond()
+		for _, child := range []context.Context{first, second} {
+			if <-child.Done(); time.Since(began) != 2*time.Second || !errors.Is(context.Cause(child), context.DeadlineExceeded) {
+				t.Errorf("it ended after %v with %v", time.Since(began), context.Cause(child))
+			}
+		}
+	})
+}

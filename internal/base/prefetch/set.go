@@ -4,7 +4,7 @@ import "reflect"
 
 // Set is the scattered objects that one piece of work touches. It does not keep them alive.
 type Set struct {
-	spans [8]struct{ from, bytes uintptr }
+	spans [16]struct{ from, bytes uintptr }
 	count int
 }
 

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	sockets "github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 // The library makes a system call for each record of 16 KiB, and those cost more than the cipher does.
@@ -101,7 +103,7 @@ func (c *encrypted) Close() error {
 // socket lies beneath TLS. It has one reader at a time.
 type socket struct {
 	net.Conn
-	descriptor *descriptor // or nil
+	descriptor *sockets.Conn // or nil
 	reader     io.Reader
 
 	// ahead has been read and not yet taken. It lies in `held`, if that is set.
@@ -117,7 +119,10 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn, descriptor: descriptorOf(conn), reader: conn}
+	s := &socket{Conn: conn, descriptor: sockets.Of(conn), reader: conn}
+	if s.descriptor == nil {
+		s.descriptor = sockets.New(conn)
+	}
 	if s.descriptor != nil {
 		s.reader = s.descriptor
 	}
@@ -167,7 +172,7 @@ func (s *socket) Write(data []byte) (int, error) {
 
 // send waits only for what the socket does not take at once.
 func (s *socket) send(data []byte) (int, error) {
-	taken := s.descriptor.offer(data)
+	taken := s.descriptor.Offer(data)
 	if taken == len(data) {
 		return taken, nil
 	}
@@ -198,7 +203,7 @@ func (s *socket) offer(err error) (whole bool) {
 	if s.broken = cmp.Or(s.broken, err); s.broken != nil {
 		return false
 	}
-	if taken := s.descriptor.offer(s.gathered); taken < len(s.gathered) {
+	if taken := s.descriptor.Offer(s.gathered); taken < len(s.gathered) {
 		s.gathered = s.gathered[:copy(s.gathered, s.gathered[taken:])]
 		return false
 	}

@@ -100,6 +100,11 @@ func (c *Conn) open() {
 		e.abrupt.Store(true)
 		c.Vouch()
 	}
+	if d := s.descriptor; d != nil && !c.peer {
+		d.CoverTLS(e.Conn)
+		d.Footprint.Add(e, "socket")
+		d.Footprint.Add(c, "Conn")
+	}
 	c.inner = e
 	c.tls.Store(e)
 }
@@ -142,6 +147,9 @@ func (c *Conn) Offerer() func(data []byte) (whole bool) {
 	}
 	return nil
 }
+
+// NetConn returns the connection beneath.
+func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 // Close never waits for the first read.
 func (c *Conn) Close() error {

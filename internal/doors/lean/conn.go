@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 // A write may take writeTimeout, as the doors have it, and up to writeSlack more, so that few writes move the deadline.
@@ -23,6 +24,9 @@ const writeTimeout, writeSlack = time.Minute, 5 * time.Second
 // A request that is answered in time moves no deadline, and sets and stops one timer.
 type conn struct {
 	net.Conn
+	// socket lies beneath, and is nil if that is not the system's own.
+	socket *socket.Conn
+	pace   pace
 	server *Server
 	remote string
 	ctx    context.Context
@@ -46,6 +50,9 @@ type conn struct {
 func (s *Server) newConn(raw net.Conn, remote string) *conn {
 	c := &conn{Conn: raw, server: s, remote: remote, watched: make(chan error, 1)}
 	c.ctx, c.cancel = context.WithCancel(s.connContext(context.Background(), raw))
+	if c.socket = socket.Of(raw); c.socket != nil {
+		c.socket.Footprint.Add(c)
+	}
 	return c
 }
 
@@ -54,6 +61,9 @@ func (c *conn) serve(early []byte) {
 	var unused []byte
 	if c.server.add(c) {
 		unused = c.serveLean(early)
+	}
+	if c.socket != nil {
+		c.socket.Unpark()
 	}
 	if c.server.remove(c); unused != nil {
 		c.server.returns.give(c.Conn, unused)
@@ -87,6 +97,7 @@ func (c *conn) serveLean(early []byte) (unused []byte) {
 		if c.rest(); watching {
 			err = <-c.watched
 		} else {
+			c.settle()
 			err = c.readFirst()
 		}
 	}
@@ -216,6 +227,7 @@ func (c *conn) answer(r *request) (whole bool) {
 	}
 	c.setAnnounces(wantsProcessing(&r.Request))
 	began := c.server.clock()
+	c.pace.note(began)
 	r.reply.conn = c
 	c.server.handler.ServeHTTP(&r.reply, &r.Request)
 	if now := c.server.clock(); now-began >= lateAfter && r.reply.status < http.StatusInternalServerError {

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 const stopPoll = 5 * time.Millisecond
@@ -32,6 +34,8 @@ type Server struct {
 	exchanges   sync.Pool // of *exchange
 	lateness    lateness
 	date        atomic.Pointer[date]
+	poller      socket.Poller
+	crowded     atomic.Bool
 
 	mu       sync.Mutex
 	conns    map[*conn]struct{}
@@ -97,6 +101,7 @@ func (s *Server) add(c *conn) bool {
 	if !s.stopping {
 		s.conns[c] = struct{}{}
 	}
+	s.crowded.Store(len(s.conns) >= crowd)
 	return !s.stopping
 }
 
@@ -104,6 +109,7 @@ func (s *Server) remove(c *conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.conns, c)
+	s.crowded.Store(len(s.conns) >= crowd)
 }
 
 // serveFully is net/http's handler. It takes the connection over after a request that could have been lean.

@@ -84,6 +84,7 @@ func (w *reply) WriteHeader(status int) {
 		w.send(w.conn.server.interim(status))
 		return
 	}
+	w.conn.prefetch()
 	var err error
 	w.status = status
 	if w.leftBytes, err = strconv.ParseInt(w.header.Get("Content-Length"), 10, 64); err != nil {

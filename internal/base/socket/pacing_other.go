@@ -1,5 +1,5 @@
 //go:build !linux
 
-package trust
+package socket
 
 func stopPacing(uintptr) {}

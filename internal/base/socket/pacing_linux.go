@@ -1,4 +1,4 @@
-package trust
+package socket
 
 import "syscall"
 

@@ -1,0 +1,18 @@
+//go:build !unix
+
+package socket
+
+import "errors"
+
+// Available says that New can succeed on this system.
+const Available = false
+
+func receive(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
+func send(uintptr, []byte) (int, error)    { return 0, errors.ErrUnsupported }
+func endWrites(uintptr) error              { return errors.ErrUnsupported }
+
+// IsQuiet cannot tell here.
+func IsQuiet(uintptr) bool { return false }
+
+// HasBytes cannot tell here.
+func HasBytes(uintptr) bool { return false }
