@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -37,18 +38,39 @@ type Limiter struct {
 	what    string
 	target  time.Duration
 	refused atomic.Uint64
+	// follows says that its delays do not move the keys' windows.
+	follows bool
 
-	mu      sync.Mutex
-	windows map[Flow]*window
+	// The lock and the keys are shared with the limiters beside it.
+	mu      *sync.Mutex
+	keys    map[string]*key
+	windows map[Flow]*flow
 	// free counts, by key, the work in flight that is within freePerFlow.
-	free    map[string]int
+	free    map[string]*int
 	sweepAt int
+}
+
+type flow struct {
+	window
+	key   *key
+	free  *int
+	share share
 }
 
 // NewLimiter returns a limiter that holds the mean delay of an overloaded flow at the target. It begins
 // when that has stood at four times the target. `what` names the work in a refusal.
 func NewLimiter(what string, target time.Duration) *Limiter {
-	return &Limiter{what: what, target: target, windows: map[Flow]*window{}, free: map[string]int{}, sweepAt: fewFlows}
+	return &Limiter{
+		what: what, target: target, mu: new(sync.Mutex), keys: map[string]*key{},
+		windows: map[Flow]*flow{}, free: map[string]*int{}, sweepAt: fewFlows,
+	}
+}
+
+// Beside returns a limiter of another kind of work, which gives way together with this one's where a key overloads many namespaces.
+func (l *Limiter) Beside(what string, target time.Duration) *Limiter {
+	other := NewLimiter(what, target)
+	other.follows, other.mu, other.keys = true, l.mu, l.keys
+	return other
 }
 
 // Check refuses a flow whose line is long. It is apart from Begin so that a request can be refused before its body is read,
@@ -74,95 +96,116 @@ func (l *Limiter) Refused() uint64 { return l.refused.Load() }
 // Work is one piece of work in flight.
 type Work struct {
 	limiter *Limiter
-	window  *window
-	key     string
-	began   time.Time
+	flow    *flow
+	// It passed its key's line at one time, in a generation, and its flow's at another.
+	generation    int
+	passed, began time.Time
 }
 
-// Begin waits for the flow's turn, and counts work as in flight until its End.
-func (l *Limiter) Begin(f Flow) Work {
-	w, turn := l.join(f, true)
-	if turn != nil {
-		select {
-		case <-turn:
-		case <-time.After(longestWait):
-			l.jump(w, f.Key, turn)
-		}
-	}
-	return Work{l, w, f.Key, time.Now()}
-}
+// Begin waits for the key's turn and then the flow's, and counts work as in flight until its End.
+func (l *Limiter) Begin(f Flow) Work { return l.begin(f, true) }
 
 // BeginAtOnce is Begin for a caller that must not block.
-func (l *Limiter) BeginAtOnce(f Flow) Work {
-	w, _ := l.join(f, false)
-	return Work{l, w, f.Key, time.Now()}
-}
+func (l *Limiter) BeginAtOnce(f Flow) Work { return l.begin(f, false) }
 
-// join returns a channel if the work has to wait.
-func (l *Limiter) join(f Flow, mayWait bool) (*window, chan struct{}) {
+func (l *Limiter) begin(f Flow, mayWait bool) Work {
 	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	w := l.find(f, now)
+	k, work := w.key, Work{limiter: l, passed: now}
+	if k.age(now); mayWait && !k.hasRoom() {
+		work.generation = l.await(&k.window, now, k.enter)
+		work.passed = time.Now()
+		w = l.find(f, work.passed)
+	} else {
+		work.generation = k.enter()
+	}
+	if work.flow, work.began = w, work.passed; mayWait && (len(w.line) > 0 || !w.hasRoom()) {
+		l.await(&w.window, now, w.enter)
+		work.began = time.Now()
+	} else {
+		w.enter()
+	}
+	return work
+}
+
+func (l *Limiter) find(f Flow, now time.Time) *flow {
 	w := l.windows[f]
 	if w == nil {
 		l.sweep(now)
-		w = &window{}
+		l.keys[f.Key], l.free[f.Key] = cmp.Or(l.keys[f.Key], new(key)), cmp.Or(l.free[f.Key], new(int))
+		w = &flow{key: l.keys[f.Key], free: l.free[f.Key]}
 		l.windows[f] = w
 	}
 	if w.idle(now) {
-		*w = window{roundBegan: now}
+		w.window = window{roundBegan: now}
 	}
-	if !mayWait || len(w.line) == 0 && l.hasRoom(w, f.Key) {
-		l.enter(w, f.Key)
-		return w, nil
-	}
-	turn := make(chan struct{})
-	w.line, w.lastHeld = append(w.line, turn), now
-	return w, turn
+	return w
 }
 
-func (l *Limiter) jump(w *window, key string, turn chan struct{}) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+// await lets go of the lock while work stands in a line. Whoever ends the wait calls `enter`, whose result it returns.
+func (l *Limiter) await(w *window, came time.Time, enter func() int) int {
+	turn := make(chan int, 1)
+	w.line, w.lastHeld = append(w.line, turn), time.Now()
+	l.mu.Unlock()
+	select {
+	case entered := <-turn:
+		l.mu.Lock()
+		return entered
+	case <-time.After(longestWait - time.Since(came)):
+		l.mu.Lock()
+	}
 	if i := slices.Index(w.line, turn); i >= 0 {
 		w.line = slices.Delete(w.line, i, i+1)
-		l.enter(w, key)
+		return enter()
 	}
+	return <-turn
 }
 
-func (l *Limiter) hasRoom(w *window, key string) bool {
-	return !w.full() || w.inFlight < freePerFlow && l.free[key] < freePerKey
-}
+func (w *flow) hasRoom() bool { return !w.full() || w.inFlight < freePerFlow && *w.free < freePerKey }
 
-func (l *Limiter) enter(w *window, key string) {
+func (w *flow) enter() (inFlight int) {
 	if w.inFlight++; w.inFlight <= freePerFlow {
-		l.free[key]++
+		*w.free++
 	}
+	return w.inFlight
 }
 
 // End is called once. Only work that was served tells how long the queue is: a failure may be quick, or a time-out.
 func (work Work) End(served bool) {
-	l, w := work.limiter, work.window
+	l, w, k := work.limiter, work.flow, work.flow.key
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if w.inFlight <= freePerFlow {
-		l.free[work.key]--
+		*w.free--
 	}
 	w.inFlight--
-	if now := time.Now(); served {
-		w.observe(now, now.Sub(work.began), l.target)
+	if k.leave(work.generation); served {
+		work.observe(time.Now())
 	}
-	for ; len(w.line) > 0 && l.hasRoom(w, work.key); w.line = w.line[1:] {
-		l.enter(w, work.key)
-		close(w.line[0])
+	for ; len(w.line) > 0 && w.hasRoom(); w.line = w.line[1:] {
+		w.line[0] <- w.enter()
 	}
+	k.serveLine()
 }
 
+func (work Work) observe(now time.Time) {
+	w, target := work.flow, work.limiter.target
+	if !work.limiter.follows {
+		w.key.note(now, now.Sub(work.passed), target, &w.share)
+	}
+	if w.key.limits() {
+		target *= 2 // The queue that the key's window leaves is not the flow's to shorten.
+	}
+	w.observe(now, now.Sub(work.began), target)
+}
+
+// sweep leaves the keys, of which a cluster has few.
 func (l *Limiter) sweep(now time.Time) {
 	if len(l.windows) < l.sweepAt {
 		return
 	}
-	maps.DeleteFunc(l.windows, func(_ Flow, w *window) bool { return w.idle(now) })
-	maps.DeleteFunc(l.free, func(_ string, n int) bool { return n == 0 })
+	maps.DeleteFunc(l.windows, func(_ Flow, w *flow) bool { return w.idle(now) })
 	l.sweepAt = max(2*len(l.windows), fewFlows)
 }

@@ -35,7 +35,7 @@ type window struct {
 	// size is 0 while there is no limit.
 	size float64
 	// line has those who wait, oldest first.
-	line []chan struct{}
+	line []chan int
 
 	roundBegan time.Time
 	answers    int

@@ -58,10 +58,11 @@ func NewLimits(memoryBytes int64, queueDelay time.Duration) *Limits {
 	// By default senders fill two full blocks at a time, which leaves room for one from the spool, and so do all downloads.
 	fillingBytes := 9 * part
 	queueDelay = cmp.Or(queueDelay, DefaultQueueDelay)
+	commits := admission.NewLimiter("commits", queueDelay)
 	return &Limits{
-		commits: admission.NewLimiter("commits", queueDelay),
+		commits: commits,
 		// Reads wait longer than commits, so that where both queue it is the commits that give way.
-		reads:            admission.NewLimiter("reads", queueDelay*3/2),
+		reads:            commits.Beside("reads", queueDelay*3/2),
 		Changes:          admission.NewShares("changes", part),
 		SmallUploads:     admission.NewShares("small publishes", 2*part),
 		LargeUploads:     admission.NewShares("uploads", 2*part),
