@@ -189,6 +189,12 @@ func (j *job) readThrough(ctx context.Context, d Door) {
 		j.List(ctx, d, 5, Call{Snapshot: call.Snapshot, Pin: call.Pin})
 		return
 	}
+	if library, ok := d.(ClientDoor); ok && call.Length == 0 && j.oneIn(4) {
+		calls := []*Call{new(call), new(call), new(call)}
+		calls[1].Path, calls[2].Path = j.drawPath(), j.drawPath()
+		j.ReadTogether(ctx, library, calls)
+		return
+	}
 	j.Read(ctx, d, call)
 }
 

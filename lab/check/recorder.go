@@ -187,7 +187,10 @@ func (r *Recorder) address(call Call) client.Address {
 
 func (r *Recorder) record(d Door, call *Call, do func() error) *Call {
 	call.Gateway, call.Start = d.gateway(), r.run.Now()
-	err := do()
+	return r.conclude(call, do())
+}
+
+func (r *Recorder) conclude(call *Call, err error) *Call {
 	call.End, call.Code = r.run.Now(), CodeOK
 	if err != nil {
 		call.fail(err)
