@@ -1,4 +1,4 @@
-# A store decodes a message of shards without copying their bytes, which only its messages need.
+# Shards, commands and their results are decoded without copying their bytes, which only these messages need.
 version: v2
 plugins:
   - local: ../.tools/protoc-gen-go-vtproto

@@ -7,4 +7,7 @@ plugins:
     out: .
     opt:
       - paths=source_relative
-      - features=marshal+unmarshal+size+clone
+      - features=marshal+unmarshal+size+clone+pool
+      - pool=github.com/tidewater-imaging/varve/proto/consensuspb.Batch
+      - pool=github.com/tidewater-imaging/varve/proto/consensuspb.Message
+      - pool=github.com/tidewater-imaging/varve/proto/consensuspb.Sums

@@ -31,7 +31,7 @@ func without(name, test, file, find, with string) clause {
 }
 
 func clauses() []clause {
-	return slices.Concat(notaryClauses(), moveClauses(), sumClauses(), eraClauses(), lapseClauses(), storeClauses())
+	return slices.Concat(notaryClauses(), moveClauses(), sumClauses(), readClauses(), eraClauses(), lapseClauses(), storeClauses())
 }
 
 func (c clause) folder() string { return "./" + cmp.Or(c.testFolder, filepath.Dir(c.edits[0].file)) }
@@ -44,7 +44,7 @@ func notaryClauses() []clause {
 		without("win-without-a-note", "TestWithoutItsNotariesABareMajorityElectsNobody",
 			"backing.go", "r.withholdsUpTo(1, r.promiseOf(ReplicaID(m.GetFrom()), start))", "§ && false"),
 		without("read-without-a-note", "TestWithoutItsNotariesABareMajorityDecidesNothing",
-			"backing.go", "!r.notarised() || len(r.seen.Voters) == 1", "true"),
+			"backing.go", "\tr.releaseBacked()\n", "§\tr.reads.confirm(most.read, r.seen.Index)\n"),
 		without("count-an-overtaken-promise", "TestNotariesRefuseWhatRestsOnAStartThatHasPassedOverTheLeader",
 			"backing.go", "p.start < r.host.starts.of(p.from.Peer()) || ", ""),
 		without("note-for-an-overtaken-start", "TestNotariesRefuseWhatRestsOnAStartThatHasPassedOverTheLeader",
@@ -91,6 +91,17 @@ func sumClauses() []clause {
 		without("never-ask-for-a-lost-sum", waits, file, "l.ticks%askTicks != 0", "true"),
 		without("take-any-sum", "TestAResultNeedsOneVoterThatAgrees", file, "own.sum == o.sum", "true"),
 		without("take-a-copys-sum", "TestACopyOfRowsThatAreInDoubtConfirmsNothing", file, "|| dependent", "§ && false"),
+	}
+}
+
+// readClauses are those of a fresh read.
+func readClauses() []clause {
+	const echoes = "TestAnEchoConfirmsOnlyTheReadsThatCameBeforeItsRoundAndInItsTerm"
+	return []clause{
+		without("join-a-round-that-is-out", echoes, "fresh.go", "\t\tr.backing.round++\n", "§\t\tdefer func() { rs.asked[len(rs.asked)-1].round = rs.asked[0].round }()\n"),
+		without("take-an-echo-of-any-term", echoes, "fresh.go", "r.leads() && m.Term == r.term", "r.leads()"),
+		inFile("answer-before-the-echoes", "TestAnAnswerThatIsCheckedStillWaitsForTheProofThatItsLeaderLeads",
+			"metadata/host/second_query.go", " || !q.confirmed", ""),
 	}
 }
 

@@ -245,6 +245,8 @@ type Message struct {
 	Full bool `protobuf:"varint,435,opt,name=full,proto3" json:"full,omitempty"`
 	// On an append: it only tells of the commit index, and wants no answer unless it is rejected.
 	Announcement bool `protobuf:"varint,16,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	// On a heartbeat: it only asks whether its sender still leads, for this round of fresh reads. On the response: it does.
+	Round uint64 `protobuf:"varint,18,opt,name=round,proto3" json:"round,omitempty"`
 	// Like a nudge, these three are not for Raft.
 	Sums   *Sums   `protobuf:"bytes,17,opt,name=sums,proto3" json:"sums,omitempty"`
 	Probe  *Probe  `protobuf:"bytes,30,opt,name=probe,proto3" json:"probe,omitempty"`
@@ -409,6 +411,13 @@ func (x *Message) GetAnnouncement() bool {
 		return x.Announcement
 	}
 	return false
+}
+
+func (x *Message) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 func (x *Message) GetSums() *Sums {
@@ -1789,7 +1798,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x06R\x06number\"H\n" +
 	"\x06Starts\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x12,\n" +
-	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\x99\x05\n" +
+	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xaf\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1810,7 +1819,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\rtrouble_ticks\x18\x0f \x01(\x04R\ftroubleTicks\x12\x1c\n" +
 	"\tlag_ticks\x18\x93\x02 \x01(\x04R\blagTicks\x12\x13\n" +
 	"\x04full\x18\xb3\x03 \x01(\bR\x04full\x12\"\n" +
-	"\fannouncement\x18\x10 \x01(\bR\fannouncement\x12)\n" +
+	"\fannouncement\x18\x10 \x01(\bR\fannouncement\x12\x14\n" +
+	"\x05round\x18\x12 \x01(\x04R\x05round\x12)\n" +
 	"\x04sums\x18\x11 \x01(\v2\x15.varve.consensus.SumsR\x04sums\x12,\n" +
 	"\x05probe\x18\x1e \x01(\v2\x16.varve.consensus.ProbeR\x05probe\x12/\n" +
 	"\x06answer\x18\x1f \x01(\v2\x17.varve.consensus.AnswerR\x06answer\x12.\n" +

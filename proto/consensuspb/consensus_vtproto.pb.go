@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 )
 
 const (
@@ -24,7 +25,7 @@ func (m *Batch) CloneVT() *Batch {
 	if m == nil {
 		return (*Batch)(nil)
 	}
-	r := new(Batch)
+	r := BatchFromVTPool()
 	r.Format = m.Format
 	r.Ping = m.Ping
 	r.Start = m.Start
@@ -94,7 +95,7 @@ func (m *Message) CloneVT() *Message {
 	if m == nil {
 		return (*Message)(nil)
 	}
-	r := new(Message)
+	r := MessageFromVTPool()
 	r.Group = m.Group
 	r.From = m.From
 	r.To = m.To
@@ -111,6 +112,7 @@ func (m *Message) CloneVT() *Message {
 	r.LagTicks = m.LagTicks
 	r.Full = m.Full
 	r.Announcement = m.Announcement
+	r.Round = m.Round
 	r.Sums = m.Sums.CloneVT()
 	r.Probe = m.Probe.CloneVT()
 	r.Answer = m.Answer.CloneVT()
@@ -148,7 +150,7 @@ func (m *Sums) CloneVT() *Sums {
 	if m == nil {
 		return (*Sums)(nil)
 	}
-	r := new(Sums)
+	r := SumsFromVTPool()
 	r.First = m.First
 	r.Last = m.Last
 	r.Origin = m.Origin
@@ -871,6 +873,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Sums != nil {
 		size, err := m.Sums.MarshalToSizedBufferVT(dAtA[:i])
@@ -2208,6 +2217,88 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_Batch = sync.Pool{
+	New: func() interface{} {
+		return &Batch{}
+	},
+}
+
+func (m *Batch) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Messages {
+			mm.ResetVT()
+		}
+		f0 := m.Messages[:0]
+		m.Reset()
+		m.Messages = f0
+	}
+}
+func (m *Batch) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Batch.Put(m)
+	}
+}
+func BatchFromVTPool() *Batch {
+	return vtprotoPool_Batch.Get().(*Batch)
+}
+
+var vtprotoPool_Message = sync.Pool{
+	New: func() interface{} {
+		return &Message{}
+	},
+}
+
+func (m *Message) ResetVT() {
+	if m != nil {
+		f0 := m.Context[:0]
+		for _, mm := range m.Entries {
+			mm.Reset()
+		}
+		f1 := m.Entries[:0]
+		m.Sums.ReturnToVTPool()
+		for _, mm := range m.Starts {
+			mm.Reset()
+		}
+		f2 := m.Starts[:0]
+		m.Reset()
+		m.Context = f0
+		m.Entries = f1
+		m.Starts = f2
+	}
+}
+func (m *Message) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Message.Put(m)
+	}
+}
+func MessageFromVTPool() *Message {
+	return vtprotoPool_Message.Get().(*Message)
+}
+
+var vtprotoPool_Sums = sync.Pool{
+	New: func() interface{} {
+		return &Sums{}
+	},
+}
+
+func (m *Sums) ResetVT() {
+	if m != nil {
+		f0 := m.Triples[:0]
+		m.Reset()
+		m.Triples = f0
+	}
+}
+func (m *Sums) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_Sums.Put(m)
+	}
+}
+func SumsFromVTPool() *Sums {
+	return vtprotoPool_Sums.Get().(*Sums)
+}
 func (m *Batch) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2335,6 +2426,9 @@ func (m *Message) SizeVT() (n int) {
 	if m.Sums != nil {
 		l = m.Sums.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Round != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Round))
 	}
 	if m.Probe != nil {
 		l = m.Probe.SizeVT()
@@ -2899,7 +2993,14 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Messages = append(m.Messages, &Message{})
+			if len(m.Messages) == cap(m.Messages) {
+				m.Messages = append(m.Messages, &Message{})
+			} else {
+				m.Messages = m.Messages[:len(m.Messages)+1]
+				if m.Messages[len(m.Messages)-1] == nil {
+					m.Messages[len(m.Messages)-1] = &Message{}
+				}
+			}
 			if err := m.Messages[len(m.Messages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3425,7 +3526,14 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Entries = append(m.Entries, &Entry{})
+			if len(m.Entries) == cap(m.Entries) {
+				m.Entries = append(m.Entries, &Entry{})
+			} else {
+				m.Entries = m.Entries[:len(m.Entries)+1]
+				if m.Entries[len(m.Entries)-1] == nil {
+					m.Entries[len(m.Entries)-1] = &Entry{}
+				}
+			}
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3539,12 +3647,31 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Sums == nil {
-				m.Sums = &Sums{}
+				m.Sums = SumsFromVTPool()
 			}
 			if err := m.Sums.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probe", wireType)
@@ -3646,7 +3773,14 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Starts = append(m.Starts, &Start{})
+			if len(m.Starts) == cap(m.Starts) {
+				m.Starts = append(m.Starts, &Start{})
+			} else {
+				m.Starts = m.Starts[:len(m.Starts)+1]
+				if m.Starts[len(m.Starts)-1] == nil {
+					m.Starts[len(m.Starts)-1] = &Start{}
+				}
+			}
 			if err := m.Starts[len(m.Starts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3816,7 +3950,7 @@ func (m *Sums) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Triples) == 0 {
+				if elementCount != 0 && len(m.Triples) == 0 && cap(m.Triples) < elementCount {
 					m.Triples = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {

@@ -107,6 +107,7 @@ func (h *Host) applyLoop() {
 
 // outcome is what one batch did.
 type outcome struct {
+	replica   *replica
 	entries   []*raftpb.Entry
 	results   []any                // one for each entry
 	changes   []*raftpb.ConfChange // those that took effect
@@ -115,6 +116,15 @@ type outcome struct {
 	responses []*raftpb.Message
 	// rest has the entries that the batch had no room for, or is nil.
 	rest *outcome
+
+	roomForRows    consensuspb.Applied
+	roomForResults [2]any
+}
+
+// run lets go of all but the rows, which live on as the replica's.
+func (o *outcome) run() {
+	o.replica.do(func() { o.replica.finishBatch(o) })
+	o.entries, o.results, o.responses, o.roomForResults = nil, nil, nil, [2]any{}
 }
 
 // endAfter leaves all but the first n entries to another batch, and Raft's responses with them.
@@ -141,22 +151,22 @@ func (r *replica) apply(work []*raftpb.Message) {
 
 // run applies entries in as many batches as their writes need.
 func (r *replica) run(o *outcome) {
-	for ; o != nil; o = o.rest {
-		if r.runBatch(o); o.rest != nil {
+	for o != nil {
+		if o = r.runBatch(o); o != nil {
 			signal(r.host.inbox.wake)
 		}
 	}
 }
 
-// runBatch applies one batch, and tells the loop.
-func (r *replica) runBatch(o *outcome) {
+// runBatch applies one batch, tells the loop, and returns what is left.
+func (r *replica) runBatch(o *outcome) (rest *outcome) {
 	if r.machine == nil || r.stopped() != nil {
-		return
+		return nil
 	}
 	if err := recovered(func() error { return r.applyBatch(o) }); err != nil {
 		r.machine = nil
 		r.host.inbox.post(func() { r.stop(r.refusal(err)) })
-		return
+		return nil
 	}
 	if r.rows = o.rows; o.entries[len(o.entries)-1].GetType() == entryCheckpoint {
 		r.checkpoint(o.rows)
@@ -164,18 +174,21 @@ func (r *replica) runBatch(o *outcome) {
 	r.applied.Store(o.rows.Index)
 	r.reachMarks(o.rows.Index)
 	r.entries.Release(o.rows.Index)
-	r.host.inbox.add(func() { r.do(func() { r.finishBatch(o) }) })
+	rest, o.rest, o.replica = o.rest, nil, r
+	r.host.inbox.add(o)
+	return rest
 }
 
 func (r *replica) applyBatch(o *outcome) error {
 	batch := r.host.db.Batch(r.group)
 	defer batch.Close()
 	last := o.entries[len(o.entries)-1]
-	o.rows = &consensuspb.Applied{
+	o.rows = &o.roomForRows
+	*o.rows = consensuspb.Applied{
 		Replica: uint64(r.id), Index: last.GetIndex(), Term: last.GetTerm(), Voters: r.rows.Voters, Learners: r.rows.Learners,
 	}
 	o.rows.Departed, o.rows.Notaries = r.rows.Departed, r.rows.Notaries
-	o.results = make([]any, len(o.entries))
+	o.results = append(o.roomForResults[:0], make([]any, len(o.entries))...)
 	for i, e := range o.entries {
 		if err := batch.Err(); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -13,7 +12,7 @@ import (
 )
 
 // What a bare majority has decided is lost if one of them comes back old while the rest are silent. So in a group that
-// has notaries, Raft hears a vote, an acknowledgement or the echo of a read only once it is backed:
+// has notaries, a vote, an acknowledgement or the echo of a read counts only once it is backed:
 //
 //   - every voter has given the same, so that it stands whoever forgets it; or
 //   - a majority has, and the notaries have noted that, and know of no later start of any voter.
@@ -63,10 +62,7 @@ type pledges struct {
 	errand  *errand
 	noting  extent // of the last errand
 
-	// echo is what heartbeats carry for the round of reads with that number. heldRead is Raft's word on it.
-	echo     []byte
-	round    uint64
-	heldRead *raft.ReadState
+	round uint64 // the last of fresh reads that has begun
 }
 
 // forgetPledges is for a new role or term. A leader's entries follow the one at `last`.
@@ -80,12 +76,8 @@ func (r *replica) forgetPledges(last uint64) {
 
 // withholds takes a response, and reports whether Raft must not hear it yet.
 func (r *replica) withholds(m *raftpb.Message, start uint64) bool {
-	b, kind := &r.backing, m.GetType()
-	switch {
+	switch kind := m.GetType(); {
 	case m.GetTerm() != r.term || m.GetReject():
-		return false
-	case kind == raftpb.MsgHeartbeatResp && r.leads() && len(b.echo) > 0 && bytes.Equal(m.GetContext(), b.echo):
-		r.promiseOf(ReplicaID(m.GetFrom()), start).read = b.round
 		return false
 	case kind == raftpb.MsgAppResp && r.leads():
 		return r.withholdsUpTo(m.GetIndex(), r.promiseOf(ReplicaID(m.GetFrom()), start))
@@ -122,29 +114,6 @@ func (r *replica) voidPromise(id ReplicaID) {
 	r.backing.promises = slices.DeleteFunc(r.backing.promises, func(p promise) bool { return p.from == id })
 }
 
-// echoFor returns the context of a heartbeat. Raft stops asking for an echo once a majority has given it.
-func (r *replica) echoFor(context []byte) []byte {
-	b := &r.backing
-	if len(context) == 0 && b.heldRead != nil {
-		return b.echo
-	}
-	if len(context) > 0 && !bytes.Equal(context, b.echo) {
-		b.echo, b.heldRead = context, nil
-		b.round++
-	}
-	return context
-}
-
-// holdRead takes Raft's word on a round of reads. It needs backing too: a voter's paused process may echo for a leader
-// that the voter's next start has passed over.
-func (r *replica) holdRead(state raft.ReadState) {
-	if !r.notarised() || len(r.seen.Voters) == 1 {
-		r.reads.confirm(state, r.seen.Index)
-	} else if r.reads.isAsked(state) {
-		r.backing.heldRead = &state
-	}
-}
-
 // back lets Raft hear what has become backed, and turns to the notaries for what has not.
 func (r *replica) back() {
 	b := &r.backing
@@ -155,8 +124,9 @@ func (r *replica) back() {
 		return p.from != r.id && (p.start < r.host.starts.of(p.from.Peer()) || len(b.promises) > maxAsked)
 	})
 	all, most := r.countPromises(nil)
+	// Reads need backing too: a voter's paused process may echo for a leader that the voter's next start has passed over.
 	if !r.notarised() {
-		all = extent{r.last, b.round}
+		all = extent{r.last, most.read}
 	}
 	if !b.backed.covers(all) {
 		r.progress(all)
@@ -165,7 +135,7 @@ func (r *replica) back() {
 		r.backWithoutTheGone(most)
 	}
 	r.releaseBacked()
-	if b.heldRead == nil {
+	if len(r.reads.asked) == 0 {
 		most.read = 0
 	}
 	if b.errand != nil && (b.backed.covers(b.noting) || b.backed.covers(most)) {
@@ -235,10 +205,7 @@ func (r *replica) releaseBacked() {
 		p.stepped = index
 		r.stepResponse(r.responseFrom(p.from, index))
 	}
-	if b.heldRead != nil && b.backed.read >= b.round {
-		r.reads.confirm(*b.heldRead, r.seen.Index)
-		b.heldRead = nil
-	}
+	r.reads.confirm(b.backed.read, r.seen.Index)
 }
 
 // missing returns the voters that have given less.
@@ -316,9 +283,7 @@ func (b *backing) giveUp(peer transport.Peer) {
 func (r *replica) tickBacking() {
 	b := &r.backing
 	r.tickOutage()
-	if b.heldRead != nil && !r.reads.isAsked(*b.heldRead) {
-		b.heldRead = nil
-	}
+	r.askForEchoes()
 	switch {
 	case b.errand != nil:
 		b.errand.send()

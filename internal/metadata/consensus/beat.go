@@ -17,7 +17,7 @@ import (
 type beat struct {
 	shortest time.Duration
 	timer    *time.Timer
-	waiting  []func()
+	waiting  []task
 	due      bool
 	last     time.Time
 	lastSize int
@@ -31,7 +31,7 @@ func (b *beat) length() time.Duration {
 
 // postOnBeat is post for a request. One that comes after a quiet beat waits for nothing, and nor does one that
 // is alone, as the last was.
-func (in *inbox) postOnBeat(work func(), alone bool) bool {
+func (in *inbox) postOnBeat(work task, alone bool) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.closed {
@@ -61,7 +61,7 @@ func (in *inbox) strike() {
 }
 
 // takeInto moves the requests to the head of a turn's work.
-func (b *beat) takeInto(work []func()) []func() {
+func (b *beat) takeInto(work []task) []task {
 	if b.due = false; len(b.waiting) > 0 {
 		b.last, b.lastSize = time.Now(), len(b.waiting)
 		work = slices.Insert(work, 0, b.waiting...)
@@ -84,7 +84,7 @@ func (f *follower) announces(m *consensuspb.Message) bool {
 
 // hearAnnouncement steps one by itself, so that the answer to leave out is known. To Raft that is a lost message.
 func (r *replica) hearAnnouncement(m *consensuspb.Message) {
-	r.drain()
+	r.drainIfStepped()
 	r.step(r.host.loop.raftMessage(m))
 	r.announced = true
 	r.drain()
@@ -108,18 +108,22 @@ func (box *outbox) confirmsOnly() bool {
 
 // speak ends a turn. What the callers of Fresh send to peers leaves in one write with Raft's messages, and before the news of any later commit.
 func (l *loop) speak() {
-	if len(l.fresh)+len(l.unsent) == 0 {
+	if len(l.begun)+len(l.fresh)+len(l.unsent) == 0 {
 		l.flush()
 		return
 	}
 	l.host.config.Net.Together(func() {
+		for _, rd := range l.begun {
+			if rd.begin != nil {
+				rd.begin(rd.replica.commit)
+			}
+		}
 		for _, rd := range l.fresh {
 			rd.finish(nil)
 		}
 		l.flush()
 	})
-	clear(l.fresh)
-	l.fresh = l.fresh[:0]
+	l.begun, l.fresh = slices.Delete(l.begun, 0, len(l.begun)), slices.Delete(l.fresh, 0, len(l.fresh))
 }
 
 // answerAll gives a turn's results, so that those for one gateway leave in one message.

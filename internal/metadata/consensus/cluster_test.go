@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -261,7 +263,14 @@ func (c *cluster) leader(group uint64, not ...int) (leader int) {
 	return leader
 }
 
+// fresh has heartbeats go ahead of its read, so that a cluster whose clocks stand still hears some.
 func (c *cluster) fresh(n int, group uint64) error {
+	h := c.host(n)
+	h.inbox.post(func() {
+		if r := h.replica(group); r != nil && r.leads() && h.config.Tick == time.Hour {
+			r.do(func() { r.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) })
+		}
+	})
 	done := make(chan error, 1)
 	c.host(n).Fresh(group, func(err error) { done <- err })
 	return <-done

@@ -76,9 +76,6 @@ func (h *Host) Differs(group, index uint64) {
 // noteSums takes those of a batch that has been applied, and sends them to the leader.
 func (r *replica) noteSums(o *outcome) {
 	c, now := &r.checks, r.host.loop.ticks
-	for kept := uint64(keptSums / r.host.config.Tick); len(c.own) > 0 && now-c.own[0].tick > kept; {
-		c.own = c.own[1:]
-	}
 	before := len(c.own)
 	for i, result := range o.results {
 		if checked, ok := result.(Checked); ok {
@@ -92,9 +89,8 @@ func (r *replica) noteSums(o *outcome) {
 }
 
 func (r *replica) sendSums(to ReplicaID, first, last uint64, own []ownSum) {
-	sums := &consensuspb.Sums{
-		First: first, Last: last, Origin: r.origin(), InDoubt: r.digests.disputed.Load(), Triples: make([]uint64, 0, 3*len(own)),
-	}
+	sums := consensuspb.SumsFromVTPool()
+	sums.First, sums.Last, sums.Origin, sums.InDoubt = first, last, r.origin(), r.digests.disputed.Load()
 	for _, s := range own {
 		sums.Triples = append(sums.Triples, s.index, s.sum, s.stateSum)
 	}
@@ -197,6 +193,9 @@ func (r *replica) allOthers(test func(ReplicaID) bool) bool {
 // tickChecks ends the waits that nobody will end, and asks for the sums that are late. They may have been lost, or sent to a new leader.
 func (r *replica) tickChecks(now time.Time) {
 	c, l := &r.checks, &r.host.loop
+	for kept := uint64(keptSums / r.host.config.Tick); len(c.own) > 0 && l.ticks-c.own[0].tick > kept; {
+		c.own = c.own[1:]
+	}
 	c.held = slices.DeleteFunc(c.held, func(p *proposal) bool { return r.endUnconfirmed(p, now) })
 	if len(c.held) == 0 || l.ticks-c.held[0].heldAt < askTicks || l.ticks%askTicks != 0 {
 		return

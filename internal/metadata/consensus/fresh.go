@@ -1,33 +1,40 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
+
+// A fresh read follows Raft's rule of ReadIndex: the leader notes its commit index, and then has the voters echo that its term is
+// still theirs. The echoes are counted in backing.go, which asks more of them than Raft would. So they do not pass through Raft.
 
 // read is one call of Fresh.
 type read struct {
 	replica  *replica
+	begin    func(committed uint64) // or nil
 	done     func(error)
 	deadline time.Time
-	index    uint64 // that must be applied, once it is confirmed
+	// Once it is asked: the round that must be backed, and the entry that must be applied.
+	round, index uint64
 }
 
-// reads are a replica's fresh reads, oldest first. One round of ReadIndex is out at a time. A read that
-// comes meanwhile waits for the next, since the majority may have answered before it was asked.
+// reads are a replica's fresh reads, oldest first. None joins a round that is out, since the voters may have answered before it came.
 type reads struct {
-	round                     uint64
 	waiting, asked, confirmed []*read
 }
 
 // Fresh calls done, with nil once this replica has proved that it leads and has applied all that was committed
 // before the call. A View taken after that is linearizable. done is called as it is by Propose.
-func (h *Host) Fresh(group uint64, done func(err error)) {
+func (h *Host) Fresh(group uint64, done func(err error)) { h.FreshAt(group, nil, done) }
+
+// FreshAt is Fresh for a caller that reads while the voters are being asked. If done gets nil, begin has been called before, and the rows
+// at that entry are linearizable. What begin sends reaches each peer before the news of any later commit. It must not block.
+func (h *Host) FreshAt(group uint64, begin func(committed uint64), done func(err error)) {
 	r, err := h.running(group)
 	if err == nil {
 		err = r.admit(0)
@@ -36,18 +43,19 @@ func (h *Host) Fresh(group uint64, done func(err error)) {
 		done(err)
 		return
 	}
-	rd := &read{replica: r, done: done, deadline: time.Now().Add(answerWait + slowWait)}
-	if !h.inbox.postOnBeat(rd.arrive, h.inFlight.requests.Load() == 1) {
+	rd := &read{replica: r, begin: begin, done: done, deadline: time.Now().Add(answerWait + slowWait)}
+	if !h.inbox.postOnBeat(rd, h.inFlight.requests.Load() == 1) {
 		rd.finish(h.stopped())
 	}
 }
 
 func (rd *read) finish(err error) {
 	rd.replica.release(0)
+	rd.begin = nil
 	rd.done(err)
 }
 
-func (rd *read) arrive() {
+func (rd *read) run() {
 	r := rd.replica
 	if err := r.stopped(); err != nil {
 		rd.finish(err)
@@ -57,36 +65,81 @@ func (rd *read) arrive() {
 	r.do(r.rouse)
 }
 
-func (r *replica) askReadIndex() {
-	rs := &r.reads
+// beginRound asks for the reads that wait. Until an entry of its own term is applied, a leader does not know how far the log is committed.
+func (r *replica) beginRound() {
+	rs, l := &r.reads, &r.host.loop
 	switch {
 	case len(rs.waiting) == 0:
 	case !r.leads():
 		rs.failUnconfirmed(r.notLeader())
-	// Until an entry of its own term is applied, a leader does not know how far the log is committed.
-	// Raft waits for that by itself, except in a group of one voter.
-	case len(rs.asked) == 0 && r.seen.Term == r.term:
-		rs.asked, rs.waiting = rs.waiting, rs.asked
-		rs.round++
-		r.quietTicks = 0
-		r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, rs.round))
+	case r.seen.Term == r.term:
+		r.backing.round++
+		for _, rd := range rs.waiting {
+			rd.round, rd.index = r.backing.round, r.commit
+		}
+		rs.asked, l.begun = append(rs.asked, rs.waiting...), append(l.begun, rs.waiting...)
+		rs.waiting, r.quietTicks = slices.Delete(rs.waiting, 0, len(rs.waiting)), 0
+		r.askForEchoes()
 	}
 }
 
-// isAsked reports whether any read still waits for that round.
-func (rs *reads) isAsked(state raft.ReadState) bool {
-	return len(rs.asked) > 0 && binary.LittleEndian.Uint64(state.RequestCtx) == rs.round
+// askForEchoes is called again at each tick, in case a message was lost.
+func (r *replica) askForEchoes() {
+	for _, id := range r.seen.Voters {
+		if len(r.reads.asked) > 0 && r.promised(ReplicaID(id)).read < r.backing.round {
+			r.sendRound(ReplicaID(id), raftpb.MsgHeartbeat, r.backing.round)
+		}
+	}
 }
 
-func (rs *reads) confirm(state raft.ReadState, applied uint64) {
-	if !rs.isAsked(state) {
-		return
+func (r *replica) sendRound(to ReplicaID, kind raftpb.MessageType, round uint64) {
+	if !r.overtaken() {
+		m := r.newMessage(to)
+		m.Type, m.Term, m.Round = int32(kind), r.term, round
+		r.host.loop.enqueue(m, nil)
 	}
-	for _, rd := range rs.asked {
-		rd.index = state.Index
+}
+
+func (r *replica) hearRound(m *consensuspb.Message, start uint64) {
+	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgHeartbeat && m.Term != 0 {
+		r.echo(m)
+	} else if kind == raftpb.MsgHeartbeatResp {
+		r.hearEcho(m, start)
 	}
-	rs.confirmed, rs.asked = append(rs.confirmed, rs.asked...), slices.Delete(rs.asked, 0, len(rs.asked))
-	rs.release(applied)
+}
+
+// echo answers a leader's round. Raft hears of it only if that leader or its term is news, or is out of date.
+func (r *replica) echo(m *consensuspb.Message) {
+	if r.drainIfStepped(); m.Term != r.term || ReplicaID(m.From) != r.leader {
+		r.step(r.host.loop.raftMessage(&consensuspb.Message{Type: m.Type, From: m.From, To: m.To, Term: m.Term}))
+		r.drain()
+	}
+	if m.Term == r.term && ReplicaID(m.From) == r.leader {
+		r.wake()
+		r.silentTicks = 0
+		r.sendRound(r.leader, raftpb.MsgHeartbeatResp, m.Round)
+	}
+}
+
+func (r *replica) hearEcho(m *consensuspb.Message, start uint64) {
+	if r.leads() && m.Term == r.term && m.Round <= r.backing.round {
+		p := r.promiseOf(ReplicaID(m.From), start)
+		p.read = max(p.read, m.Round)
+		r.host.loop.mark(r)
+	}
+}
+
+// confirm takes the word that a round is backed, which serves for all before it.
+func (rs *reads) confirm(round, applied uint64) {
+	n := 0
+	for n < len(rs.asked) && rs.asked[n].round <= round {
+		n++
+	}
+	if n > 0 {
+		rs.confirmed = append(rs.confirmed, rs.asked[:n]...)
+		rs.asked = slices.Delete(rs.asked, 0, n)
+		rs.release(applied)
+	}
 }
 
 func (rs *reads) release(applied uint64) {

@@ -30,9 +30,10 @@ const (
 
 type idleness struct {
 	idle        bool
-	quietTicks  int // on a leader: for how long there has been nothing to do
-	silentTicks int // on the others: for how long no leader has been heard
-	eagerTicks  int // for how much longer to campaign without waiting for a time-out
+	ticked      bool // it is in loop.awake
+	quietTicks  int  // on a leader: for how long there has been nothing to do
+	silentTicks int  // on the others: for how long no leader has been heard
+	eagerTicks  int  // for how much longer to campaign without waiting for a time-out
 	turn        succession
 	tickCommit  uint64 // the commit index a tick ago, which a follower must hold to count as caught up
 }
@@ -137,7 +138,9 @@ func (r *replica) wake() {
 	if r.idle {
 		r.idle, r.quietTicks, r.silentTicks = false, 0, 0
 	}
-	r.host.loop.awake[r] = struct{}{}
+	if !r.ticked {
+		r.ticked, r.host.loop.awake[r] = true, struct{}{}
+	}
 }
 
 // rouse wakes the replica for a reason that its leader does not know of.
@@ -158,7 +161,7 @@ func (r *replica) nudge() {
 }
 
 func (r *replica) sleep() {
-	r.idle = true
+	r.idle, r.ticked = true, false
 	delete(r.host.loop.awake, r)
 }
 

@@ -4,15 +4,20 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
+
+// task is work for the loop. What is frequent is a task itself, and so needs no closure.
+type task interface{ run() }
+
+type taskFunc func()
+
+func (f taskFunc) run() { f() }
 
 // inbox is the work that other goroutines have for the loop. Each kind of work is bounded where it is made.
 type inbox struct {
 	mu       sync.Mutex
-	work     []func()
+	work     []task
 	beat     beat
 	suspects map[uint32]struct{}
 	closed   bool
@@ -22,11 +27,11 @@ type inbox struct {
 // post reports false if the loop has ended, and will never run the work.
 func (in *inbox) post(work func()) bool {
 	defer signal(in.wake)
-	return in.add(work)
+	return in.add(taskFunc(work))
 }
 
 // add is post for a caller that has more to add, and then wakes the loop itself.
-func (in *inbox) add(work func()) bool {
+func (in *inbox) add(work task) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.closed {
@@ -35,7 +40,7 @@ func (in *inbox) add(work func()) bool {
 	return !in.closed
 }
 
-func (in *inbox) take(spare []func(), last bool) (work []func(), suspects map[uint32]struct{}) {
+func (in *inbox) take(spare []task, last bool) (work []task, suspects map[uint32]struct{}) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	work, suspects = in.work, in.suspects
@@ -65,12 +70,13 @@ type loop struct {
 	// These are answered at the end of the turn.
 	answers []*proposal
 	fresh   []*read
+	// begun are the reads whose rounds leave at the end of the turn.
+	begun []*read
 	// unsavedCommits are the replicas whose commit index the log may not have been given.
 	unsavedCommits []*replica
 
 	outgoing outgoing
-	heard    slab[raftpb.Message]
-	locals   slab[local]
+	incoming incoming
 
 	appends, noRoom wait
 	catchUp         catchUp
@@ -88,7 +94,7 @@ func (l *loop) run() {
 	h := l.host
 	ticker := time.NewTicker(h.config.Tick)
 	defer ticker.Stop()
-	var spare []func()
+	var spare []task
 	for h.ctx.Err() == nil {
 		tick := false
 		select {
@@ -99,8 +105,8 @@ func (l *loop) run() {
 		}
 		work, suspects := h.inbox.take(spare, false)
 		l.catchUp, l.now = catchUp{}, time.Now()
-		for _, do := range work {
-			do()
+		for _, t := range work {
+			t.run()
 		}
 		clear(work)
 		spare = work
@@ -134,10 +140,10 @@ func (l *loop) mark(r *replica) {
 
 func (l *loop) advance() {
 	for _, r := range l.marked {
-		r.marked = false
 		if r.stopped() == nil {
 			r.guard(r.advance)
 		}
+		r.marked = false
 	}
 	clear(l.marked)
 	l.marked, l.takenBytes = l.marked[:0], 0
@@ -154,7 +160,7 @@ func (l *loop) tick() {
 	l.tickPeers()
 	l.late.tick(l.ticks)
 	l.saveCommits()
-	l.heard, l.locals = nil, nil // They keep entries alive.
+	l.incoming = incoming{} // It keeps entries alive.
 }
 
 // end answers everything that is still waiting.
@@ -165,8 +171,8 @@ func (l *loop) end() {
 	for _, r := range h.allReplicas() {
 		r.stop(h.stopped())
 	}
-	for _, do := range work {
-		do()
+	for _, t := range work {
+		t.run()
 	}
 	l.syncing = false
 	l.speak()

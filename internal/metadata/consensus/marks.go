@@ -18,13 +18,16 @@ import (
 // maxMarks is as many requests as a leader has in flight for a group.
 const maxMarks = maxRequestsInFlight / 2
 
+// expiryGrain is how late a time-out may come.
+const expiryGrain = 10 * time.Millisecond
+
 // Mark waits for a replica to apply an entry. End it with Wait, once.
 type Mark struct {
 	replica *replica
 	index   uint64
 	// These two are for ViewAt.
-	viewed func(*tables.Reader, error)
-	expiry *time.Timer
+	viewed   func(*tables.Reader, error)
+	deadline time.Time
 
 	reached chan struct{}
 	err     error
@@ -34,6 +37,9 @@ type Mark struct {
 type marks struct {
 	mu      sync.Mutex
 	waiting []*Mark
+	// expiresAt is when the marks are next looked over, or zero. One timer serves them all, and is left to run out.
+	expiresAt time.Time
+	expiry    *time.Timer
 }
 
 // Mark never blocks.
@@ -67,10 +73,38 @@ func (h *Host) set(m *Mark, group uint64, timeout time.Duration) (waits bool, er
 	case len(r.marks.waiting) >= maxMarks:
 		return false, errs.New(errs.Overloaded, "too many requests wait for this replica to apply its log")
 	case timeout > 0:
-		m.expiry = time.AfterFunc(timeout, m.expire)
+		m.deadline = time.Now().Add(timeout)
+		r.marks.expireBy(m.deadline)
 	}
 	r.marks.waiting = slices.Insert(r.marks.waiting, r.marks.from(m.index), m)
 	return true, nil
+}
+
+// expireBy needs the lock.
+func (ms *marks) expireBy(deadline time.Time) {
+	if ms.expiresAt.IsZero() || deadline.Before(ms.expiresAt) {
+		if ms.expiresAt = deadline; ms.expiry != nil {
+			ms.expiry.Stop()
+		}
+		ms.expiry = time.AfterFunc(max(time.Until(deadline), expiryGrain), ms.expire)
+	}
+}
+
+func (ms *marks) expire() {
+	var overdue []*Mark
+	ms.mu.Lock()
+	ms.expiresAt = time.Time{}
+	for _, m := range ms.waiting {
+		if time.Now().Before(m.deadline) {
+			ms.expireBy(m.deadline)
+		} else if !m.deadline.IsZero() {
+			overdue = append(overdue, m)
+		}
+	}
+	ms.mu.Unlock()
+	for _, m := range overdue {
+		m.expire()
+	}
 }
 
 func (m *Mark) expire() {
@@ -84,9 +118,6 @@ func (m *Mark) end(err error) {
 		m.err = err
 		close(m.reached)
 		return
-	}
-	if m.expiry != nil {
-		m.expiry.Stop()
 	}
 	if err == nil {
 		err = m.replica.barredError()

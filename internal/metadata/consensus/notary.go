@@ -65,8 +65,9 @@ func (n noted) with(note *consensuspb.Note) noted {
 	return n
 }
 
-func (n noted) toWire(group uint64) *consensuspb.Note {
-	return &consensuspb.Note{Group: group, Term: n.term, LastTerm: n.last.term, LastIndex: n.last.index}
+func (n noted) into(note *consensuspb.Note, group uint64) *consensuspb.Note {
+	note.Group, note.Term, note.LastTerm, note.LastIndex = group, n.term, n.last.term, n.last.index
+	return note
 }
 
 // heldAnswer waits for the disk to have so many changes.
@@ -185,7 +186,7 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 			n.noted[note.Group] = next
 			n.changes++
 		}
-		notes.Notes[i] = n.noted[note.Group].toWire(note.Group)
+		notes.Notes[i] = n.noted[note.Group].into(&consensuspb.Note{}, note.Group)
 		notes.Notes[i].Starts = later
 		// Its notes may have been dropped, so nobody may pass over a voter on this word.
 		if n.config.Deleted(note.Group) {
@@ -222,8 +223,9 @@ func (n *notary) save() {
 		n.sweepAt = 2 * len(n.noted)
 	}
 	all, changes, due := &consensuspb.Notes{}, n.changes, n.changes > n.saved
+	room := make([]consensuspb.Note, len(n.noted))
 	for group, note := range n.noted {
-		all.Notes = append(all.Notes, note.toWire(group))
+		all.Notes = append(all.Notes, note.into(&room[len(all.Notes)], group))
 	}
 	for peer, number := range n.starts {
 		all.Starts = append(all.Starts, startToWire(peer, number))

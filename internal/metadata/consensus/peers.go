@@ -100,9 +100,6 @@ func (r *replica) send(m *raftpb.Message) {
 	out.Type, out.Term, out.LogTerm, out.Index, out.Commit = int32(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit()
 	out.Reject, out.RejectHint, out.Context, out.Entries = m.GetReject(), m.GetRejectHint(), m.GetContext(), appendEntries(out.Entries, m.GetEntries())
 	out.Idle = m.GetType() == raftpb.MsgHeartbeat && r.lulling() && m.GetCommit() == r.last || m.GetType() == raftpb.MsgHeartbeatResp && r.idle
-	if m.GetType() == raftpb.MsgHeartbeat {
-		out.Context = r.echoFor(out.Context)
-	}
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		out.TroubleTicks, out.LagTicks, out.Full = r.recentTrouble(), r.reportedLag(), r.host.DiskFull()
 	}
@@ -192,14 +189,22 @@ func (l *loop) post(p *peer, lane transport.Lane, box *outbox) {
 	box.messages, box.bytes = box.messages[:0], 0
 }
 
+// arrival is a peer's batch on its way to the loop.
+type arrival struct {
+	host  *Host
+	from  transport.Peer
+	batch *consensuspb.Batch
+	bytes int64
+}
+
 // receive runs on the link's goroutine, which spares the loop the decoding.
 func (h *Host) receive(from transport.Peer, request []byte, reply transport.Reply) {
 	if reply != nil {
 		reply(transport.Raw(nil), nil)
 	}
 	defer recycle.Put(request)
-	batch, err := decodeBatch(request)
-	if err != nil || batch.Format != wireFormat {
+	batch := consensuspb.BatchFromVTPool()
+	if err := batch.UnmarshalVT(request); err != nil || batch.Format != wireFormat {
 		h.config.Log.Warn("a peer sent Raft messages that cannot be read", "node", from.Node, "format", batch.Format, "error", err)
 		return
 	}
@@ -207,12 +212,20 @@ func (h *Host) receive(from transport.Peer, request []byte, reply transport.Repl
 	// Small batches are let past a backlog of large ones, since they hold the heartbeats.
 	admitted := h.received.add(bytes, maxReceivedBatches, maxReceivedBytes) ||
 		bytes < 4<<10 && h.received.requests.Load() <= maxReceivedBatches
-	if !admitted || !h.inbox.post(func() { h.received.remove(bytes); h.loop.hear(from, batch) }) {
-		h.received.remove(bytes)
-		h.answerAfterFailure(from, batch)
+	if admitted && h.inbox.add(&arrival{h, from, batch, bytes}) {
+		signal(h.inbox.wake)
+		return
 	}
+	h.received.remove(bytes)
+	h.answerAfterFailure(from, batch)
 }
 
+func (a *arrival) run() {
+	a.host.received.remove(a.bytes)
+	a.host.loop.hear(a.from, a.batch)
+}
+
+// hear has the batch and its messages used again, so nothing may keep them.
 func (l *loop) hear(from transport.Peer, batch *consensuspb.Batch) {
 	if !l.admits(from, batch) || l.holds(from, batch) {
 		return
@@ -228,10 +241,22 @@ func (l *loop) hear(from transport.Peer, batch *consensuspb.Batch) {
 	p.awaitedBy = nil
 	for _, m := range batch.Messages {
 		if r := h.replica(m.Group); r != nil && ReplicaID(m.To) == r.id && r.stopped() == nil && ReplicaID(m.From).Peer() == from && m.From != m.To {
-			r.do(func() { r.hear(m) })
+			r.receive(m)
 		} else if m.Probe != nil && ReplicaID(m.From).Peer() == from {
 			l.answerForAbsent(m)
 		}
+	}
+	batch.ReturnToVTPool()
+}
+
+// receive has the loop look at Raft after a rare message. The usual ones say themselves if it must.
+func (r *replica) receive(m *consensuspb.Message) {
+	kind := raftpb.MessageType(m.Type)
+	usual := m.Sums != nil || m.Round != 0 || kind == raftpb.MsgApp || kind == raftpb.MsgAppResp
+	if !usual || m.Reject || m.Nudge || m.Probe != nil || m.Answer != nil || r.idle || r.inquiry != nil || r.overtaken() {
+		r.do(func() { r.hear(m) })
+	} else {
+		r.guard(func() { r.hear(m) })
 	}
 }
 
@@ -254,6 +279,11 @@ func (r *replica) hear(m *consensuspb.Message) {
 		return
 	}
 	kind, from := raftpb.MessageType(m.Type), ReplicaID(m.From)
+	start := r.host.loop.peer(from.Peer()).start
+	if m.Round != 0 {
+		r.hearRound(m, start)
+		return
+	}
 	if f := r.followers[from]; f != nil {
 		f.heard(m)
 		if kind == raftpb.MsgHeartbeatResp {
@@ -276,7 +306,8 @@ func (r *replica) hear(m *consensuspb.Message) {
 			r.rouse()
 		}
 		r.resetIfForgetful(m)
-		if response := r.host.loop.raftMessage(m); !r.withholds(response, r.host.loop.peer(from.Peer()).start) {
+		r.host.loop.mark(r)
+		if response := r.host.loop.raftMessage(m); !r.withholds(response, start) {
 			r.stepResponse(response)
 		}
 	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
@@ -284,7 +315,7 @@ func (r *replica) hear(m *consensuspb.Message) {
 		if r.quietTicks = 0; kind == raftpb.MsgPreVote && r.keepsTurn(m) {
 			return
 		}
-		if vote := r.host.loop.raftMessage(m); !r.withholds(vote, r.host.loop.peer(from.Peer()).start) {
+		if vote := r.host.loop.raftMessage(m); !r.withholds(vote, start) {
 			r.step(vote)
 		}
 		r.hearCommit(m)

@@ -49,25 +49,38 @@ func (l *loop) saveCommits() {
 	l.unsavedCommits = slices.Delete(l.unsavedCommits, 0, len(l.unsavedCommits))
 }
 
+// write is an append on its way to the log, and then the task of sending its responses.
+type write struct {
+	replica      *replica
+	ballot, lone bool
+	start        uint64
+	responses    []*raftpb.Message
+}
+
 func (r *replica) write(a raftlog.Append, ballot bool, start uint64, responses []*raftpb.Message) {
 	// Nobody could remind a lone voter of what an image of its log lacks, so it commits nothing beyond the noted end.
 	lone := len(a.Entries) > 0 && len(r.seen.Voters) == 1 && r.seen.Voters[0] == uint64(r.id)
 	r.host.loop.appends.begin(r.host.loop.ticks)
 	r.host.loop.syncing = true
-	r.host.log.Queue(a, func(err error) {
-		if err == nil && lone {
-			r.host.noteEnd()
-		}
-		r.host.appended.Add(1)
-		if ballot {
-			r.unsyncedBallots.Add(-1)
-		}
-		// An error means that the host has failed or is closing, which stops the replica.
-		if err == nil && len(responses) > 0 {
-			r.host.inbox.add(func() { r.do(func() { r.deliverFrom(start, responses) }) })
-		}
-	})
+	r.host.log.Queue(a, (&write{r, ballot, lone, start, responses}).end)
 }
+
+func (w *write) end(err error) {
+	h := w.replica.host
+	if err == nil && w.lone {
+		h.noteEnd()
+	}
+	h.appended.Add(1)
+	if w.ballot {
+		w.replica.unsyncedBallots.Add(-1)
+	}
+	// An error means that the host has failed or is closing, which stops the replica.
+	if err == nil && len(w.responses) > 0 {
+		h.inbox.add(w)
+	}
+}
+
+func (w *write) run() { w.replica.do(func() { w.replica.deliverFrom(w.start, w.responses) }) }
 
 // deliverFrom keeps back the promises of a start that has been overtaken since.
 func (r *replica) deliverFrom(start uint64, responses []*raftpb.Message) {

@@ -293,7 +293,7 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 			}), nil)
 		}
 	}
-	p.arrive()
+	p.run()
 }
 
 func (r *replica) answer(to ReplicaID, a *consensuspb.Answer) *consensuspb.Message {

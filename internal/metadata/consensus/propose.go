@@ -110,12 +110,12 @@ func (h *Host) submit(group uint64, p *proposal) {
 		return
 	}
 	p.replica, p.deadline = r, time.Now().Add(answerWait)
-	if !h.inbox.postOnBeat(p.arrive, h.inFlight.requests.Load() == 1) {
+	if !h.inbox.postOnBeat(p, h.inFlight.requests.Load() == 1) {
 		p.finish(nil, h.stopped())
 	}
 }
 
-func (p *proposal) arrive() {
+func (p *proposal) run() {
 	r := p.replica
 	if err := r.stopped(); err != nil {
 		p.finish(nil, err)
@@ -144,6 +144,7 @@ func (r *replica) propose() {
 	for i, p := range due {
 		p.term, p.index, p.deadline = r.term, r.last+1+uint64(i), p.deadline.Add(p.grace)
 	}
+	r.noteStep()
 	if err := r.raft.Step(r.proposalOf(due)); err != nil {
 		r.refuseWaiting(&NotLeader{Leader: ReplicaID(r.raft.BasicStatus().LeadTransferee)})
 		return

@@ -58,6 +58,7 @@ type replica struct {
 	entries raftlog.Reader
 	seen    *consensuspb.Applied // the newest of rows that the loop has heard of
 	marked  bool                 // it is on the loop's list for this turn
+	stepped bool                 // Raft may have something ready
 
 	role         raft.StateType
 	leader       ReplicaID
@@ -158,7 +159,6 @@ func (r *replica) raftConfig(hard *raftpb.HardState) *raft.Config {
 		MaxInflightBytes:          maxWindowBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
-		ReadOnlyOption:            raft.ReadOnlySafe,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
 		Logger:                    raftLogger{log: r.host.config.Log, group: r.group},
@@ -184,11 +184,16 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 
 // do runs a step on the loop, unless the replica has stopped, and has the loop look at the outcome.
 func (r *replica) do(step func()) {
-	if r.stopped() != nil {
-		return
+	if r.stopped() == nil {
+		r.noteStep()
+		r.guard(step)
+		r.noteStep() // It may have drained Raft, and then called it again.
 	}
+}
+
+func (r *replica) noteStep() {
+	r.stepped = true
 	r.host.loop.mark(r)
-	r.guard(step)
 }
 
 func (r *replica) guard(step func()) {
@@ -237,14 +242,21 @@ func (r *replica) stop(reason error) {
 
 // advance hands on all that Raft has produced. It waits for none of it.
 func (r *replica) advance() {
-	r.drain()
+	r.drainIfStepped()
+	r.beginRound()
 	r.back()
-	r.drain()
+	r.drainIfStepped()
 	r.propose()
-	r.askReadIndex()
-	r.drain()
+	r.drainIfStepped()
 	r.dropFloorIfReached()
 	r.publish()
+}
+
+// drainIfStepped spares the question to Raft, which touches much memory.
+func (r *replica) drainIfStepped() {
+	if r.stepped {
+		r.drain()
+	}
 }
 
 func (r *replica) drain() {
@@ -272,10 +284,8 @@ func (r *replica) drain() {
 				r.send(m)
 			}
 		}
-		for _, state := range ready.ReadStates {
-			r.holdRead(state)
-		}
 	}
+	r.stepped = false
 }
 
 // observe keeps the replica's copy of Raft's state current.
@@ -342,9 +352,17 @@ func (r *replica) notLeader() error {
 }
 
 // step ignores Raft's only complaint here, which is of a response from one who is no longer a member.
-func (r *replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
+func (r *replica) step(m *raftpb.Message) {
+	r.noteStep()
+	_ = r.raft.Step(m)
+}
 
+// publish needs no lock to compare, since only the loop writes these.
 func (r *replica) publish() {
+	if s := &r.status; s.Commit == r.commit && s.Leader == r.leader && s.Term == r.term && s.Idle == r.idle && s.Unaided == r.unaided &&
+		len(s.CaughtUp) == len(r.caughtUp) && (len(r.caughtUp) == 0 || &s.CaughtUp[0] == &r.caughtUp[0]) {
+		return
+	}
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.Leader, r.status.Term, r.status.Idle, r.status.CaughtUp = r.leader, r.term, r.idle, r.caughtUp

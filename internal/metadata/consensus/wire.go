@@ -1,24 +1,13 @@
 package consensus
 
 import (
+	"bytes"
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
-
-// slab hands out zero values that share an allocation. It is for those that die young, since one keeps the others alive.
-type slab[T any] []T
-
-func (s *slab[T]) next() *T {
-	const size = 16
-	if len(*s) == 0 {
-		*s = make([]T, size)
-	}
-	value := &(*s)[0]
-	*s = (*s)[1:]
-	return value
-}
 
 // outgoing are the messages of one turn. They are encoded by its end, and then used again.
 type outgoing struct {
@@ -40,12 +29,8 @@ func (r *replica) newMessage(to ReplicaID) *consensuspb.Message {
 func (o *outgoing) reuse() {
 	const keptMessages, keptEntries = 1024, 16
 	for _, m := range o.messages[:o.used] {
-		entries := m.Entries
-		for _, e := range entries {
-			e.Data = nil
-		}
-		if *m = (consensuspb.Message{}); cap(entries) <= keptEntries {
-			m.Entries = entries[:0]
+		if m.ResetVT(); cap(m.Entries) > keptEntries {
+			m.Entries = nil
 		}
 	}
 	if o.used = 0; len(o.messages) > keptMessages {
@@ -56,91 +41,86 @@ func (o *outgoing) reuse() {
 // appendEntries fills the spare entries of a message that is used again.
 func appendEntries(to []*consensuspb.Entry, from []*raftpb.Entry) []*consensuspb.Entry {
 	for i, e := range from {
-		if i < cap(to) && to[:i+1][i] != nil {
-			to = to[:i+1]
-		} else {
-			to = append(to, &consensuspb.Entry{})
-		}
+		to = extend(to)
 		to[i].Term, to[i].Type, to[i].Data = e.GetTerm(), int32(e.GetType()), e.GetData()
 	}
 	return to
 }
 
-// decodeBatch is UnmarshalVT with one allocation for all the messages.
-func decodeBatch(data []byte) (*consensuspb.Batch, error) {
-	const messagesField = 2
-	batch, count := &consensuspb.Batch{}, 0
-	var room [128][]byte
-	encoded := room[:0]
-	for ; len(data) > 0; data = data[count:] {
-		number, kind, n := protowire.ConsumeField(data)
-		if count = n; n < 0 {
-			return batch, protowire.ParseError(n)
-		}
-		if number == messagesField && kind == protowire.BytesType {
-			_, _, tagBytes := protowire.ConsumeTag(data)
-			message, _ := protowire.ConsumeBytes(data[tagBytes:])
-			encoded = append(encoded, message)
-		} else if err := batch.UnmarshalVT(data[:n]); err != nil {
-			return batch, err
-		}
+// extend adds an element to a list that is used again: the one that was there before, if any.
+func extend[T any](list []*T) []*T {
+	if list = slices.Grow(list, 1)[:len(list)+1]; list[len(list)-1] == nil {
+		list[len(list)-1] = new(T)
 	}
-	messages := make([]consensuspb.Message, len(encoded))
-	batch.Messages = make([]*consensuspb.Message, len(encoded))
-	for i := range messages {
-		if err := messages[i].UnmarshalVT(encoded[i]); err != nil {
-			return batch, err
-		}
-		batch.Messages[i] = &messages[i]
-	}
-	return batch, nil
+	return list
 }
 
-// raftMessage points into m. Its entries, which live longer, point only into those of m.
+// incoming is the message that Raft is about to be given. Raft keeps no such message, and copies the entries of a proposal, so those
+// are used again. It may keep a pointer to one of the numbers, so those are not.
+type incoming struct {
+	message  raftpb.Message
+	proposed []*raftpb.Entry
+	spare    []numbers
+}
+
+type numbers struct {
+	from, to, term, logTerm, index, commit, rejectHint uint64
+	kind                                               raftpb.MessageType
+	reject                                             bool
+}
+
+// next returns a message that is good until the next call.
+func (in *incoming) next(values numbers) *raftpb.Message {
+	const perAllocation = 32
+	if len(in.spare) == 0 {
+		in.spare = make([]numbers, perAllocation)
+	}
+	n, m := &in.spare[0], &in.message
+	*n, in.spare = values, in.spare[1:]
+	m.Type, m.From, m.To, m.Term, m.LogTerm, m.Index = &n.kind, &n.from, &n.to, &n.term, &n.logTerm, &n.index
+	m.Commit, m.Reject, m.RejectHint, m.Context, m.Entries = &n.commit, &n.reject, &n.rejectHint, nil, nil
+	return m
+}
+
+// raftMessage shares only the entries' data with m.
 func (l *loop) raftMessage(m *consensuspb.Message) *raftpb.Message {
-	out := l.heard.next()
-	out.Type, out.From, out.To, out.Term, out.LogTerm, out.Index = (*raftpb.MessageType)(&m.Type), &m.From, &m.To, &m.Term, &m.LogTerm, &m.Index
-	out.Commit, out.Reject, out.RejectHint, out.Context = &m.Commit, &m.Reject, &m.RejectHint, m.Context
+	out := l.incoming.next(numbers{m.From, m.To, m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint, raftpb.MessageType(m.Type), m.Reject})
+	if out.Context = bytes.Clone(m.Context); len(m.Entries) == 0 {
+		return out
+	}
 	entries := make([]struct {
 		raftpb.Entry
-		index uint64
+		index, term uint64
+		kind        raftpb.EntryType
 	}, len(m.Entries))
 	out.Entries = make([]*raftpb.Entry, len(m.Entries))
 	for i, from := range m.Entries {
 		e := &entries[i]
-		e.index = m.Index + 1 + uint64(i)
-		e.Index, e.Term, e.Type, e.Data = &e.index, &from.Term, (*raftpb.EntryType)(&from.Type), from.Data
+		e.index, e.term, e.kind = m.Index+1+uint64(i), from.Term, raftpb.EntryType(from.Type)
+		e.Index, e.Term, e.Type, e.Data = &e.index, &e.term, &e.kind, from.Data
 		out.Entries[i] = &e.Entry
 	}
 	return out
 }
 
-// local is a message for Raft that is made here, beside the numbers that it points to.
-type local struct {
-	message               raftpb.Message
-	kind                  raftpb.MessageType
-	from, to, term, index uint64
-}
-
 // responseFrom returns a member's acknowledgement of an entry, or to a candidate its vote.
 func (r *replica) responseFrom(from ReplicaID, index uint64) *raftpb.Message {
-	v := r.host.loop.locals.next()
-	v.kind, v.from, v.to, v.term, v.index = raftpb.MsgVoteResp, uint64(from), uint64(r.id), r.term, index
-	m := &v.message
-	if m.Type, m.From, m.To, m.Term = &v.kind, &v.from, &v.to, &v.term; r.leads() {
-		v.kind, m.Index = raftpb.MsgAppResp, &v.index
+	n := numbers{kind: raftpb.MsgVoteResp, from: uint64(from), to: uint64(r.id), term: r.term}
+	if r.leads() {
+		n.kind, n.index = raftpb.MsgAppResp, index
 	}
-	return m
+	return r.host.loop.incoming.next(n)
 }
 
 // proposalOf returns the message by which Raft takes proposals.
 func (r *replica) proposalOf(proposals []*proposal) *raftpb.Message {
-	v := r.host.loop.locals.next()
-	v.kind, v.from = raftpb.MsgProp, uint64(r.id)
-	m, entries := &v.message, make([]raftpb.Entry, len(proposals))
-	m.Type, m.From, m.Entries = &v.kind, &v.from, make([]*raftpb.Entry, len(proposals))
+	in := &r.host.loop.incoming
+	in.proposed = in.proposed[:0]
 	for i, p := range proposals {
-		entries[i].Type, entries[i].Data, m.Entries[i] = &p.kind, p.data, &entries[i]
+		in.proposed = extend(in.proposed)
+		in.proposed[i].Type, in.proposed[i].Data = &p.kind, p.data
 	}
+	m := in.next(numbers{kind: raftpb.MsgProp, from: uint64(r.id)})
+	m.Entries = in.proposed
 	return m
 }

@@ -2,12 +2,12 @@ package host
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -22,26 +22,20 @@ import (
 // It waits for that entry, and then for a worker, without a goroutine.
 type markedRead struct {
 	server *Server
-	motion *metapb.Motion
+	motion metapb.Motion
 	query  *pb.Query
-	// done is called once, with the encoded answer, and must not block.
-	done func(answer []byte, opinion *metapb.Opinion, err error)
+	// The outcome goes to the leader's own query, or else in a reply to the leader.
+	leader *checkedQuery
+	reply  transport.Reply
 
 	rows    *tables.Reader
-	claimed atomic.Bool
+	opinion metapb.Opinion
 }
 
-func (s *Server) opineOnQuery(motion *metapb.Motion, reply transport.Reply) {
-	r := &markedRead{server: s, motion: motion, query: &pb.Query{}}
-	if r.query.UnmarshalVT(motion.Query) != nil {
+// opine is a follower's start.
+func (r *markedRead) opine() {
+	if r.query = new(pb.Query); r.query.UnmarshalVT(r.motion.Query) != nil {
 		r.query.Reset() // Its answer is an error.
-	}
-	r.done = func(_ []byte, opinion *metapb.Opinion, err error) {
-		if err != nil {
-			reply(nil, errs.From(err, errs.Unavailable))
-		} else {
-			reply(opinion, nil)
-		}
 	}
 	r.start()
 }
@@ -50,40 +44,44 @@ func (r *markedRead) start() {
 	r.server.host.ViewAt(r.motion.Group, r.motion.Index, secondWait, r.enqueue)
 }
 
-// enqueue lets go of the rows in time, even if every worker is in a read that hangs.
 func (r *markedRead) enqueue(rows *tables.Reader, err error) {
-	if err != nil {
-		r.done(nil, nil, err)
-		return
+	if r.rows = rows; err != nil {
+		r.end(nil, err)
+	} else {
+		r.server.workers.add(r, isLookup(r.query), route.AttemptTimeout)
 	}
-	r.rows = rows
-	expiry := time.AfterFunc(route.AttemptTimeout, func() { r.giveUp(errBusy()) })
-	select {
-	case r.server.queries <- func() { expiry.Stop(); r.run() }:
+}
+
+// isLookup says that a query reads a few rows for each thing that it names, as a rule.
+func isLookup(query *pb.Query) bool {
+	switch query.Op.(type) {
+	case *pb.Query_LocateMany, *pb.Query_Describe, *pb.Query_ListReferences:
+		return true
+	}
+	return false
+}
+
+func (r *markedRead) refuse(err error) {
+	r.rows.Close()
+	r.end(nil, err)
+}
+
+func (r *markedRead) run() { r.end(r.answer()) }
+
+func (r *markedRead) end(encoded []byte, err error) {
+	switch {
+	case r.leader != nil:
+		r.leader.hearOwn(encoded, &r.opinion, err)
+	case err != nil:
+		r.reply(nil, errs.From(err, errs.Unavailable))
 	default:
-		r.giveUp(errTooManyReads())
-	}
-	if r.server.ctx.Err() != nil {
-		r.giveUp(errBusy()) // The workers may have ended.
+		recycle.Put(encoded)
+		r.reply(&r.opinion, nil)
 	}
 }
 
-func (r *markedRead) giveUp(err error) {
-	if !r.claimed.Swap(true) {
-		r.rows.Close()
-		r.done(nil, nil, err)
-	}
-}
-
-func (r *markedRead) run() {
-	if r.server.ctx.Err() != nil {
-		r.giveUp(errBusy())
-	} else if !r.claimed.Swap(true) {
-		r.done(r.answer())
-	}
-}
-
-func (r *markedRead) answer() ([]byte, *metapb.Opinion, error) {
+// answer sets the opinion too.
+func (r *markedRead) answer() (encoded []byte, err error) {
 	defer r.rows.Close()
 	// A page that runs out of time is read twice, and the second time it should not.
 	allowed := pageTime
@@ -97,19 +95,20 @@ func (r *markedRead) answer() ([]byte, *metapb.Opinion, error) {
 	defer scratch.GiveBack()
 	answer, err := r.server.answerFrom(scratch, r.rows, r.query, r.motion.LoggedMs)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	// Each replica reads the times of old versions at its own pace, so one that is not done yet disagrees with nobody.
 	later = later || r.query.GetCheckDate() != nil && answer.Error.GetInProgress()
-	encoded, sum := encodeAndSum(answer)
-	return encoded, &metapb.Opinion{Sum: sum, Later: later, DueWork: uint64(r.rows.OverdueAt())}, nil
+	encoded, r.opinion.Sum = encodeAndSum(answer)
+	r.opinion.Later, r.opinion.DueWork = later, uint64(r.rows.OverdueAt())
+	return encoded, nil
 }
 
 // encodeAndSum leaves out of the sum what a replica says of itself. Where the encoding is canonical, it serves for the sum too.
 func encodeAndSum(answer *pb.Answer) (encoded []byte, sum uint64) {
 	disputed, voters := answer.Disputed, answer.Voters
 	answer.Disputed, answer.Voters = false, nil
-	encoded = route.Encode(answer)
+	encoded = route.EncodeBorrowing(answer)
 	switch held := answer.Held; {
 	case held != nil:
 		sum = route.SumOf(&pb.Held{Packs: held.Packs, Next: held.Next, Fallbacks: held.Fallbacks})

@@ -86,3 +86,18 @@ func TestOneFollowerChecksAReadUntilItIsLate(t *testing.T) {
 		}
 	})
 }
+
+// The followers still check its answers, as those of a leader that has been deposed would.
+func TestAnAnswerThatIsCheckedStillWaitsForTheProofThatItsLeaderLeads(t *testing.T) {
+	withAnOddReplica(t, 0, 0, func(g *trio) {
+		if code := g.locateCode("real"); code != "" {
+			g.t.Fatalf("a read gave %q", code)
+		}
+		for node := uint32(1); node <= 3; node++ {
+			g.nets[node].Handle(transport.KindConsensus, func(transport.Peer, []byte, transport.Reply) {})
+		}
+		if code := g.locateCode("real"); code == "" {
+			g.t.Error("a leader that no voter answers has served a fresh read")
+		}
+	})
+}

@@ -2,7 +2,6 @@ package host
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -15,57 +14,24 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-const (
-	queryWorkers      = 16
-	maxWaitingQueries = 8192
-	// pageTime ends a page early, so that it comes while its search still waits.
-	pageTime = route.SlowTimeout / 2
-)
+// pageTime ends a page early, so that it comes while its search still waits.
+const pageTime = route.SlowTimeout / 2
 
-// runQueries ends only once none waits, since one may hold rows. By then each gives up at once.
-func (s *Server) runQueries(ctx context.Context) {
-	for ctx.Err() == nil || len(s.queries) > 0 {
-		select {
-		case <-ctx.Done():
-		case run := <-s.queries:
-			run()
-		}
-	}
-}
-
-// refuseQueries stands in for the workers of a host that has stopped, which may all be in reads that hang. Its node is up,
-// so callers would take silence for work, and wait ever longer (route/patience.go).
-func (s *Server) refuseQueries(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-s.host.Done():
-		s.runQueries(ctx)
-	}
-}
-
-// enqueue moves work that reads the disk off the goroutines of links and of Raft. What has waited for longer than its
-// caller is sure to is refused, so that a backlog does not outlive its cause. A caller that is still there asks again.
-func (c call) enqueue(run func()) {
-	queued, allowed := time.Now(), route.AttemptTimeout
+// enqueue gives work to a worker, for as long as its caller is sure to wait. A caller that is still there after that asks again.
+func (c call) enqueue(work func()) {
+	allowed := route.AttemptTimeout
 	if c.ThisReplica {
 		allowed = route.Timeout
 	}
-	runIfAwaited := func() {
-		if time.Since(queued) > allowed || c.server.ctx.Err() != nil {
-			c.refuse(errBusy())
-		} else {
-			run()
-		}
-	}
-	select {
-	case c.server.queries <- runIfAwaited:
-	default:
-		c.refuse(errTooManyReads())
-	}
+	c.server.workers.add(callJob{c, work}, false, allowed)
 }
 
-func errBusy() error         { return errs.New(errs.Unavailable, "a replica is busy with other reads") }
-func errTooManyReads() error { return errs.New(errs.Overloaded, "too many reads are waiting") }
+type callJob struct {
+	call
+	work func()
+}
+
+func (j callJob) run() { j.work() }
 
 func (s *Server) query(c call) {
 	if c.Group == cluster.RootGroup && c.ThisReplica {

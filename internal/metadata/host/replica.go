@@ -119,5 +119,5 @@ func (r *replica) stamp(command []byte) []byte {
 	entry := namespace.NewEntry(level.Newest, now.LoggedMs, command)
 	entry.Clock, entry.SeenIndex, entry.UnixMs = r.clock, now.Applied, time.Now().UnixMilli()
 	entry.ShortOfRoom, entry.Halvings = r.server.shortOfRoom(r.group), r.pieces.halvings.Load()
-	return route.Encode(entry)
+	return route.EncodeBorrowing(entry)
 }

@@ -113,8 +113,9 @@ func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Rep
 	if reply == nil {
 		return
 	}
-	motion := &metapb.Motion{}
-	err := motion.UnmarshalVT(data)
+	read := &markedRead{server: s, reply: reply}
+	motion := &read.motion
+	err := motion.UnmarshalVTUnsafe(data)
 	status, _ := s.host.Status(motion.Group)
 	if err != nil || uint64(status.Self) != motion.Replica {
 		reply(nil, errs.New(errs.Unavailable, "this node has no such replica"))
@@ -126,7 +127,7 @@ func (s *Server) handleMotion(_ transport.Peer, data []byte, reply transport.Rep
 	}
 	// Here, before the link's next message can commit a later entry.
 	if len(motion.Query) > 0 {
-		s.opineOnQuery(motion, reply)
+		read.opine()
 		return
 	}
 	mark := s.host.Mark(motion.Group, motion.Index)

@@ -46,16 +46,15 @@ func needsNoObjection(query *pb.Query) bool {
 }
 
 // checkedQuery is one attempt at a fresh read that another voter answers too. One is asked at first, and the rest only
-// if that one is late, has no opinion or differs.
+// if that one is late, has no opinion or differs. Both read while the leader is proving that it leads, so all takes one round trip.
 type checkedQuery struct {
 	call
 	query *pb.Query
 	began time.Time
 	// repeated is set from the second attempt on, which asks all voters at once, so that all can stop at its entry.
 	repeated bool
-	// It names the voter that is asked first. Its DueWork is set once some replica has run out of time for the page, so that all end it there.
-	motion metapb.Motion
-	own    markedRead
+	// Its motion names the voter that is asked first, and has a DueWork once some replica has run out of time for the page, so that all end it there.
+	own markedRead
 
 	mu      sync.Mutex
 	unasked []consensus.ReplicaID
@@ -66,27 +65,23 @@ type checkedQuery struct {
 	encoded    []byte
 	answeredAt time.Time
 	timer      *time.Timer
+	confirmed  bool // by Fresh
 	differed   bool
 	ended      bool
 }
 
-func (q *checkedQuery) ask() { q.server.host.Fresh(q.Group, q.begin) }
+func (q *checkedQuery) ask() { q.server.host.FreshAt(q.Group, q.begin, q.hearFresh) }
 
-func (q *checkedQuery) begin(err error) {
-	if err != nil {
-		q.refuse(err)
-		return
-	}
+func (q *checkedQuery) begin(committed uint64) {
 	s := q.server
 	status, _ := s.host.Status(q.Group)
 	voters := otherVoters(status)
 	if len(voters) == 0 {
-		q.enqueue(func() { s.answerNamespace(q.call) })
 		return
 	}
 	// No replica knows of a later commit yet, and the motion leaves before the news of one. So all can still stop at this entry.
-	m := &q.motion
-	m.Group, m.Index, m.Query, m.LoggedMs = q.Group, max(status.Commit, status.Applied), q.Body, s.loggedMs(q.Group)
+	m := &q.own.motion
+	m.Group, m.Index, m.Query, m.LoggedMs = q.Group, committed, q.Body, s.loggedMs(q.Group)
 	m.Origin, m.Disputed = uint64(status.Origin), status.InDoubt
 	if !q.repeated {
 		slices.SortFunc(voters, func(a, b consensus.ReplicaID) int { return cmp.Compare(s.rankOf(&status, a), s.rankOf(&status, b)) })
@@ -95,7 +90,7 @@ func (q *checkedQuery) begin(err error) {
 	q.mu.Lock()
 	q.awaited, q.timer = len(voters), time.AfterFunc(lateOpinion, q.tick)
 	q.mu.Unlock()
-	q.own.server, q.own.motion, q.own.query, q.own.done = s, m, q.query, q.hearOwn
+	q.own.server, q.own.query, q.own.leader = s, q.query, q
 	q.own.start()
 	q.send(voters)
 }
@@ -118,7 +113,23 @@ func (s *Server) rankOf(status *consensus.Status, voter consensus.ReplicaID) uin
 
 func (q *checkedQuery) send(voters []consensus.ReplicaID) {
 	for _, voter := range voters {
-		q.server.moveTo(voter, &q.motion, q.hear)
+		q.server.moveTo(voter, &q.own.motion, q.hear)
+	}
+}
+
+func (q *checkedQuery) hearFresh(err error) {
+	switch {
+	case q.own.server != nil:
+		q.step(func() func() {
+			if q.confirmed = err == nil; err != nil {
+				return func() { q.refuse(err) }
+			}
+			return q.decide()
+		})
+	case err != nil:
+		q.refuse(err)
+	default: // There is no other voter.
+		q.enqueue(func() { q.server.answerNamespace(q.call) })
 	}
 }
 
@@ -147,8 +158,11 @@ func (q *checkedQuery) hear(opinion *metapb.Opinion) {
 func (q *checkedQuery) tick() {
 	var rest []consensus.ReplicaID
 	q.step(func() func() {
-		if rest = q.takeUnasked(); len(rest) > 0 && q.mine != nil {
-			q.server.lateNode.Store(consensus.ReplicaID(q.motion.Replica).Peer().Node)
+		if q.confirmed || len(q.unweighed) == 0 { // Else it is only an echo that is late.
+			rest = q.takeUnasked()
+		}
+		if len(rest) > 0 && q.mine != nil {
+			q.server.lateNode.Store(consensus.ReplicaID(q.own.motion.Replica).Peer().Node)
 		}
 		q.timer.Reset(unaidedWait)
 		return q.decide()
@@ -182,7 +196,7 @@ func (q *checkedQuery) takeUnasked() (voters []consensus.ReplicaID) {
 
 // decide returns how the attempt ends, or nil if that is still open.
 func (q *checkedQuery) decide() (end func()) {
-	if q.mine == nil {
+	if q.mine == nil || !q.confirmed {
 		return nil
 	}
 	for _, opinion := range q.unweighed {
@@ -191,7 +205,7 @@ func (q *checkedQuery) decide() (end func()) {
 			return q.give
 		case !opinion.Later && !q.mine.Later && opinion.DueWork == q.mine.DueWork:
 			q.differed = true
-			q.server.differs(q.Group, q.motion.Index)
+			q.server.differs(q.Group, q.own.motion.Index)
 		case q.mayRepeat(opinion):
 			return q.repeat(opinion)
 		}
@@ -210,17 +224,14 @@ func (q *checkedQuery) decide() (end func()) {
 
 // give leaves a page to a worker, since the link that has brought the opinion carries heartbeats too.
 func (q *checkedQuery) give() {
-	switch q.query.Op.(type) {
-	case *pb.Query_LocateMany, *pb.Query_Describe, *pb.Query_ListReferences:
-		if len(q.encoded) <= maxInlineAnswerBytes {
-			q.sendAnswer()
-			return
-		}
+	if isLookup(q.query) && len(q.encoded) <= maxInlineAnswerBytes {
+		q.sendAnswer()
+	} else {
+		q.enqueue(q.sendAnswer)
 	}
-	q.enqueue(q.sendAnswer)
 }
 
-func (q *checkedQuery) sendAnswer() { q.reply(&metapb.Reply{Body: q.encoded}, nil) }
+func (q *checkedQuery) sendAnswer() { q.sendBorrowed(q.encoded, 0) }
 
 func (q *checkedQuery) giveUp() {
 	if q.differed {
@@ -231,7 +242,7 @@ func (q *checkedQuery) giveUp() {
 }
 
 func (q *checkedQuery) endsSooner(opinion *metapb.Opinion) bool {
-	return opinion.DueWork != 0 && (q.motion.DueWork == 0 || opinion.DueWork < q.motion.DueWork)
+	return opinion.DueWork != 0 && (q.own.motion.DueWork == 0 || opinion.DueWork < q.own.motion.DueWork)
 }
 
 func (q *checkedQuery) mayRepeat(other *metapb.Opinion) bool {
@@ -242,8 +253,8 @@ func (q *checkedQuery) mayRepeat(other *metapb.Opinion) bool {
 // repeat returns what begins anew, since two replicas have read at different entries, or have ended their pages at different places.
 func (q *checkedQuery) repeat(other *metapb.Opinion) func() {
 	next := &checkedQuery{call: q.call, query: q.query, began: q.began, repeated: true}
-	if next.motion.DueWork = q.motion.DueWork; q.endsSooner(other) {
-		next.motion.DueWork = other.DueWork
+	if next.own.motion.DueWork = q.own.motion.DueWork; q.endsSooner(other) {
+		next.own.motion.DueWork = other.DueWork
 	}
 	return next.ask
 }

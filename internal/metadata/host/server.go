@@ -72,7 +72,7 @@ type Server struct {
 	asking   sync.Map // likewise
 	owing    sync.Map // group → uint64, for those whose staged commit has yet to write so many bytes
 	asked    chan struct{}
-	queries  chan func()
+	workers  *workers
 	looks    chan struct{} // one for each that is under way
 	prompts  chan *replica
 	agenda   agenda
@@ -103,7 +103,7 @@ type Server struct {
 func Open(c Config) (*Server, error) {
 	s := &Server{
 		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown, trustFor: c.TrustFor,
-		queries: make(chan func(), maxWaitingQueries),
+		workers: newWorkers(),
 		asked:   make(chan struct{}, 1),
 		looks:   make(chan struct{}, maxLooks),
 		prompts: make(chan *replica, maxWaitingPrompts),
@@ -136,9 +136,8 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(s.room.keepWatch)
 	s.running.Go(func() { s.keepWord(ctx) })
 	for range queryWorkers {
-		s.running.Go(func() { s.runQueries(ctx) })
+		s.running.Go(s.workers.work)
 	}
-	s.running.Go(func() { s.refuseQueries(ctx) })
 	s.handle(route.KindPropose, s.propose)
 	s.handle(route.KindQuery, s.query)
 	s.net.Handle(route.KindPresent, s.handlePresent)
@@ -157,6 +156,7 @@ func (s *Server) Host() *consensus.Host { return s.host }
 func (s *Server) Close() error {
 	s.stop()
 	s.host.Stop() // A replica that is being made or dropped may be waiting for room.
+	s.workers.close()
 	s.running.Wait()
 	return s.host.Close()
 }
@@ -197,9 +197,11 @@ func (s *Server) handle(kind transport.Kind, serve func(call)) {
 		if reply == nil {
 			return
 		}
-		defer recycle.Put(data)
+		if kind == route.KindPropose {
+			defer recycle.Put(data) // The entry is a copy. Any other request keeps its bytes.
+		}
 		request := &metapb.Request{}
-		if err := request.UnmarshalVT(data); err != nil {
+		if err := request.UnmarshalVTUnsafe(data); err != nil {
 			reply(nil, errs.New(errs.Invalid, "malformed request: %v", err))
 			return
 		}
@@ -212,12 +214,12 @@ func (s *Server) handle(kind transport.Kind, serve func(call)) {
 }
 
 func (c call) answer(result route.Encodable, leader consensus.ReplicaID) {
-	body, err := result.MarshalVT()
-	if err != nil {
-		c.reply(nil, errs.From(err, errs.Unknown))
-		return
-	}
+	c.sendBorrowed(route.EncodeBorrowing(result), leader)
+}
+
+func (c call) sendBorrowed(body []byte, leader consensus.ReplicaID) {
 	c.reply(&metapb.Reply{Body: body, Leader: uint64(leader)}, nil)
+	recycle.Put(body)
 }
 
 // refuse replies with an error of consensus. Whatever is not known to have done nothing is in doubt.
@@ -232,8 +234,9 @@ func (c call) refuse(err error) {
 }
 
 func (s *Server) propose(c call) {
+	var entry []byte
 	done := func(result any, err error) {
-		if err != nil {
+		if recycle.Put(entry); err != nil {
 			c.refuse(err)
 		} else {
 			c.answer(result.(route.Encodable), 0)
@@ -268,7 +271,7 @@ func (s *Server) propose(c call) {
 	s.tellStores(c.Group, r)
 	r.stamping.Lock()
 	defer r.stamping.Unlock()
-	entry := r.stamp(c.Body)
+	entry = r.stamp(c.Body)
 	s.host.ProposeChecked(c.Group, entry, done)
 }
 

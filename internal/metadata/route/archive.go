@@ -17,6 +17,6 @@ func (c *Client) Archived(ctx context.Context, id uint64) bool {
 		return false
 	}
 	request := &metapb.Request{Group: cluster.RootGroup, Body: Encode(&metapb.MapQuery{Since: math.MaxUint64, Archived: id})}
-	err := c.search(KindQuery, request, "the root group", m.Root()).run(ctx, delta)
+	err := c.search(KindQuery, request, "", m.Root()).run(ctx, delta)
 	return err == nil && len(delta.Namespaces) == 1 && delta.Namespaces[0].Id == id && delta.Namespaces[0].Tombstone != nil
 }

@@ -69,15 +69,15 @@ func (c *Client) Propose(ctx context.Context, ns *clusterpb.Namespace, command *
 }
 
 func (c *Client) proposal(ns *clusterpb.Namespace, command *pb.Command, on *Evidence) *search {
-	request := &metapb.Request{Group: ns.Id, Body: Encode(command), Refusable: command.GetBatch() != nil}
-	s := c.search(KindPropose, request, "namespace "+ns.Name, ns.Replicas)
-	s.evidence = on
+	s := c.searchIn(ns, KindPropose, command)
+	s.request.Refusable, s.evidence = command.GetBatch() != nil, on
 	return s
 }
 
 func (s *search) propose(ctx context.Context, command *pb.Command) (*pb.Result, error) {
 	result := &pb.Result{}
 	err := s.run(ctx, result)
+	s.end()
 	if err == nil && !fitsCommand(result, command) {
 		return &pb.Result{}, s.misfit()
 	}
@@ -108,7 +108,7 @@ func (c *Client) QueryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 // queryReplica gives an answer that is an error as both.
 func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, replica uint64, query *pb.Query, request *metapb.Request) (*pb.Answer, error) {
 	request.Group, request.Body, request.ThisReplica = ns.Id, Encode(query), true
-	s := c.search(KindQuery, request, "namespace "+ns.Name, nil)
+	s := c.search(KindQuery, request, ns.Name, nil)
 	s.asked, s.question = consensus.ReplicaID(replica), query
 	defer s.dropLate()
 	reply, err := s.ask(ctx, c.Patience(ns, query, Timeout))
@@ -131,6 +131,7 @@ func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 
 func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) (*pb.Answer, uint32, error) {
 	s, answer := c.inquiry(ns, query, anyReplica), &pb.Answer{}
+	defer s.end()
 	if err := s.run(ctx, answer); err != nil {
 		return nil, 0, err
 	}
@@ -138,8 +139,8 @@ func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Q
 }
 
 func (c *Client) inquiry(ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) *search {
-	s := c.search(KindQuery, &metapb.Request{Group: ns.Id, Body: Encode(query), AnyReplica: anyReplica}, "namespace "+ns.Name, ns.Replicas)
-	s.namespace, s.question = ns, query
+	s := c.searchIn(ns, KindQuery, query)
+	s.request.AnyReplica, s.namespace, s.question = anyReplica, ns, query
 	return s
 }
 
@@ -160,7 +161,7 @@ func (s *search) check(ctx context.Context, answer *pb.Answer) (*pb.Answer, uint
 // Root applies a command to the root group. It then brings this node's map up to it, if the root still answers.
 func (c *Client) Root(ctx context.Context, command *clusterpb.Command) (*clusterpb.Result, error) {
 	result := &clusterpb.Result{}
-	s := c.search(KindPropose, &metapb.Request{Group: cluster.RootGroup, Body: Encode(command)}, "the root group", c.maps.Map().Root())
+	s := c.search(KindPropose, &metapb.Request{Group: cluster.RootGroup, Body: Encode(command)}, "", c.maps.Map().Root())
 	if err := s.run(ctx, result); err != nil {
 		if s.doubt {
 			err = errs.New(errs.Unknown, "the root group was asked, and did not answer: the change may or may not be applied. It is safe to ask again")
@@ -185,7 +186,7 @@ func (c *Client) Root(ctx context.Context, command *clusterpb.Command) (*cluster
 func (c *Client) Refresh(ctx context.Context) (leader uint32, err error) {
 	m, delta := c.maps.Map(), &clusterpb.Delta{}
 	request := &metapb.Request{Group: cluster.RootGroup, Body: Encode(&metapb.MapQuery{Since: m.Epoch()})}
-	s := c.search(KindQuery, request, "the root group", m.Root())
+	s := c.search(KindQuery, request, "", m.Root())
 	if err := s.run(ctx, delta); err != nil {
 		return 0, err
 	}

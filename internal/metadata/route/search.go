@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -34,7 +35,7 @@ type search struct {
 	kind     transport.Kind
 	lane     transport.Lane
 	request  *metapb.Request
-	name     string
+	name     string // of the namespace, or empty for the root
 	replicas []uint64
 	evidence *Evidence
 	// These are set if the request is a query of a namespace.
@@ -51,10 +52,36 @@ type search struct {
 	doubt  Doubt
 	// strayed says that a node has had no replica of the group, in this lap.
 	strayed bool
+
+	// reply is the last, and points into replyData.
+	reply          metapb.Reply
+	replyData      []byte
+	roomForRequest metapb.Request
 }
 
 func (c *Client) search(kind transport.Kind, request *metapb.Request, name string, replicas []uint64) *search {
 	return &search{Client: c, lane: transport.Calls, kind: kind, request: request, name: name, replicas: replicas}
+}
+
+// searchIn begins a search that must be ended.
+func (c *Client) searchIn(ns *clusterpb.Namespace, kind transport.Kind, body Encodable) *search {
+	s := c.search(kind, nil, ns.Name, ns.Replicas)
+	s.request = &s.roomForRequest
+	s.request.Group, s.request.Body = ns.Id, EncodeBorrowing(body)
+	return s
+}
+
+func (s *search) end() {
+	recycle.Put(s.request.Body)
+	recycle.Put(s.replyData)
+	s.request.Body, s.reply.Body, s.replyData = nil, nil, nil
+}
+
+func (s *search) groupName() string {
+	if s.name == "" {
+		return "the root group"
+	}
+	return "namespace " + s.name
 }
 
 // lookAgain finds where the group is now, since the caller's record may be from before it moved. So may this node's
@@ -205,7 +232,7 @@ func (s *search) misfit() error {
 
 func (s *search) unavailable(cause error) error {
 	if cause != nil {
-		return errs.New(errs.Unavailable, "%s cannot answer (%s)", s.name, errs.From(cause, errs.Unavailable).Message)
+		return errs.New(errs.Unavailable, "%s cannot answer (%s)", s.groupName(), errs.From(cause, errs.Unavailable).Message)
 	}
-	return errs.New(errs.Unavailable, "%s has no leader that a majority of its replicas can reach; see `varve status`", s.name)
+	return errs.New(errs.Unavailable, "%s has no leader that a majority of its replicas can reach; see `varve status`", s.groupName())
 }

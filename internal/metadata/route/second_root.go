@@ -62,7 +62,7 @@ func (c *Client) rootWord(ctx context.Context, replica, group uint64, holds func
 		return nil
 	}
 	request := &metapb.Request{Group: cluster.RootGroup, Body: Encode(&metapb.MapQuery{OnlyGroup: group}), ThisReplica: true}
-	s, rows := c.search(KindQuery, request, "the root group", nil), &clusterpb.Delta{}
+	s, rows := c.search(KindQuery, request, "", nil), &clusterpb.Delta{}
 	s.asked = consensus.ReplicaID(replica)
 	defer s.dropLate()
 	reply, err := s.ask(ctx, AttemptTimeout)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
@@ -23,22 +22,6 @@ func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, on *Evidenc
 	s.start(func() {
 		result, err := s.propose(context.Background(), command)
 		done(result, s.doubt, err)
-	})
-}
-
-// StartQuery is Query, or QueryAny, for a caller that cannot wait. done is as in Start.
-func (c *Client) StartQuery(ns *clusterpb.Namespace, query *pb.Query, anyReplica bool, done func(answer *pb.Answer, node uint32, err error)) {
-	s := c.inquiry(ns, query, anyReplica)
-	s.start(func() {
-		ctx, answer := context.Background(), &pb.Answer{}
-		switch err := s.run(ctx, answer); {
-		case err != nil:
-			done(nil, 0, err)
-		case answer.Disputed: // The other replicas will be asked.
-			go func() { done(s.check(ctx, answer)) }()
-		default:
-			done(s.check(ctx, answer))
-		}
 	})
 }
 
@@ -73,13 +56,12 @@ type attempt struct {
 
 // hear reads a replica's reply, and notes whether the lack of one leaves a doubt.
 func (s *search) hear(data []byte, err error) (*metapb.Reply, error) {
-	reply := &metapb.Reply{}
 	if err == nil {
-		err = reply.UnmarshalVT(data)
-		recycle.Put(data)
+		s.reply, s.replyData = metapb.Reply{}, data
+		err = s.reply.UnmarshalVTUnsafe(data)
 	}
 	if err == nil {
-		return reply, nil
+		return &s.reply, nil
 	}
 	code := errs.Code(err)
 	if code == "" {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -18,12 +19,16 @@ const (
 )
 
 // Encodable is a command or a query, or what answers one.
-type Encodable interface{ MarshalVT() ([]byte, error) }
+type Encodable = transport.Message
 
 // Encode cannot fail: generated code reports an error only for types that these messages do not hold.
-func Encode(m Encodable) []byte {
-	data, err := m.MarshalVT()
-	if err != nil {
+func Encode(m Encodable) []byte { return encodeInto(make([]byte, m.SizeVT()), m) }
+
+// EncodeBorrowing is Encode into a buffer that can be given to recycle.Put.
+func EncodeBorrowing(m Encodable) []byte { return encodeInto(recycle.Get(m.SizeVT()), m) }
+
+func encodeInto(data []byte, m Encodable) []byte {
+	if _, err := m.MarshalToSizedBufferVT(data); err != nil {
 		panic(err)
 	}
 	return data
