@@ -137,7 +137,7 @@ func swapWithoutComparing() mutant {
 func sliceWithoutProof() mutant {
 	return mutant{"slice-without-proof", append(lostBytes(), lostShard()...), []edit{
 		{"internal/metadata/namespace/slices.go", "uint64(0), noneIsDead(from.row)", "uint64(0), true"},
-		{"internal/metadata/namespace/blocks.go", "\tif blockBytes == 0 {\n", "\tblockBytes = min(blockBytes, row.LiveBytes)\n§"},
+		{"internal/metadata/namespace/packs.go", "\tif blockBytes == 0 {\n", "\tblockBytes = min(blockBytes, row.LiveBytes)\n§"},
 	}}
 }
 

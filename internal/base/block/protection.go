@@ -1,6 +1,7 @@
 package block
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -85,4 +86,17 @@ func ZoneLimit(s *Scheme, storesByZone map[string]int) int {
 		}
 	}
 	return limit
+}
+
+// RuntBytes is the size below which a stripe is wasteful: each of its shards costs about 100 bytes besides.
+const RuntBytes = 64 << 10
+
+// FairStripeBytes returns the size from which a stripe is no runt: RuntBytes, or half of the namespace's largest.
+func FairStripeBytes(settings *varvepb.Settings) int {
+	return min(RuntBytes, int(cmp.Or(settings.GetBlockSize(), MaxBytes))/2)
+}
+
+// Recodes reports whether the copies that `auto` chooses may become stripes.
+func Recodes(s *varvepb.Settings) bool {
+	return s.GetProtection() != Replicated && s.GetStripe().GetData() > 1 && s.Stripe.Parity >= s.GetCopies().GetParity()
 }

@@ -8,6 +8,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -148,6 +149,15 @@ func (u *Upload) scheme(blockBytes int) *block.Scheme {
 	return block.SchemeFor(u.lease.Settings, u.to.Protection, blockBytes)
 }
 
+// stripeFor returns the stripe that re-coding would make of a pack of small blocks, or nil if it would make none, or a runt.
+func (u *Upload) stripeFor(packBytes int) *block.Scheme {
+	settings := u.lease.Settings
+	if packBytes < block.FairStripeBytes(settings) || cmp.Or(u.to.Protection, settings.GetProtection()) != block.Auto || !block.Recodes(settings) {
+		return nil
+	}
+	return settings.Stripe
+}
+
 // File reads one file to its end. The hashes of its large blocks are filled in by the next Flush.
 func (u *Upload) File(path string, size *uint64, content Content) ([]*blockpb.Block, error) {
 	var blocks []*blockpb.Block
@@ -234,7 +244,7 @@ func (u *Upload) block(content io.Reader, mostBytes int) (b *blockpb.Block, ende
 // writeLarge makes a pack of one block.
 func (u *Upload) writeLarge(data []byte, scheme *block.Scheme, hasher *block.Hasher) (*blockpb.Block, error) {
 	b := &blockpb.Block{Size: uint32(len(data))}
-	return b, u.write(data, scheme, func(data []byte) []*blockpb.Block {
+	return b, u.write(data, scheme, nil, func(data []byte) []*blockpb.Block {
 		described := hasher.Describe(data)
 		if b.Sha256 = described.Sha256; !u.firstSight(b) {
 			return nil
@@ -288,12 +298,17 @@ func (u *Upload) writeGathered() error {
 	blocks, size := u.gathered, u.filled
 	u.gathered, u.filled = nil, 0
 	scheme := u.scheme(int(blocks[0].Size))
-	buffer, err := u.buffer(scheme, size)
+	var stripe *block.Scheme
+	// Only in an import: a small publish is quicker with three stores than with nine.
+	if len(blocks) > 1 && (u.writtenBytes+int64(size) >= block.LargeBytes || u.sized && u.writtenBytes+u.leftBytes >= block.LargeBytes) {
+		stripe = u.stripeFor(size)
+	}
+	buffer, err := u.buffer(cmp.Or(stripe, scheme), size)
 	if err != nil {
 		return err
 	}
 	copy(buffer, u.intake[:size])
-	return u.write(buffer[:size], scheme, func([]byte) []*blockpb.Block { return blocks })
+	return u.write(buffer[:size], scheme, stripe, func([]byte) []*blockpb.Block { return blocks })
 }
 
 // burst is packs that lie in one buffer, and are written together.
@@ -332,7 +347,7 @@ func (u *Upload) buffer(scheme *block.Scheme, packBytes int) (room []byte, err e
 }
 
 // write makes a pack of what has been put in that room.
-func (u *Upload) write(data []byte, scheme *block.Scheme, describe func([]byte) []*blockpb.Block) error {
+func (u *Upload) write(data []byte, scheme, stripe *block.Scheme, describe func([]byte) []*blockpb.Block) error {
 	if !u.sized {
 		if err := u.take(int64(len(data))); err != nil {
 			return err
@@ -340,7 +355,7 @@ func (u *Upload) write(data []byte, scheme *block.Scheme, describe func([]byte) 
 	}
 	u.writtenBytes += int64(len(data))
 	b := &u.burst
-	b.packs = append(b.packs, &packs.Unwritten{Namespace: u.ns.Id, Pack: &blockpb.Pack{Id: u.lease.NextPack(), Scheme: scheme}, Data: data})
+	b.packs = append(b.packs, &packs.Unwritten{Namespace: u.ns.Id, Pack: &blockpb.Pack{Id: u.lease.NextPack(), Scheme: scheme}, Data: data, Stripe: stripe})
 	b.describe, b.used, u.began = append(b.describe, describe), b.used+cap(data), true
 	if len(b.buffer)-b.used < cap(data) {
 		return u.sendBurst()

@@ -73,6 +73,11 @@ func (m *Map) PlaceIn(ids []uint32, s *block.Scheme, shardBytes int, usable func
 	return nil
 }
 
+// SurvivesZone reports whether a pack that is placed now could do without any one zone.
+func (m *Map) SurvivesZone(s *block.Scheme) bool {
+	return m.anywhere.forScheme(s).zoneLimit <= int(s.GetParity())
+}
+
 // Widen lets Substitute go outside the cell once that has no store left. It reports whether that is news.
 func (p *Placement) Widen() bool {
 	news := !p.wide && p.anywhere != nil

@@ -52,18 +52,6 @@ func (entry *blockRow) load(rows *tables.Reader) {
 	}
 }
 
-type packRow struct {
-	name packName
-	row  *pb.Pack // nil until it is found
-	room packRoom
-	// These are taken off its live bytes and its sliced bytes at the entry's end.
-	vacatedBytes, unslicedBytes uint32
-	// gave is its place among the packs of the entry's moves, plus 1.
-	gave uint32
-	// examined says that a swap has considered it for slices, or that a page of references has it.
-	examined bool
-}
-
 // An entry that touches no more than these leaves its memory to the next.
 const keptBlocks, keptPacks = 4096, 1024
 
@@ -155,10 +143,6 @@ func (known *blockRows) liesAt(rows *tables.Reader, hash []byte, pack packName, 
 	return row != nil && nameOf(row.Pack) == pack && row.Offset == offset
 }
 
-func (known *blockRows) packKey(name packName) []byte {
-	return known.keep(name.appendTo(known.newKey(tablePacks)))
-}
-
 // newKey begins a key that is good until the next.
 func (known *blockRows) newKey(table byte) []byte {
 	const usualBytes = 96
@@ -168,66 +152,6 @@ func (known *blockRows) newKey(table byte) []byte {
 func (known *blockRows) keep(key []byte) []byte {
 	known.key = key
 	return key
-}
-
-func (known *blockRows) unreadPack(name packName) *packRow {
-	entry := known.packs.find(name)
-	if entry == nil {
-		entry = known.packs.add(name)
-		entry.name = name
-	}
-	return entry
-}
-
-// findPack reads a pack's row once, if it has one, and may leave out the shards. Whoever changes a row that has been read here
-// must change this copy of it.
-func (known *blockRows) findPack(rows *tables.Reader, name packName) *packRow {
-	entry := known.unreadPack(name)
-	known.loadPack(rows, entry)
-	return entry
-}
-
-func (known *blockRows) loadPack(rows *tables.Reader, entry *packRow) {
-	if entry.row != nil {
-		return
-	}
-	if entry.room.lazy = true; rows.Get(known.packKey(entry.name), &entry.room) {
-		entry.row = &entry.room.Pack
-	}
-}
-
-// pack is findPack, with the shards, for one that must have a row.
-func (known *blockRows) pack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
-	return known.namedPack(rows, nameOf(id))
-}
-
-func (known *blockRows) namedPack(rows *tables.Reader, name packName) *pb.Pack {
-	entry := known.findPack(rows, name)
-	if entry.row == nil {
-		rows.Fail(errNoPackRow(name))
-		return &pb.Pack{}
-	}
-	rows.Fail(entry.room.decodeShards())
-	return entry.row
-}
-
-// readContents returns a pack's blocks, which are good until the next call.
-func (known *blockRows) readContents(rows *tables.Reader, row *pb.Pack) *flatContents {
-	known.contents.data = known.contents.data[:0]
-	rows.Get(known.contentsKey(row), &known.contents)
-	return &known.contents
-}
-
-func (known *blockRows) contentsKey(row *pb.Pack) []byte {
-	return known.keep(appendContentsKey(known.key[:0], row))
-}
-
-// take notes that bytes have left a pack, or its slices.
-func (known *blockRows) take(from *packRow, liveBytes, slicedBytes uint32) {
-	if from.vacatedBytes == 0 && from.unslicedBytes == 0 {
-		known.vacated = append(known.vacated, from)
-	}
-	from.vacatedBytes, from.unslicedBytes = from.vacatedBytes+liveBytes, from.unslicedBytes+slicedBytes
 }
 
 // vacate notes that a block no longer lies where its row says, and returns that pack.
@@ -258,20 +182,5 @@ func (s step) saveBlocks() {
 			s.blocks.vacate(entry)
 		}
 	}
-	for _, entry := range s.blocks.vacated {
-		if entry.row == nil {
-			s.rows.Expect(s.blocks.packKey(entry.name))
-		}
-	}
-	s.keepPreviousCopies()
-	for _, entry := range s.blocks.vacated {
-		s.blocks.loadPack(s.rows, entry)
-		row := entry.row
-		if row == nil || entry.vacatedBytes >= max(1, row.LiveBytes) {
-			row = s.blocks.namedPack(s.rows, entry.name)
-		}
-		s.shrink(row, entry.vacatedBytes)
-		s.unslice(row, entry.unslicedBytes)
-		s.savePack(entry.name, row)
-	}
+	s.saveVacated()
 }

@@ -2,12 +2,9 @@ package namespace
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -34,16 +31,6 @@ func (s step) release(file *pb.File) {
 }
 
 func (s step) releaseBlock(hash []byte) { s.blocks.unread(hash).released++ }
-
-func readContents(rows *tables.Reader, row *pb.Pack) *pb.Contents {
-	contents := &pb.Contents{}
-	rows.Get(appendContentsKey(nil, row), contents)
-	return contents
-}
-
-func rawBytes(pack *blockpb.Pack) uint64 {
-	return uint64(block.ShardBytes(pack.Scheme, int(pack.Size)) * len(pack.Shards))
-}
 
 // enter takes in a pack that has passed the gate. take is called for each of its blocks, and says whether it has made the
 // block lie there. The pack gets a row only if some block does. If it is copies, it is re-coded later if any of those is recodable.
@@ -79,54 +66,6 @@ func (s step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
 	}
 }
 
-func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
-	entry := s.blocks.unreadPack(nameOf(pack.Id))
-	row, own := &entry.room.Pack, &entry.room.pack
-	own.Id, own.Scheme, own.Size, own.Shards = pack.Id, pack.Scheme, pack.Size, pack.Shards
-	if entry.row, row.Pack, row.LiveBytes = row, own, liveBytes; recodable {
-		row.RecodableMs = s.header.LoggedMs + 1
-		s.header.RecodableBytes += uint64(liveBytes)
-		s.header.RecodablePackBytes += uint64(pack.Size)
-	}
-	s.savePack(entry.name, row)
-	contents := &s.blocks.contents.Contents
-	contents.Blocks = pack.Blocks
-	s.batch.Put(s.blocks.contentsKey(row), contents)
-	contents.Blocks = nil
-	s.addToLayout(pack)
-	s.reclassify(row, notSparse)
-	s.header.StoredBytes += uint64(liveBytes)
-	s.header.PackBytes += uint64(pack.Size)
-	s.header.RawBytes += rawBytes(pack)
-	if pack.Scheme.Parity == 0 {
-		s.header.UnprotectedPacks++
-	}
-}
-
-// reclassify moves a pack within the table of sparse packs, if it must.
-func (s step) reclassify(row *pb.Pack, before uint64) {
-	key := func(class uint64) []byte {
-		return s.blocks.keep(nameOf(row.Pack.Id).appendTo(binary.BigEndian.AppendUint64(s.blocks.newKey(tableSparse), class)))
-	}
-	if after := sparseClass(row); after != before {
-		if before != notSparse {
-			s.batch.Delete(key(before))
-		}
-		if after != notSparse {
-			s.batch.Put(key(after), &s.blocks.mark)
-		}
-	}
-}
-
-// savePack deletes a row that has nothing left to say.
-func (s step) savePack(name packName, row *pb.Pack) {
-	if namedShards(row) == nil && row.SlicedBytes == 0 {
-		s.batch.Delete(s.blocks.packKey(name))
-	} else {
-		s.batch.Put(s.blocks.packKey(name), row)
-	}
-}
-
 // spend counts bytes that have passed the gate against their lease.
 func (s step) spend(id, bytes uint64) {
 	lease := s.leases.open[id]
@@ -139,44 +78,6 @@ func comparePacks(a, b *blockpb.PackId) int {
 }
 
 func samePack(a, b *blockpb.PackId) bool { return comparePacks(a, b) == 0 }
-
-// shrink takes the bytes of some blocks out of their pack. One with no block keeps its shards only as a previous copy.
-func (s step) shrink(row *pb.Pack, blockBytes uint32) {
-	pack, class := row.Pack, sparseClass(row)
-	if blockBytes == 0 {
-		return
-	}
-	if pack == nil || blockBytes > row.LiveBytes {
-		s.rows.Fail(fmt.Errorf("pack %v loses more than it had", pack.GetId()))
-		return
-	}
-	s.header.StoredBytes -= uint64(blockBytes)
-	if row.RecodableMs != 0 {
-		s.header.RecodableBytes -= uint64(blockBytes)
-	}
-	row.LiveBytes -= blockBytes
-	if s.reclassify(row, class); row.LiveBytes > 0 {
-		return
-	}
-	s.batch.Delete(s.blocks.contentsKey(row))
-	s.removeFromLayout(pack)
-	s.header.PackBytes -= uint64(pack.Size)
-	s.header.RawBytes -= rawBytes(pack)
-	if pack.Scheme.GetParity() == 0 {
-		s.header.UnprotectedPacks--
-	}
-	if slices.ContainsFunc(pack.Shards, faulty) {
-		s.header.FaultyPacks--
-	}
-	if row.RecodableMs != 0 {
-		s.header.RecodablePackBytes -= uint64(pack.Size)
-	}
-	if row.Pack, row.RecodableMs = nil, 0; row.Holds > 0 {
-		row.Previous = pack
-	} else {
-		s.unname(pack.Id, pack.Shards, nil)
-	}
-}
 
 // enterCommit takes in a commit's packs. Where the namespace has a block already, the old copy gives way:
 // the stores have just vouched for the new one, while the old may have rotted without anyone knowing.

@@ -138,7 +138,7 @@ func (m *Machine) Progress() Progress {
 		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
 		p.Raising, p.Relieving = mayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
-		if h.RecodableBytes > 0 && recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
+		if h.RecodableBytes > 0 && block.Recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
 		}
 	}

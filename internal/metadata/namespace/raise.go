@@ -53,7 +53,7 @@ func ofItsKind(settings *varvepb.Settings, had *block.Scheme) *block.Scheme {
 // defaultFor returns the scheme that a block of this pack would have, had its commit chosen none.
 func defaultFor(settings *varvepb.Settings, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
 	// Small blocks end in stripes, and these are not in the queue for that.
-	if row.RecodableMs == 0 && recodes(settings) && !stores.exposes(settings.Copies, settings.Stripe) {
+	if row.RecodableMs == 0 && block.Recodes(settings) && !stores.exposes(settings.Copies, settings.Stripe) {
 		return settings.Stripe
 	}
 	return block.SchemeFor(settings, "", int(blockBytes))

@@ -92,11 +92,6 @@ func checkSettings(s, change *varvepb.Settings, stores int) error {
 	return nil
 }
 
-// recodes reports whether a namespace with these settings has a stripe that its copies should become.
-func recodes(s *varvepb.Settings) bool {
-	return s.GetProtection() != block.Replicated && s.GetStripe().GetData() > 1 && s.Stripe.Parity >= s.GetCopies().GetParity()
-}
-
 // CheckProtection reports why a namespace with these settings cannot give a protection.
 func CheckProtection(s *varvepb.Settings, protection string) error {
 	if protection == block.Erasure && s.GetStripe().GetData() == 1 {

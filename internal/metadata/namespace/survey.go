@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -15,12 +16,12 @@ const (
 	maxSurveyed = 1000 // blocks
 	// A swap of this many blocks applies in a millisecond or two.
 	swapBlocks = 256
-	// RuntBytes is the size below which a stripe is wasteful: each of its shards costs about 100 bytes besides.
-	RuntBytes = 64 << 10
 )
 
 // FillsSwap reports whether one entry should move no more blocks than these. Tiny ones may be more, to make a fair stripe.
-func FillsSwap(blocks int, bytes uint64) bool { return blocks >= swapBlocks && bytes >= RuntBytes }
+func FillsSwap(blocks int, bytes uint64) bool {
+	return blocks >= swapBlocks && bytes >= block.RuntBytes
+}
 
 // surveyor gathers the live blocks of packs that should be rewritten.
 type surveyor struct {
@@ -71,7 +72,7 @@ func (s *surveyor) rewritable(h *pb.Header) {
 			break
 		}
 	}
-	if len(s.places) == 0 && s.sparse(0) && !(s.GetSpareRecodable() && recodes(h.Settings)) {
+	if len(s.places) == 0 && s.sparse(0) && !(s.GetSpareRecodable() && block.Recodes(h.Settings)) {
 		s.sparse(sparseRecodable)
 	}
 }
@@ -119,7 +120,7 @@ func (s *surveyor) add(row *pb.Pack, contents *pb.Contents, from uint32, mostByt
 // recodable takes blocks in the order that their packs entered in.
 func (s *surveyor) recodable(settings *varvepb.Settings) *pb.Recodables {
 	span, found := s.Recodable, &pb.Recodables{Settings: settings}
-	if !recodes(settings) {
+	if !block.Recodes(settings) {
 		return found
 	}
 	if runt := (&pb.Pack{}); span.Runt != nil && s.rows.Get(packKey(span.Runt), runt) {

@@ -30,13 +30,19 @@ func (s step) swap(swap *pb.Swap) *pb.Result {
 	for _, pack := range swap.GetPacks() {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
 			old := s.swapBlock(sources[i], pack, offset, result)
-			return old != nil, old.GetRecodableMs() != 0
+			return old != nil, old.GetRecodableMs() != 0 || s.leavesStripe(old.GetPack(), pack)
 		})
 		s.noteWeak(pack)
 		sources = sources[len(pack.Blocks):]
 	}
 	s.resumeStagedCommit(swap.From...)
 	return result
+}
+
+// leavesStripe reports whether a block goes from a stripe to copies that the namespace's stripe can take the place of again.
+func (s step) leavesStripe(from, to *blockpb.Pack) bool {
+	return from.GetScheme().GetData() > 1 && to.Scheme.Data == 1 && s.header.Level >= level.One &&
+		block.Recodes(s.header.Settings) && to.Scheme.Parity <= s.header.Settings.Stripe.Parity
 }
 
 // readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.

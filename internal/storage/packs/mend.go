@@ -27,6 +27,8 @@ func (w *write) mend(ctx context.Context) error {
 		stuck := pending == 0
 		if w.sent < block.MaxSends && ctx.Err() == nil && (w.substitute(i) || w.borrow(i, stuck) || stuck && w.lastResort(i)) {
 			w.start(ctx, i)
+		} else if w.tentative() {
+			return errNoStripe()
 		} else if stuck && !w.racing() {
 			return w.failure(i)
 		}

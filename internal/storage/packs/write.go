@@ -87,8 +87,15 @@ type Unwritten struct {
 	Data      []byte
 	// MakesRoom says that the pack takes the place of ones that are no smaller, so that full stores take it too.
 	MakesRoom bool
+	// Stripe, unless nil, is what re-coding would make of these copies. The pack may be written so at once, which changes its
+	// Scheme. Data needs the capacity for that.
+	Stripe *block.Scheme
 	// Err is what Write would have returned.
 	Err error
+
+	// copies is the scheme that it had, while it is tried as its Stripe. sent counts the names that this has used up.
+	copies *block.Scheme
+	sent   int
 }
 
 // Write stores one pack, and fills in its Size and Shards. It gets a receipt for every shard, or fails with
@@ -100,6 +107,17 @@ func (p *Packs) Write(ctx context.Context, namespace uint64, pack *blockpb.Pack,
 // WriteAll is Write for packs of any namespaces, and returns the first of their errors. Small packs of one scheme, whose
 // homes have the same cells, go to one copyset, and cost each of its stores one message and one sync.
 func (p *Packs) WriteAll(ctx context.Context, all []*Unwritten) (err error) {
+	p.stripeAtOnce(all)
+	if p.writeTogether(ctx, all); ctx.Err() == nil {
+		p.writeTogether(ctx, backToCopies(all))
+	}
+	for _, u := range all {
+		err = cmp.Or(err, u.Err)
+	}
+	return err
+}
+
+func (p *Packs) writeTogether(ctx context.Context, all []*Unwritten) {
 	var writes []*write
 	m := p.maps.Map()
 	for _, u := range all {
@@ -109,12 +127,13 @@ func (p *Packs) WriteAll(ctx context.Context, all []*Unwritten) (err error) {
 		shardBytes := block.ShardBytes(u.Pack.Scheme, len(u.Data))
 		cells := m.CellsOf(u.Namespace)
 		i := slices.IndexFunc(writes, func(w *write) bool {
-			return slices.Equal(w.cells, cells) && w.packs[0].MakesRoom == u.MakesRoom && w.hasRoom(u.Pack.Scheme, shardBytes)
+			return slices.Equal(w.cells, cells) && w.packs[0].MakesRoom == u.MakesRoom && w.tentative() == (u.copies != nil) && w.hasRoom(u.Pack.Scheme, shardBytes)
 		})
 		if i < 0 {
 			i, writes = len(writes), append(writes, &write{Packs: p, cells: cells})
 		}
 		writes[i].packs, writes[i].shardBytes = append(writes[i].packs, u), writes[i].shardBytes+shardBytes
+		writes[i].sent = max(writes[i].sent, u.sent)
 	}
 	var others sync.WaitGroup
 	for i, w := range writes {
@@ -125,10 +144,6 @@ func (p *Packs) WriteAll(ctx context.Context, all []*Unwritten) (err error) {
 		}
 	}
 	others.Wait()
-	for _, u := range all {
-		err = cmp.Or(err, u.Err)
-	}
-	return err
 }
 
 func (w *write) scheme() *block.Scheme { return w.packs[0].Pack.Scheme }
@@ -189,6 +204,7 @@ func (w *write) encode() error {
 // conclude gives each pack its receipts, or the error.
 func (w *write) conclude(err error) {
 	if err != nil {
+		w.giveUpStripes()
 		for _, u := range w.packs {
 			u.Err = err
 		}
@@ -201,7 +217,7 @@ func (w *write) conclude(err error) {
 		receipts[i], r.Node, r.Incarnation, r.Send = r, won.Node, won.Incarnation, won.Send
 	}
 	for _, u := range w.packs {
-		u.Pack.Size, u.Pack.PassedOver = uint32(len(u.Data)), w.passedOver()
+		u.Pack.Size, u.Pack.PassedOver = uint32(len(u.Data)), append(u.Pack.PassedOver, w.passedOver()...)
 		u.Pack.Shards, receipts = receipts[:w.width:w.width], receipts[w.width:]
 	}
 }
@@ -224,6 +240,9 @@ func (w *write) place(scheme *block.Scheme, shardBytes int) (err error) {
 	for w.tolerance = onlyPrompt; w.tolerance <= alsoSuspects; w.tolerance++ {
 		if w.placement = m.PlaceIn(w.cells, scheme, shardBytes, usable); w.placement != nil {
 			return nil
+		}
+		if w.tentative() && w.tolerance == alsoLaggards {
+			return errNoStripe()
 		}
 	}
 	for w.tolerance = onlyPrompt; w.tolerance <= alsoSuspects; w.tolerance++ {
@@ -298,7 +317,7 @@ func (w *write) start(ctx context.Context, i int) {
 	if w.packs[0].MakesRoom {
 		stores = stores.MakingRoom()
 	}
-	if w.unhurried || w.busy && w.scheme().Data > 1 {
+	if w.unhurried || w.tentative() || w.busy && w.scheme().Data > 1 {
 		stores = stores.Lasting()
 	}
 	if len(shards) == 1 {

@@ -100,7 +100,7 @@ func (r *rewriter) rewrite(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	}
 	var unread []*blockpb.Place
 	if len(places) > 0 {
-		_, unread, err = r.mover.move(ctx, ns, places)
+		_, unread, err = r.mover.move(ctx, ns, places, t.led.Mending)
 	}
 	for _, place := range unread {
 		if len(t.unreadable) < maxUnreadable {

@@ -64,7 +64,8 @@ type load struct {
 
 // move takes blocks, each pack's together and in order, to new packs of the schemes that they have. It returns the
 // last ones if it left them for another time, and those that could not be read, which do not stop the others.
-func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blockpb.Place) (left, unread []*blockpb.Place, err error) {
+// awaited says that a commit waits for them.
+func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blockpb.Place, awaited bool) (left, unread []*blockpb.Place, err error) {
 	lease, err := m.leases.Acquire(ctx, ns)
 	if err != nil {
 		return places, nil, err
@@ -73,13 +74,25 @@ func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blo
 	taken := atMost(places[:min(len(places), maxMovedBlocks)], lease.Settings.GetMaxStagedBytes()/stagingShare)
 	loads := gather(taken, lease.Settings, func(i int) *block.Scheme { return taken[i].Pack.GetScheme() })
 	for _, l := range loads {
-		l.makesRoom = true
+		if l.makesRoom = true; awaited && m.needsCopies(l, lease.Settings) {
+			l.scheme, l.makesRoom = &block.Scheme{Data: 1, Parity: l.scheme.Parity}, false
+		}
 	}
 	err = m.carry(ctx, ns, loads)
 	for _, l := range loads {
 		unread = append(unread, l.unread...)
 	}
 	return places[len(taken):], unread, err
+}
+
+// needsCopies reports whether too few stores are left for a stripe of blocks that were owed only copies. Their commit must not
+// fail because its gateway has spared them their re-coding.
+func (m *mover) needsCopies(l *load, settings *varvepb.Settings) bool {
+	if l.scheme.Data == 1 || block.SchemeFor(settings, "", int(l.places[0].Block.Size)).GetData() > 1 {
+		return false
+	}
+	_, err := m.batcher.maps.Map().Place(l.scheme, 0, nil)
+	return err != nil
 }
 
 // carry swaps in those loads that could be written, even if others failed.

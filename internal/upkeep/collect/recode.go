@@ -31,7 +31,7 @@ const (
 	swapsInARow    = 8
 	longestRow     = time.Second
 
-	// A stripe below namespace.RuntBytes, or half a full one, is a runt.
+	// A stripe below block.FairStripeBytes is a runt.
 	// The next stripe takes its blocks in, so a trickle of files leaves one runt and not one for each.
 	maxRuntBlocks = 500
 )
@@ -163,7 +163,7 @@ func (r *recodingRound) step(ctx context.Context) error {
 	ago := func(d time.Duration) uint64 { return uint64(max(0, (r.age(0) - d).Milliseconds())) }
 	span := r.next.CloneVT()
 	span.BeforeMs, span.FillBeforeMs = ago(r.RecodeAfter), ago(r.RecodeAfter/youngShare)
-	span.FillBytes = uint64(min(namespace.RuntBytes, packBytes(r.settings)))
+	span.FillBytes = uint64(min(block.RuntBytes, packBytes(r.settings)))
 	answer, err := r.survey(r.ns, &pb.Survey{Recodable: span, MostBytes: batchBytes})
 	if err != nil {
 		return err
@@ -200,7 +200,7 @@ func (r *recodingRound) step(ctx context.Context) error {
 		return err
 	}
 	r.next = &pb.Recodable{FromMs: entered[taken-1], FromPack: places[taken-1].Pack.Id, FromOffset: places[taken-1].Offset + 1}
-	r.start(ctx, loads, min(namespace.RuntBytes, packBytes(r.settings)/2))
+	r.start(ctx, loads, block.FairStripeBytes(r.settings))
 	return nil
 }
 

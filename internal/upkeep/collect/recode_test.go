@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -79,7 +78,7 @@ func TestOldCopiesBecomeFullStripesEachBlockOnceAndWithoutTheDead(t *testing.T) 
 			}
 			r.eventually("the figures count each byte once", func() bool {
 				sum := total(nodes)
-				return sum.RecodedBytes == live && sum.RewrittenBytes < live+namespace.RuntBytes && sum.Overdue == 0
+				return sum.RecodedBytes == live && sum.RewrittenBytes < live+block.RuntBytes && sum.Overdue == 0
 			})
 		})
 	}
