@@ -129,22 +129,22 @@ func expiryIgnoresPins() mutant {
 // swapWithoutComparing moves a block to upkeep's pack, wherever it lies by now.
 func swapWithoutComparing() mutant {
 	return mutant{"swap-without-comparing", []sign{{"never-weaker", ""}}, []edit{
-		{"internal/metadata/namespace/swap.go", " || nameOf(had.Id) != from.from || had.Scheme.Parity > pack.Scheme.Parity", ""},
+		{"internal/metadata/namespace/swap.go", " || old.name != from.from || old.parity > pack.Scheme.Parity", ""},
 	}}
 }
 
 // sliceWithoutProof re-codes a pack by slices, although some of the blocks may have died or moved since they were read.
 func sliceWithoutProof() mutant {
 	return mutant{"slice-without-proof", append(lostBytes(), lostShard()...), []edit{
-		{"internal/metadata/namespace/slices.go", "uint64(0), noneIsDead(from.row)", "uint64(0), true"},
-		{"internal/metadata/namespace/packs.go", "\tif blockBytes == 0 {\n", "\tblockBytes = min(blockBytes, row.LiveBytes)\n§"},
+		{"internal/metadata/namespace/slices.go", "uint64(0), noneIsDead(from)", "uint64(0), true"},
+		{"internal/metadata/namespace/packs.go", "\tif blockBytes == 0 {\n", "\tblockBytes = min(blockBytes, row.liveBytes)\n§"},
 	}}
 }
 
 // slicesGoEarly forgets where a pack was re-coded to when the first of its blocks dies, and not the last.
 func slicesGoEarly() mutant {
 	return mutant{"slices-go-early", append(lostBytes(), lostShard()...), []edit{
-		{"internal/metadata/namespace/slices.go", "row.SlicedBytes == 0 {", "blockBytes > 0 {"},
+		{"internal/metadata/namespace/slices.go", "row.slicedBytes == 0 {", "blockBytes > 0 {"},
 	}}
 }
 

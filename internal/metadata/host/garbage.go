@@ -11,7 +11,7 @@ const maxWaitingGarbage = 1 << 19
 
 type garbage struct {
 	mu      sync.Mutex
-	byGroup map[uint64]namespace.Garbage
+	byGroup map[uint64][]namespace.Garbage
 	count   int
 }
 
@@ -26,15 +26,13 @@ func (g *garbage) add(group uint64, more namespace.Garbage) {
 		return
 	}
 	if g.byGroup == nil {
-		g.byGroup = map[uint64]namespace.Garbage{}
+		g.byGroup = map[uint64][]namespace.Garbage{}
 	}
-	all := g.byGroup[group]
-	all.Dropped, all.Early, all.Ended = append(all.Dropped, more.Dropped...), append(all.Early, more.Early...), append(all.Ended, more.Ended...)
-	g.byGroup[group], g.count = all, g.count+count
+	g.byGroup[group], g.count = append(g.byGroup[group], more), g.count+count
 }
 
 // TakeGarbage returns what this node's replicas have let go since the last call, by group.
-func (s *Server) TakeGarbage() (byGroup map[uint64]namespace.Garbage) {
+func (s *Server) TakeGarbage() (byGroup map[uint64][]namespace.Garbage) {
 	g := &s.garbage
 	g.mu.Lock()
 	defer g.mu.Unlock()

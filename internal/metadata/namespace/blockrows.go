@@ -16,6 +16,7 @@ type blockRows struct {
 	blocks  rowSet[block.Hash, blockRow]
 	packs   rowSet[packName, packRow]
 	vacated []*packRow
+	memory  packMemory
 	// moves lists the blocks that the entry has taken to other packs.
 	moves pb.Moves
 	// levelZero has no slices, and its entries' work must not count a look for them.
@@ -25,9 +26,6 @@ type blockRows struct {
 	key      []byte
 	unloaded []*blockRow
 	sources  []source
-	contents flatContents
-	layout   pb.Layout
-	mark     pb.Mark
 }
 
 type blockRow struct {
@@ -59,6 +57,7 @@ const keptBlocks, keptPacks = 4096, 1024
 func (known *blockRows) reset() {
 	known.blocks.reset(keptBlocks)
 	known.packs.reset(keptPacks)
+	known.memory.reset()
 	known.vacated, known.sources = slices.Delete(known.vacated, 0, len(known.vacated)), slices.Delete(known.sources, 0, len(known.sources))
 	m := &known.moves
 	m.Successors, m.Packs, m.Blocks = m.Successors[:0], m.Packs[:0], m.Blocks[:0]
@@ -92,7 +91,7 @@ func (known *blockRows) follow(rows *tables.Reader, entry *blockRow) {
 		return
 	}
 	named := known.findPack(rows, nameOf(entry.row.Pack))
-	if stripe, offset, sliced := followSlices(named.row.GetSlices(), entry.row.Offset); sliced {
+	if stripe, offset, sliced := followSlices(named.slices, entry.row.Offset); sliced {
 		entry.via, entry.viaOffset = named, entry.row.Offset
 		entry.row.Pack, entry.row.Offset = stripe.into(&entry.packRoom), offset
 	}

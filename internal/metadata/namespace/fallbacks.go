@@ -168,7 +168,7 @@ func (p *fallbackPage) hasRoom(key []byte) bool {
 // since has that as its previous copy in turn, so it is enough if they read.
 func (p *fallbackPage) addBrief(key []byte, moves *pb.Moves) bool {
 	for id := range slices.Chunk(moves.Successors, packIDBytes) {
-		if p.known.findPack(p.rows, parsePackName(id)).row.GetPack() == nil {
+		if !p.known.findPack(p.rows, parsePackName(id)).living() {
 			return false
 		}
 	}
@@ -194,7 +194,7 @@ func (p *fallbackPage) addCopy(key []byte, row *pb.Fallback) {
 func (p *fallbackPage) successor(name packName) uint32 {
 	i, known := p.successors[name]
 	if !known {
-		pack := p.known.namedPack(p.rows, name).Pack
+		pack := p.known.decodePack(p.rows, p.known.namedPack(p.rows, name))
 		i, p.page.Successors, p.bytes = uint32(len(p.page.Successors)), append(p.page.Successors, pack), p.bytes+uint64(pack.GetSize())
 		p.successors[name] = i
 	}

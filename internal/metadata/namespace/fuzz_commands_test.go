@@ -79,7 +79,7 @@ func (w *twins) packs() (packs []*blockpb.Pack) {
 		if cursor.Read(row); row.Pack == nil {
 			continue
 		}
-		w.rows().Get(appendContentsKey(nil, row), contents)
+		w.rows().Get(appendContentsKey(nil, nameOf(row.Pack.GetId()), row.RecodableMs), contents)
 		row.Pack.Blocks = contents.Blocks
 		packs = append(packs, row.Pack)
 	}

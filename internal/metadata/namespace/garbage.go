@@ -31,13 +31,9 @@ type Shard struct {
 	Node, Incarnation uint32
 }
 
-func shardOf(id *blockpb.PackId, shard *blockpb.Shard) Shard {
-	return Shard{block.NameShard(0, cmp.Or(shard.GetReplacement(), id), shard.GetSend()), shard.GetNode(), shard.GetIncarnation()}
-}
-
 func appendShards(to []Shard, id *blockpb.PackId, shards []*blockpb.Shard) []Shard {
 	for _, shard := range shards {
-		to = append(to, shardOf(id, shard))
+		to = append(to, Shard{block.NameShard(0, cmp.Or(shard.GetReplacement(), id), shard.GetSend()), shard.GetNode(), shard.GetIncarnation()})
 	}
 	return to
 }
@@ -45,6 +41,35 @@ func appendShards(to []Shard, id *blockpb.PackId, shards []*blockpb.Shard) []Sha
 func (g *Garbage) addEarly(packs ...*blockpb.Pack) {
 	for _, pack := range packs {
 		g.Early = appendShards(g.Early, pack.GetId(), pack.GetShards())
+	}
+}
+
+// unname follows a pack's row ceasing to name some shards, while it keeps others.
+func (s step) unname(dropped, kept []flatShard) {
+	for _, shard := range dropped {
+		sibling := func(other flatShard) bool { return other.replaced && other.namedBy == shard.namedBy }
+		if shard.replaced && !slices.ContainsFunc(kept, sibling) {
+			s.batch.Delete(shard.namedBy.appendTo(tableKey(tableReplacements)))
+		}
+	}
+	s.addGarbage(dropped)
+}
+
+// addGarbage makes garbage of some shards that their pack's row does not name, unless a fallback keeps them.
+func (s step) addGarbage(shards []flatShard) {
+	fallbacks, open := fallbackFinder{rows: s.rows, header: s.header}, false
+	for i := range shards {
+		shard := Shard{shards[i].name(), shards[i].node, shards[i].incarnation}
+		if i == 0 || shard.Name.Lease != shards[i-1].namedBy.lease {
+			open = s.leases.open[shard.Name.Lease] != nil
+		}
+		switch {
+		case fallbacks.keeps(shard.Name):
+		case open:
+			s.garbage.Early = append(s.garbage.Early, shard)
+		default:
+			s.garbage.Dropped = append(slices.Grow(s.garbage.Dropped, len(shards)-i), shard)
+		}
 	}
 }
 
@@ -62,14 +87,15 @@ func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 		return nil, errs.New(errs.Invalid, "a verdict is given on at most %d whole names", MaxJudged)
 	}
 	verdicts := make([]pb.Verdict, 0, len(names)/block.ShardNameBytes)
-	ended, shards, fallbacks := map[uint64]bool{}, &shardFinder{rows: rows}, fallbackFinder{rows: rows, header: h}
+	shards, fallbacks := &shardFinder{rows: rows}, fallbackFinder{rows: rows, header: h}
+	lease, ended := uint64(0), false
 	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
-		if _, known := ended[name.Lease]; !known {
-			ended[name.Lease] = name.Lease <= h.Applied && !rows.Get(numberKey(tableLeases, name.Lease), &pb.Lease{})
+		if len(verdicts) == 0 || name.Lease != lease {
+			lease, ended = name.Lease, name.Lease <= h.Applied && !marked(rows, numberKey(tableLeases, name.Lease))
 		}
 		verdict := pb.Verdict_VERDICT_WAIT
-		if ended[name.Lease] {
+		if ended {
 			verdict = pb.Verdict_VERDICT_ERASE
 			if row, _ := shards.find(name); row != nil || fallbacks.keeps(name) || quarantined(h, name.Lease) {
 				verdict = pb.Verdict_VERDICT_KEEP
@@ -82,7 +108,16 @@ func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 
 // findShard returns the row that names a shard, and the shard within it, or nil.
 func findShard(rows *tables.Reader, name block.ShardName) (*pb.Pack, *blockpb.Shard) {
-	return (&shardFinder{rows: rows}).find(name)
+	flat, place := (&shardFinder{rows: rows}).find(name)
+	if flat == nil {
+		return nil, nil
+	}
+	row := &pb.Pack{}
+	if err := row.UnmarshalVT(flat.appendTo(nil)); err != nil {
+		rows.Fail(err)
+		return nil, nil
+	}
+	return row, namedShards(row).Shards[place]
 }
 
 // packNameOf returns the ID, of a pack or a replacement, that a shard is named by.
@@ -93,44 +128,74 @@ func packNameOf(name block.ShardName) packName {
 // shardFinder reads the rows once for neighbouring shards of one ID. What it finds is good until the next call.
 type shardFinder struct {
 	rows *tables.Reader
-	name packName
 	key  []byte
-	// own is the row of the pack with that ID, and host that of the pack which repair gave shards of that ID.
-	own    packRoom
-	host   *pb.Pack
-	hostID blockpb.PackId
+	// own is the pack with that ID, and host the pack which repair gave shards of that ID.
+	own, host namingPack
 	// sought says that the host has been looked for.
 	sought bool
 }
 
-func (f *shardFinder) find(name block.ShardName) (*pb.Pack, *blockpb.Shard) {
-	if id := packNameOf(name); f.key == nil || id != f.name {
-		f.name, f.key, f.own, f.host, f.sought = id, id.appendTo(append(f.key[:0], tablePacks)), packRoom{}, nil, false
-		f.rows.Get(f.key, &f.own)
-	}
-	if place := placeOf(namedShards(&f.own.Pack), name); place >= 0 {
-		return &f.own.Pack, namedShards(&f.own.Pack).Shards[place]
-	}
-	if !f.sought {
-		if f.key[0], f.sought = tableReplacements, true; f.rows.Get(f.key, packName{}.into(&f.hostID)) {
-			f.host = readPack(f.rows, &f.hostID)
-		}
-	}
-	if place := placeOf(namedShards(f.host), name); place >= 0 {
-		return f.host, namedShards(f.host).Shards[place]
-	}
-	return nil, nil
+type namingPack struct {
+	flatPack
+	row    []byte
+	shards []flatShard
 }
 
-// PacksUnder yields the packs that were written under a lease, and whose shards have rows. Each is good until the next.
-func PacksUnder(rows *tables.Reader, lease uint64) iter.Seq[*blockpb.Pack] {
-	return func(yield func(*blockpb.Pack) bool) {
+func (f *shardFinder) read(p *namingPack, name packName) (found bool) {
+	f.key = name.appendTo(append(f.key[:0], tablePacks))
+	row, found := f.rows.Value(f.key)
+	p.row = append(p.row[:0], row...)
+	p.parse(f.rows, name, p.row)
+	p.shards = p.appendShards(f.rows, p.shards[:0])
+	return found
+}
+
+func (p *namingPack) placeOf(name block.ShardName) int {
+	return slices.IndexFunc(p.shards, func(shard flatShard) bool { return shard.name() == name })
+}
+
+// find returns the row that names a shard, or nil, and which of its shards that is.
+func (f *shardFinder) find(name block.ShardName) (*flatPack, int) {
+	name.Namespace = 0
+	id := packNameOf(name)
+	if f.key == nil || id != f.own.name {
+		f.read(&f.own, id)
+		f.host.shards, f.sought = f.host.shards[:0], false
+	}
+	if place := f.own.placeOf(name); place >= 0 {
+		return &f.own.flatPack, place
+	}
+	if !f.sought {
+		f.seekHost(id)
+	}
+	if place := f.host.placeOf(name); place >= 0 {
+		return &f.host.flatPack, place
+	}
+	return nil, -1
+}
+
+func (f *shardFinder) seekHost(id packName) {
+	f.key, f.sought = id.appendTo(append(f.key[:0], tableReplacements)), true
+	if row, found := f.rows.Value(f.key); found {
+		var host blockpb.PackId
+		if f.rows.Fail(host.UnmarshalVT(row)); !f.read(&f.host, nameOf(&host)) {
+			f.rows.Fail(errNoPackRow(nameOf(&host)))
+		}
+	}
+}
+
+// ShardsUnder yields the shards that were written under a lease as parts of new packs, and that rows name.
+func ShardsUnder(rows *tables.Reader, lease uint64) iter.Seq[Shard] {
+	return func(yield func(Shard) bool) {
 		packs := rows.ScanPrefix(numberKey(tablePacks, lease))
 		defer packs.Close()
-		for row := (&packRoom{}); packs.Valid(); packs.Next() {
-			*row = packRoom{}
-			if packs.Read(row); namedShards(&row.Pack) != nil && !yield(namedShards(&row.Pack)) {
-				return
+		var row flatPack
+		for room := make([]flatShard, 0, usualShards); packs.Valid() && len(packs.Key()) > packIDBytes; packs.Next() {
+			row.parse(rows, nameInKey(packs.Key()), packs.Value())
+			for _, shard := range row.appendShards(rows, room) {
+				if !shard.replaced && !yield(Shard{shard.name(), shard.node, shard.incarnation}) {
+					return
+				}
 			}
 		}
 	}

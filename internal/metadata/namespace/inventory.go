@@ -85,7 +85,7 @@ func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 			return page
 		}
 	}
-	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows}
+	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows, known: &blockRows{}}
 	if page.Fallbacks = s.fallbacks(nil, held); len(page.Fallbacks.Next) > 0 {
 		page.Next = textKey(amongFallbacks, page.Fallbacks.Next)
 	}

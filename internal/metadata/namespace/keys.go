@@ -6,7 +6,6 @@ import (
 	"math/bits"
 
 	"github.com/tidewater-imaging/varve/proto/blockpb"
-	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -122,13 +121,11 @@ func idKey(table byte, id *blockpb.PackId) []byte {
 func packKey(id *blockpb.PackId) []byte { return idKey(tablePacks, id) }
 
 // appendContentsKey gives the pack's place in the queue if it waits to be re-coded, which saves a row.
-func appendContentsKey(key []byte, row *pb.Pack) []byte {
-	if row.RecodableMs != 0 {
-		key = binary.BigEndian.AppendUint64(append(key, tableRecodable), row.RecodableMs)
-	} else {
-		key = append(key, tableContents)
+func appendContentsKey(key []byte, pack packName, recodableMs uint64) []byte {
+	if recodableMs != 0 {
+		return pack.appendTo(binary.BigEndian.AppendUint64(append(key, tableRecodable), recodableMs))
 	}
-	return nameOf(row.Pack.GetId()).appendTo(key)
+	return pack.appendTo(append(key, tableContents))
 }
 
 // sparseRecodable sets apart the sparse packs that wait to be re-coded, so that compaction need not step over them.
@@ -139,11 +136,11 @@ const notSparse = math.MaxUint64
 
 // sparseClass sorts the emptiest packs first. The sixteenths are rounded up to 0, 1, 3, 7 or 15, so it changes only when the
 // live bytes have halved.
-func sparseClass(row *pb.Pack) uint64 {
-	if row.LiveBytes == 0 || row.LiveBytes >= row.Pack.GetSize() {
+func sparseClass(row *packRow) uint64 {
+	if row.liveBytes == 0 || row.liveBytes >= row.size {
 		return notSparse
 	}
-	return uint64(1)<<bits.Len64(16*uint64(row.LiveBytes)/uint64(row.Pack.GetSize())) - 1 + sparseRecodable*min(1, row.RecodableMs)
+	return uint64(1)<<bits.Len64(16*uint64(row.liveBytes)/uint64(row.size)) - 1 + sparseRecodable*min(1, row.recodableMs)
 }
 
 // nameInKey returns the ID that a key ends with.

@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"iter"
@@ -21,71 +20,93 @@ import (
 const packIDBytes = 3 * 8
 
 // layoutKey is varints: the scheme, and then each disk's node and its incarnation, doubled, plus 1 if the shard is faulty.
-func layoutKey(pack *blockpb.Pack) []byte { return appendLayout(tableKey(tableLayouts), pack) }
+func layoutKey(pack *blockpb.Pack) []byte {
+	return appendLayout(tableKey(tableLayouts), shapeOf(pack), flatten(nil, pack.GetId(), pack.GetShards()))
+}
 
-func appendLayout(key []byte, pack *blockpb.Pack) []byte {
-	var room [usualShards]*blockpb.Shard
-	shards := append(room[:0], pack.GetShards()...)
-	slices.SortFunc(shards, func(a, b *blockpb.Shard) int {
-		return cmp.Or(cmp.Compare(a.GetNode(), b.GetNode()), cmp.Compare(a.GetIncarnation(), b.GetIncarnation()))
-	})
-	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(pack.GetScheme().GetData())), uint64(pack.GetScheme().GetParity()))
-	for _, shard := range shards {
-		disk := 2 * uint64(shard.GetIncarnation())
-		if shard.GetFaulty() {
-			disk++
+// shapeOf has all that a layout needs of a pack, but for its shards.
+func shapeOf(pack *blockpb.Pack) *flatPack {
+	return &flatPack{name: nameOf(pack.Id), size: pack.Size, data: pack.Scheme.Data, parity: pack.Scheme.Parity}
+}
+
+// appendLayout sorts the shards by insertion, since they are few.
+func appendLayout(key []byte, pack *flatPack, shards []flatShard) []byte {
+	type place struct{ node, disk uint64 }
+	sorted := make([]place, 0, usualShards)
+	for i := range shards {
+		p := place{uint64(shards[i].node), 2 * uint64(shards[i].incarnation)}
+		if shards[i].faulty {
+			p.disk++
 		}
-		key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(shard.GetNode())), disk)
+		at := i
+		for sorted = append(sorted, p); at > 0 && (sorted[at-1].node > p.node || sorted[at-1].node == p.node && sorted[at-1].disk > p.disk); at-- {
+			sorted[at] = sorted[at-1]
+		}
+		sorted[at] = p
+	}
+	key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(pack.data)), uint64(pack.parity))
+	for _, p := range sorted {
+		key = binary.AppendUvarint(binary.AppendUvarint(key, p.node), p.disk)
 	}
 	return key
 }
 
 // memberKey turns a layout's key, in place, into that of one of its packs. A lane's packs lie together, since one store rebuilds them.
-func memberKey(layoutKey []byte, id *blockpb.PackId) []byte {
+func memberKey(layoutKey []byte, name packName) []byte {
 	layoutKey[0] = tableMembers
-	return nameOf(id).appendTo(append(layoutKey, byte(block.Lane(id))))
+	return name.appendTo(append(layoutKey, byte(block.Lane(name.into(&blockpb.PackId{})))))
 }
 
 // layoutOf returns a pack's key in the table of layouts, and an empty row. Both are good until the next key is made.
 func (known *blockRows) layoutOf(pack *blockpb.Pack) ([]byte, *pb.Layout) {
-	known.layout.Packs, known.layout.ShardBytes = 0, 0
-	return known.keep(appendLayout(known.newKey(tableLayouts), pack)), &known.layout
+	known.memory.shards = flatten(known.memory.shards[:0], pack.Id, pack.Shards)
+	return known.flatLayoutOf(&flatPack{data: pack.Scheme.Data, parity: pack.Scheme.Parity}, known.memory.shards)
+}
+
+func (known *blockRows) flatLayoutOf(pack *flatPack, shards []flatShard) ([]byte, *pb.Layout) {
+	row := &known.memory.layout
+	row.Packs, row.ShardBytes = 0, 0
+	return known.keep(appendLayout(known.newKey(tableLayouts), pack, shards)), row
 }
 
 // addToLayout follows the writing of a pack's row with new shards, or new marks on them.
 func (s step) addToLayout(pack *blockpb.Pack) {
 	key, row := s.blocks.layoutOf(pack)
 	if !s.rows.Get(key, row) {
-		s.countLayout(pack, 1)
+		s.countLayout(flatten(nil, pack.Id, pack.Shards), 1)
 	}
 	row.Packs++
 	row.ShardBytes += uint64(block.ShardBytes(pack.Scheme, int(pack.Size)))
 	s.batch.Put(key, row)
-	s.batch.Put(memberKey(key, pack.Id), &s.blocks.mark)
+	s.batch.PutValue(memberKey(key, nameOf(pack.Id)), nil)
 }
 
 // removeFromLayout takes the pack as it was when it was added.
 func (s step) removeFromLayout(pack *blockpb.Pack) {
-	key, row := s.blocks.layoutOf(pack)
+	s.leaveLayout(shapeOf(pack), flatten(nil, pack.Id, pack.Shards))
+}
+
+func (s step) leaveLayout(pack *flatPack, shards []flatShard) {
+	key, row := s.blocks.flatLayoutOf(pack, shards)
 	if !s.rows.Get(key, row) {
-		s.rows.Fail(fmt.Errorf("the layout of pack %v has no row", pack.Id))
+		s.rows.Fail(fmt.Errorf("the layout of pack %v has no row", pack.name))
 		return
 	}
-	row.ShardBytes -= uint64(block.ShardBytes(pack.Scheme, int(pack.Size)))
+	row.ShardBytes -= pack.shardBytes()
 	if row.Packs--; row.Packs > 0 {
 		s.batch.Put(key, row)
 	} else {
 		s.batch.Delete(key)
-		s.countLayout(pack, -1)
+		s.countLayout(shards, -1)
 	}
-	s.batch.Delete(memberKey(key, pack.Id))
+	s.batch.Delete(memberKey(key, pack.name))
 }
 
-func (s step) countLayout(pack *blockpb.Pack, change int64) {
-	for _, shard := range pack.Shards {
-		store := s.stores.byNode[shard.GetNode()]
+func (s step) countLayout(shards []flatShard, change int64) {
+	for _, shard := range shards {
+		store := s.stores.byNode[shard.node]
 		if store == nil {
-			s.rows.Fail(fmt.Errorf("pack %v lies on a node that the log does not know", pack.Id))
+			s.rows.Fail(fmt.Errorf("pack %v lies on a node that the log does not know", shard.namedBy))
 			return
 		}
 		store.Layouts, store.Used = store.Layouts+change, true

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -13,16 +12,47 @@ import (
 
 // This is the life of a pack's rows, from the entry that brings it to the one that takes its last block.
 
+// packRow is one that an entry or a query has touched.
 type packRow struct {
-	name packName
-	row  *pb.Pack // nil until it is found
-	room packRoom
+	flatPack
+	// Pack is set by blockRows.pack, if some block lies in it.
+	Pack *blockpb.Pack
 	// These are taken off its live bytes and its sliced bytes at the entry's end.
 	vacatedBytes, unslicedBytes uint32
 	// gave is its place among the packs of the entry's moves, plus 1.
-	gave uint32
+	gave  uint32
+	found bool
 	// examined says that a swap has considered it for slices, or that a page of references has it.
 	examined bool
+}
+
+// packMemory is what those rows point into.
+type packMemory struct {
+	bytes    []byte
+	messages packMessages
+	// These are good until the next call.
+	value    []byte
+	shards   []flatShard
+	layout   pb.Layout
+	pack     blockpb.Pack
+	contents pb.Contents
+	moves    pb.Moves
+}
+
+func (m *packMemory) reset() {
+	m.bytes = m.bytes[:0]
+	m.messages.reset()
+}
+
+// room returns so much capacity.
+func (m *packMemory) room(size int) []byte {
+	const leastBytes, mostBytes = 512, 256 << 10
+	if cap(m.bytes)-len(m.bytes) < size {
+		m.bytes = make([]byte, 0, max(size, leastBytes, min(2*cap(m.bytes), mostBytes)))
+	}
+	used := len(m.bytes)
+	m.bytes = m.bytes[:used+size]
+	return m.bytes[used : used : used+size]
 }
 
 func (known *blockRows) packKey(name packName) []byte {
@@ -38,8 +68,7 @@ func (known *blockRows) unreadPack(name packName) *packRow {
 	return entry
 }
 
-// findPack reads a pack's row once, if it has one, and may leave out the shards. Whoever changes a row that has been read here
-// must change this copy of it.
+// findPack reads a pack's row once, if it has one. Whoever changes a row that has been read here must change this copy of it.
 func (known *blockRows) findPack(rows *tables.Reader, name packName) *packRow {
 	entry := known.unreadPack(name)
 	known.loadPack(rows, entry)
@@ -47,38 +76,59 @@ func (known *blockRows) findPack(rows *tables.Reader, name packName) *packRow {
 }
 
 func (known *blockRows) loadPack(rows *tables.Reader, entry *packRow) {
-	if entry.row != nil {
+	if entry.found {
 		return
 	}
-	if entry.room.lazy = true; rows.Get(known.packKey(entry.name), &entry.room) {
-		entry.row = &entry.room.Pack
+	if row, found := rows.Value(known.packKey(entry.name)); found {
+		entry.found = true
+		entry.parse(rows, entry.name, append(known.memory.room(len(row)), row...))
 	}
 }
 
-// pack is findPack, with the shards, for one that must have a row.
-func (known *blockRows) pack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
-	return known.namedPack(rows, nameOf(id))
-}
-
-func (known *blockRows) namedPack(rows *tables.Reader, name packName) *pb.Pack {
+// namedPack is findPack for one that must have a row.
+func (known *blockRows) namedPack(rows *tables.Reader, name packName) *packRow {
 	entry := known.findPack(rows, name)
-	if entry.row == nil {
+	if !entry.found {
 		rows.Fail(errNoPackRow(name))
-		return &pb.Pack{}
 	}
-	rows.Fail(entry.room.decodeShards())
-	return entry.row
+	return entry
 }
 
-// readContents returns a pack's blocks, which are good until the next call.
-func (known *blockRows) readContents(rows *tables.Reader, row *pb.Pack) *flatContents {
-	known.contents.data = known.contents.data[:0]
-	rows.Get(known.contentsKey(row), &known.contents)
-	return &known.contents
+// pack is namedPack, with its Pack.
+func (known *blockRows) pack(rows *tables.Reader, id *blockpb.PackId) *packRow {
+	entry := known.namedPack(rows, nameOf(id))
+	known.decodePack(rows, entry)
+	return entry
 }
 
-func (known *blockRows) contentsKey(row *pb.Pack) []byte {
-	return known.keep(appendContentsKey(known.key[:0], row))
+func (known *blockRows) decodePack(rows *tables.Reader, entry *packRow) *blockpb.Pack {
+	if entry.Pack == nil && entry.living() {
+		entry.Pack = known.memory.messages.decode(rows, &entry.flatPack)
+	}
+	return entry.Pack
+}
+
+// shardsOf is good until the next call.
+func (known *blockRows) shardsOf(rows *tables.Reader, row *packRow) []flatShard {
+	known.memory.shards = row.appendShards(rows, known.memory.shards[:0])
+	return known.memory.shards
+}
+
+func (known *blockRows) contentsKey(row *packRow) []byte {
+	return known.keep(appendContentsKey(known.key[:0], row.name, row.recodableMs))
+}
+
+// readContents returns a pack's blocks, encoded, which are good until the next call.
+func (known *blockRows) readContents(rows *tables.Reader, row *packRow) []byte {
+	contents, _ := rows.Value(known.contentsKey(row))
+	known.memory.value = append(known.memory.value[:0], contents...)
+	return known.memory.value
+}
+
+func readContents(rows *tables.Reader, row *pb.Pack) *pb.Contents {
+	contents := &pb.Contents{}
+	rows.Get(appendContentsKey(nil, nameOf(row.Pack.GetId()), row.RecodableMs), contents)
+	return contents
 }
 
 // take notes that bytes have left a pack, or its slices.
@@ -91,116 +141,117 @@ func (known *blockRows) take(from *packRow, liveBytes, slicedBytes uint32) {
 
 // saveVacated ends an entry, by taking off their packs the blocks that have died or moved.
 func (s step) saveVacated() {
-	for _, entry := range s.blocks.vacated {
-		if entry.row == nil {
-			s.rows.Expect(s.blocks.packKey(entry.name))
+	for _, row := range s.blocks.vacated {
+		if !row.found {
+			s.rows.Expect(s.blocks.packKey(row.name))
 		}
 	}
 	s.keepPreviousCopies()
-	for _, entry := range s.blocks.vacated {
-		s.blocks.loadPack(s.rows, entry)
-		row := entry.row
-		if row == nil || entry.vacatedBytes >= max(1, row.LiveBytes) {
-			row = s.blocks.namedPack(s.rows, entry.name)
+	for _, row := range s.blocks.vacated {
+		if s.blocks.loadPack(s.rows, row); !row.found {
+			s.rows.Fail(errNoPackRow(row.name))
 		}
-		s.shrink(row, entry.vacatedBytes)
-		s.unslice(row, entry.unslicedBytes)
-		s.savePack(entry.name, row)
+		s.shrink(row, row.vacatedBytes)
+		s.unslice(row, row.unslicedBytes)
+		s.savePack(row)
 	}
-}
-
-func readContents(rows *tables.Reader, row *pb.Pack) *pb.Contents {
-	contents := &pb.Contents{}
-	rows.Get(appendContentsKey(nil, row), contents)
-	return contents
-}
-
-func rawBytes(pack *blockpb.Pack) uint64 {
-	return uint64(block.ShardBytes(pack.Scheme, int(pack.Size)) * len(pack.Shards))
 }
 
 func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
-	entry := s.blocks.unreadPack(nameOf(pack.Id))
-	row, own := &entry.room.Pack, &entry.room.pack
-	own.Id, own.Scheme, own.Size, own.Shards = pack.Id, pack.Scheme, pack.Size, pack.Shards
-	if entry.row, row.Pack, row.LiveBytes = row, own, liveBytes; recodable {
-		row.RecodableMs = s.header.LoggedMs + 1
+	row, m := s.blocks.unreadPack(nameOf(pack.Id)), &s.blocks.memory
+	row.found, row.size, row.liveBytes, row.data, row.parity = true, pack.Size, liveBytes, pack.Scheme.Data, pack.Scheme.Parity
+	if row.encoded = m.encode(s.rows, pack); recodable {
+		row.recodableMs = s.header.LoggedMs + 1
 		s.header.RecodableBytes += uint64(liveBytes)
 		s.header.RecodablePackBytes += uint64(pack.Size)
 	}
-	s.savePack(entry.name, row)
-	contents := &s.blocks.contents.Contents
-	contents.Blocks = pack.Blocks
-	s.batch.Put(s.blocks.contentsKey(row), contents)
-	contents.Blocks = nil
+	s.savePack(row)
+	m.contents.Blocks = pack.Blocks
+	s.batch.Put(s.blocks.contentsKey(row), &m.contents)
+	m.contents.Blocks = nil
 	s.addToLayout(pack)
 	s.reclassify(row, notSparse)
 	s.header.StoredBytes += uint64(liveBytes)
 	s.header.PackBytes += uint64(pack.Size)
-	s.header.RawBytes += rawBytes(pack)
-	if pack.Scheme.Parity == 0 {
+	s.header.RawBytes += row.shardBytes() * uint64(len(pack.Shards))
+	if row.parity == 0 {
 		s.header.UnprotectedPacks++
 	}
 }
 
+// encode leaves out what a row does not keep.
+func (m *packMemory) encode(rows *tables.Reader, pack *blockpb.Pack) []byte {
+	m.pack.Id, m.pack.Scheme, m.pack.Size, m.pack.Shards = pack.Id, pack.Scheme, pack.Size, pack.Shards
+	size := m.pack.SizeVT()
+	encoded := m.room(size)[:size]
+	_, err := m.pack.MarshalToSizedBufferVT(encoded)
+	rows.Fail(err)
+	return encoded
+}
+
 // reclassify moves a pack within the table of sparse packs, if it must.
-func (s step) reclassify(row *pb.Pack, before uint64) {
+func (s step) reclassify(row *packRow, before uint64) {
 	key := func(class uint64) []byte {
-		return s.blocks.keep(nameOf(row.Pack.Id).appendTo(binary.BigEndian.AppendUint64(s.blocks.newKey(tableSparse), class)))
+		return s.blocks.keep(row.name.appendTo(binary.BigEndian.AppendUint64(s.blocks.newKey(tableSparse), class)))
 	}
 	if after := sparseClass(row); after != before {
 		if before != notSparse {
 			s.batch.Delete(key(before))
 		}
 		if after != notSparse {
-			s.batch.Put(key(after), &s.blocks.mark)
+			s.batch.PutValue(key(after), nil)
 		}
 	}
 }
 
 // savePack deletes a row that has nothing left to say.
-func (s step) savePack(name packName, row *pb.Pack) {
-	if namedShards(row) == nil && row.SlicedBytes == 0 {
-		s.batch.Delete(s.blocks.packKey(name))
+func (s step) savePack(row *packRow) {
+	if m := &s.blocks.memory; len(row.encoded) == 0 && row.slicedBytes == 0 {
+		s.batch.Delete(s.blocks.packKey(row.name))
 	} else {
-		s.batch.Put(s.blocks.packKey(name), row)
+		m.value = row.appendTo(m.value[:0])
+		s.batch.PutValue(s.blocks.packKey(row.name), m.value)
 	}
 }
 
 // shrink takes the bytes of some blocks out of their pack. One with no block keeps its shards only as a previous copy.
-func (s step) shrink(row *pb.Pack, blockBytes uint32) {
-	pack, class := row.Pack, sparseClass(row)
+func (s step) shrink(row *packRow, blockBytes uint32) {
 	if blockBytes == 0 {
 		return
 	}
-	if pack == nil || blockBytes > row.LiveBytes {
-		s.rows.Fail(fmt.Errorf("pack %v loses more than it had", pack.GetId()))
+	if !row.living() || blockBytes > row.liveBytes {
+		s.rows.Fail(fmt.Errorf("pack %v loses more than it had", row.name))
 		return
 	}
 	s.header.StoredBytes -= uint64(blockBytes)
-	if row.RecodableMs != 0 {
+	if row.recodableMs != 0 {
 		s.header.RecodableBytes -= uint64(blockBytes)
 	}
-	row.LiveBytes -= blockBytes
-	if s.reclassify(row, class); row.LiveBytes > 0 {
-		return
+	class := sparseClass(row)
+	row.liveBytes -= blockBytes
+	if s.reclassify(row, class); row.liveBytes == 0 {
+		s.removePack(row)
 	}
+}
+
+// removePack undoes addPack.
+func (s step) removePack(row *packRow) {
+	shards := s.blocks.shardsOf(s.rows, row)
 	s.batch.Delete(s.blocks.contentsKey(row))
-	s.removeFromLayout(pack)
-	s.header.PackBytes -= uint64(pack.Size)
-	s.header.RawBytes -= rawBytes(pack)
-	if pack.Scheme.GetParity() == 0 {
+	s.leaveLayout(&row.flatPack, shards)
+	s.header.PackBytes -= uint64(row.size)
+	s.header.RawBytes -= row.shardBytes() * uint64(len(shards))
+	if row.parity == 0 {
 		s.header.UnprotectedPacks--
 	}
-	if slices.ContainsFunc(pack.Shards, faulty) {
+	if slices.ContainsFunc(shards, func(shard flatShard) bool { return shard.faulty }) {
 		s.header.FaultyPacks--
 	}
-	if row.RecodableMs != 0 {
-		s.header.RecodablePackBytes -= uint64(pack.Size)
+	if row.recodableMs != 0 {
+		s.header.RecodablePackBytes -= uint64(row.size)
 	}
-	if row.Pack, row.RecodableMs = nil, 0; row.Holds > 0 {
-		row.Previous = pack
-	} else {
-		s.unname(pack.Id, pack.Shards, nil)
+	if row.Pack, row.recodableMs, row.previous = nil, 0, true; row.holds == 0 {
+		row.encoded = nil
+		s.unname(shards, nil)
 	}
 }

@@ -55,8 +55,11 @@ func (s step) keepPreviousCopies() {
 			s.addFallback(row)
 		}
 	default:
-		for id := range slices.Chunk(moves.Packs, packIDBytes) {
-			s.blocks.namedPack(s.rows, parsePackName(id)).Holds++
+		for _, row := range s.blocks.vacated {
+			if row.gave != 0 {
+				s.blocks.loadPack(s.rows, row)
+				row.holds++
+			}
 		}
 		s.batch.Put(numberKey(tableFallbacks, s.index), moves)
 		s.header.Fallbacks++
@@ -85,7 +88,7 @@ func (known *blockRows) previousCopies(rows *tables.Reader, moves *pb.Moves) (co
 	for id := range slices.Chunk(moves.Packs, packIDBytes) {
 		var previous *pb.Fallback
 		if name := parsePackName(id); name != (packName{}) {
-			previous = &pb.Fallback{Pack: withoutBlocks(namedShards(known.namedPack(rows, name)))}
+			previous = &pb.Fallback{Pack: withoutBlocks(known.memory.messages.decode(rows, &known.namedPack(rows, name).flatPack))}
 		}
 		copies = append(copies, previous)
 	}
@@ -125,7 +128,8 @@ func (s step) relieve(keys [][]byte) *pb.Result {
 
 // releaseListed takes keys of one list, and returns how many packs it has released.
 func (s step) releaseListed(keys [][]byte) (released int) {
-	rowKey, moves := keys[0][:movesKeyBytes], &pb.Moves{}
+	rowKey, moves := keys[0][:movesKeyBytes], &s.blocks.memory.moves
+	moves.Successors, moves.Packs, moves.Blocks = moves.Successors[:0], moves.Packs[:0], moves.Blocks[:0]
 	if !s.rows.Get(rowKey, moves) {
 		return 0
 	}
@@ -136,6 +140,7 @@ func (s step) releaseListed(keys [][]byte) (released int) {
 			ids = ids[min(len(ids), int(binary.BigEndian.Uint32(key[movesKeyBytes:]))*packIDBytes):]
 			ids = ids[:min(len(ids), packIDBytes)]
 		}
+		s.expectReleases(ids)
 		for id := range slices.Chunk(ids, packIDBytes) {
 			if name := parsePackName(id); name != (packName{}) {
 				s.releasePack(name)
@@ -154,15 +159,23 @@ func (s step) releaseListed(keys [][]byte) (released int) {
 	return released
 }
 
+// expectReleases makes ready for some packs, most of which are copies.
+func (s step) expectReleases(ids []byte) {
+	s.garbage.Dropped = slices.Grow(s.garbage.Dropped, len(ids)/packIDBytes*block.Width(s.header.Settings.GetCopies()))
+	for id := range slices.Chunk(ids, packIDBytes) {
+		s.rows.Expect(s.blocks.packKey(parsePackName(id)))
+	}
+}
+
 func (s step) releasePack(name packName) {
 	row := s.blocks.namedPack(s.rows, name)
-	if row.Holds == 0 {
+	if row.holds == 0 {
 		s.rows.Fail(errors.New("a previous copy is released more often than it was held"))
 		return
 	}
-	if row.Holds--; row.Holds == 0 && row.Previous != nil {
-		s.unname(row.Previous.Id, row.Previous.Shards, nil)
-		row.Previous = nil
+	if row.holds--; row.holds == 0 && row.previous {
+		s.unname(s.blocks.shardsOf(s.rows, row), nil)
+		row.encoded = nil
 	}
-	s.savePack(name, row)
+	s.savePack(row)
 }

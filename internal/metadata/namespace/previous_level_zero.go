@@ -37,9 +37,9 @@ func (s step) endFallback(key []byte) {
 	s.header.Fallbacks--
 	pack, id := row.Pack, packOfKey(key[:1+packIDBytes])
 	s.rows.Get(packKey(pack.GetId()), living)
-	s.addGarbage(pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
+	s.addGarbage(flatten(nil, pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
 		return !samePack(cmp.Or(shard.Replacement, pack.Id), id) || placeOf(namedShards(living), block.NameOf(0, pack, shard)) >= 0
-	}))
+	})))
 }
 
 // fallbackFinder reads the rows once for neighbouring shards of one ID.

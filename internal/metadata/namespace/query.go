@@ -139,7 +139,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Judge:
 		q.answer.Verdicts, err = judge(q.rows, q.header, op.Judge.GetNames())
 	case *pb.Query_Survey:
-		survey(q.rows, q.header, op.Survey, q.answer)
+		survey(q.rows, q.header, op.Survey, q.scratch)
 	default:
 		err = errs.New(errs.Invalid, "unknown query")
 	}

@@ -136,7 +136,7 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 		if waits || s.rows.Work() > maxPageWork {
 			found.Next = start
 		} else if schemeFor(1) != nil || schemeFor(block.MaxBytes) != nil {
-			found.Next = s.addWeak(found, row, start, schemeFor)
+			found.Next = s.addWeak(found, start, schemeFor)
 		}
 	}
 	return found, nil
@@ -157,9 +157,9 @@ func (s *stores) withNoneWrittenOff() stores {
 }
 
 // addWeak returns where to go on if the pack's blocks did not all fit.
-func (s *surveyor) addWeak(found *pb.Weak, row *pb.Pack, start *pb.PackOffset, schemeFor func(uint32) *block.Scheme) (next *pb.PackOffset) {
+func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(uint32) *block.Scheme) (next *pb.PackOffset) {
 	before := len(s.places)
-	if !s.add(row, s.contents(row), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
+	if !s.add(s.known.namedPack(s.rows, nameOf(start.Pack)), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
 		if next = start; len(s.places) > before {
 			next.Offset = s.places[len(s.places)-1].Offset + 1
 		}

@@ -72,7 +72,8 @@ func (s step) replace(replacement *pb.Replacement) error {
 	s.addToLayout(pack)
 	s.batch.Put(packKey(pack.Id), row)
 	s.batch.Put(idKey(tableReplacements, id), pack.Id)
-	s.unname(pack.Id, slices.DeleteFunc(before, func(shard *blockpb.Shard) bool { return slices.Contains(after, shard) }), after)
+	dropped := slices.DeleteFunc(before, func(shard *blockpb.Shard) bool { return slices.Contains(after, shard) })
+	s.unname(flatten(nil, pack.Id, dropped), flatten(nil, pack.Id, after))
 	s.resumeStagedCommit(pack.Id)
 	return nil
 }
@@ -87,33 +88,6 @@ func wellFormedReplacement(replacement *pb.Replacement) bool {
 		}
 	}
 	return wellNamed(replacement.New[0].Replacement, replacement.New)
-}
-
-// unname follows a pack's row ceasing to name some shards, while it keeps others.
-func (s step) unname(id *blockpb.PackId, dropped, kept []*blockpb.Shard) {
-	for _, shard := range dropped {
-		sibling := func(other *blockpb.Shard) bool {
-			return other.Replacement != nil && samePack(other.Replacement, shard.Replacement)
-		}
-		if shard.Replacement != nil && !slices.ContainsFunc(kept, sibling) {
-			s.batch.Delete(idKey(tableReplacements, shard.Replacement))
-		}
-	}
-	s.addGarbage(id, dropped)
-}
-
-// addGarbage makes garbage of some shards that their pack's row does not name, unless a fallback keeps them.
-func (s step) addGarbage(id *blockpb.PackId, shards []*blockpb.Shard) {
-	fallbacks := fallbackFinder{rows: s.rows, header: s.header}
-	for _, each := range shards {
-		switch shard := shardOf(id, each); {
-		case fallbacks.keeps(shard.Name):
-		case s.leases.open[shard.Name.Lease] == nil:
-			s.garbage.Dropped = append(s.garbage.Dropped, shard)
-		default:
-			s.garbage.Early = append(s.garbage.Early, shard)
-		}
-	}
 }
 
 func faulty(shard *blockpb.Shard) bool { return shard.Faulty }

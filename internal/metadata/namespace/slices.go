@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"github.com/tidewater-imaging/varve/proto/blockpb"
-	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // Re-coding leaves the rows of blocks alone, since their keys are random and by then cold. The row of the pack of copies says
@@ -54,41 +53,44 @@ func followSlices(all []byte, offset uint32) (stripe packName, stripeOffset uint
 	return packName{}, 0, false
 }
 
-func isSliced(row *pb.Pack, offset uint32) bool {
-	_, _, sliced := followSlices(row.Slices, offset)
+func isSliced(row *packRow, offset uint32) bool {
+	_, _, sliced := followSlices(row.slices, offset)
 	return sliced
 }
 
 // addSlice keeps them in order, and joins one to its neighbour where the two lie end to end in a stripe too.
-func addSlice(row *pb.Pack, s slice) {
-	row.SlicedBytes += s.length
-	n := slicesUpTo(row.Slices, s.offset)
+func (known *blockRows) addSlice(row *packRow, s slice) {
+	row.slicedBytes += s.length
+	n := slicesUpTo(row.slices, s.offset)
 	if n > 0 {
-		if last := sliceAt(row.Slices, n-1); last.stripe == s.stripe && last.offset+last.length == s.offset && last.stripeOffset+last.length == s.stripeOffset {
+		if last := sliceAt(row.slices, n-1); last.stripe == s.stripe && last.offset+last.length == s.offset && last.stripeOffset+last.length == s.stripeOffset {
 			last.length += s.length
-			last.appendTo(row.Slices[:(n-1)*sliceBytes])
+			last.appendTo(row.slices[:(n-1)*sliceBytes])
 			return
 		}
 	}
-	row.Slices = slices.Insert(row.Slices, n*sliceBytes, s.appendTo(make([]byte, 0, sliceBytes))...)
+	if cap(row.slices)-len(row.slices) < sliceBytes {
+		row.slices = append(known.memory.room(2*len(row.slices)+sliceBytes), row.slices...)
+	}
+	row.slices = slices.Insert(row.slices, n*sliceBytes, s.appendTo(make([]byte, 0, sliceBytes))...)
 }
 
 // unslice follows blocks' rows ceasing to lead through a pack's slices.
-func (s step) unslice(row *pb.Pack, blockBytes uint32) {
-	if blockBytes > row.SlicedBytes {
+func (s step) unslice(row *packRow, blockBytes uint32) {
+	if blockBytes > row.slicedBytes {
 		s.rows.Fail(errors.New("the slices of a pack lose more than they had"))
-	} else if row.SlicedBytes -= blockBytes; row.SlicedBytes == 0 {
-		row.Slices = nil
+	} else if row.slicedBytes -= blockBytes; row.slicedBytes == 0 {
+		row.slices = nil
 	}
 }
 
 // noneIsDead reports whether all of a pack's blocks still lie in it, but for those in its slices.
-func noneIsDead(row *pb.Pack) bool {
-	accounted := row.LiveBytes
-	for i := range len(row.Slices) / sliceBytes {
-		accounted += sliceAt(row.Slices, i).length
+func noneIsDead(row *packRow) bool {
+	accounted := row.liveBytes
+	for i := range len(row.slices) / sliceBytes {
+		accounted += sliceAt(row.slices, i).length
 	}
-	return accounted == row.Pack.GetSize()
+	return accounted == row.size
 }
 
 // source is where one of a swap's blocks was read. Its pack is set if the block is sure to lie there still, and may be sliced.
@@ -104,24 +106,24 @@ type source struct {
 // bytes and all its other blocks are dead.
 func (s step) proveLive(run []source) {
 	from := s.blocks.findPack(s.rows, run[0].from)
-	if from.examined || from.row.GetRecodableMs() == 0 {
+	if from.examined || from.recodableMs == 0 {
 		return
 	}
 	from.examined = true
-	runBytes, allLive := uint64(0), noneIsDead(from.row)
+	runBytes, allLive := uint64(0), noneIsDead(from)
 	for _, each := range run {
 		runBytes += uint64(each.block.Size)
 	}
-	if !allLive && runBytes != uint64(from.row.LiveBytes) {
+	if !allLive && runBytes != uint64(from.liveBytes) {
 		return
 	}
 	rest := run
-	for offset, b := range s.blocks.readContents(s.rows, from.row).blocks(s.rows) {
+	for b := range blocksIn(s.rows, s.blocks.readContents(s.rows, from)) {
 		switch {
-		case isSliced(from.row, offset):
-		case len(rest) > 0 && b.Size == rest[0].block.Size && bytes.Equal(b.Sha256, rest[0].block.Sha256):
-			rest[0].offset, rest = offset, rest[1:]
-		case !allLive && s.blocks.liesAt(s.rows, b.Sha256, from.name, offset):
+		case isSliced(from, b.offset):
+		case len(rest) > 0 && b.size == rest[0].block.Size && bytes.Equal(b.hash, rest[0].block.Sha256):
+			rest[0].offset, rest = b.offset, rest[1:]
+		case !allLive && s.blocks.liesAt(s.rows, b.hash, from.name, b.offset):
 			return
 		}
 	}

@@ -27,31 +27,24 @@ func FillsSwap(blocks int, bytes uint64) bool {
 type surveyor struct {
 	*pb.Survey
 	rows   *tables.Reader
-	known  blockRows
+	known  *blockRows
 	places []*blockpb.Place
 	bytes  uint64
-	// These are never reset. They only make a few large allocations of many small ones.
-	arena arena.Arena
-	rooms arena.Slab[packRoom]
+	// arena and known are the query's, and have the places. probe is for the rows of one pack's blocks at a time.
+	arena *arena.Arena
+	probe blockRows
 }
 
-// pack returns a row, which is empty if there is none.
-func (s *surveyor) pack(name packName) *pb.Pack {
-	room := s.rooms.New()
-	s.rows.Get(s.known.packKey(name), room)
-	return &room.Pack
-}
-
-// contents is good until the next call, and its blocks for ever.
-func (s *surveyor) contents(row *pb.Pack) *pb.Contents {
-	contents := &s.known.contents.Contents
+// blocks returns a list that is good until the next call.
+func (s *surveyor) blocks(row *packRow) []*blockpb.Block {
+	contents := &s.probe.memory.contents
 	contents.Blocks = contents.Blocks[:0]
 	s.rows.Get(s.known.contentsKey(row), s.arena.Into(contents))
-	return contents
+	return contents.Blocks
 }
 
-func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, answer *pb.Answer) {
-	s := &surveyor{Survey: q, rows: rows, known: blockRows{}}
+func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, scratch *QueryScratch) {
+	s, answer := &surveyor{Survey: q, rows: rows, known: &scratch.blocks, arena: &scratch.arena}, &scratch.answer
 	switch {
 	case q.GetRecodable() != nil:
 		answer.Recodables = s.recodable(h.Settings)
@@ -89,29 +82,30 @@ func (s *surveyor) sparse(half uint64) (more bool) {
 
 // addWhole takes a pack if all its live bytes fit, since a part would free nothing.
 func (s *surveyor) addWhole(name packName) (more bool) {
-	row := s.pack(name)
-	if row.Pack == nil || slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return nameOf(skip) == name }) {
+	row := s.known.findPack(s.rows, name)
+	if !row.living() || slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return nameOf(skip) == name }) {
 		return true
 	}
-	fits := s.bytes+uint64(row.LiveBytes) <= s.GetMostBytes() && !FillsSwap(len(s.places), s.bytes)
-	return (len(s.places) == 0 || fits) && s.add(row, s.contents(row), 0, math.MaxUint64)
+	fits := s.bytes+uint64(row.liveBytes) <= s.GetMostBytes() && !FillsSwap(len(s.places), s.bytes)
+	return (len(s.places) == 0 || fits) && s.add(row, 0, math.MaxUint64)
 }
 
 // add takes a pack's live blocks from an offset on, and reports whether all of them fitted.
-func (s *surveyor) add(row *pb.Pack, contents *pb.Contents, from uint32, mostBytes uint64) bool {
+func (s *surveyor) add(row *packRow, from uint32, mostBytes uint64) bool {
+	defer s.probe.reset()
 	end := uint32(0)
 	// Where no byte is dead, the blocks' own rows have nothing to add, and they are the dearest to find.
 	allLive := noneIsDead(row)
-	for _, b := range contents.Blocks {
+	for _, b := range s.blocks(row) {
 		offset := end
-		if end += b.Size; offset < from || isSliced(row, offset) || !allLive && !s.known.liesAt(s.rows, b.Sha256, nameOf(row.Pack.GetId()), offset) {
+		if end += b.Size; offset < from || isSliced(row, offset) || !allLive && !s.probe.liesAt(s.rows, b.Sha256, row.name, offset) {
 			continue
 		}
 		if len(s.places) == maxSurveyed || s.Recodable != nil && FillsSwap(len(s.places), s.bytes) || len(s.places) > 0 && s.bytes+uint64(b.Size) > mostBytes {
 			return false
 		}
 		place := s.arena.Places.New()
-		place.Block, place.Pack, place.Offset = b, row.Pack, offset
+		place.Block, place.Pack, place.Offset = b, s.known.decodePack(s.rows, row), offset
 		s.places, s.bytes = append(s.places, place), s.bytes+uint64(b.Size)
 	}
 	return true
@@ -123,8 +117,8 @@ func (s *surveyor) recodable(settings *varvepb.Settings) *pb.Recodables {
 	if !block.Recodes(settings) {
 		return found
 	}
-	if runt := (&pb.Pack{}); span.Runt != nil && s.rows.Get(packKey(span.Runt), runt) {
-		s.add(runt, s.contents(runt), 0, s.MostBytes)
+	if span.Runt != nil {
+		s.add(s.known.findPack(s.rows, nameOf(span.Runt)), 0, s.MostBytes)
 		found.EnteredMs = make([]uint64, len(s.places))
 	}
 	runtBlocks, from := len(s.places), span.FromPack
@@ -135,17 +129,17 @@ func (s *surveyor) recodable(settings *varvepb.Settings) *pb.Recodables {
 		if enteredMs >= span.BeforeMs && (len(s.places) == runtBlocks || enteredMs >= span.FillBeforeMs || s.bytes-dueBytes >= span.FillBytes) {
 			break
 		}
-		row, offset := s.pack(nameInKey(queue.Key())), uint32(0)
-		if row.RecodableMs != enteredMs {
+		row, offset := s.known.findPack(s.rows, nameInKey(queue.Key())), uint32(0)
+		if row.recodableMs != enteredMs {
 			s.rows.Fail(errNoPackRow(nameInKey(queue.Key())))
 		}
-		if samePack(row.Pack.GetId(), from) {
+		if row.name == nameOf(from) {
 			offset = span.FromOffset
 		}
 		// Copies from the time of other settings may be stronger than the stripe, and then stay.
-		whole := row.Pack.GetScheme().GetParity() > settings.Stripe.Parity || s.add(row, s.contents(row), offset, s.MostBytes)
+		whole := row.parity > settings.Stripe.Parity || s.add(row, offset, s.MostBytes)
 		for len(found.EnteredMs) < len(s.places) {
-			found.EnteredMs = append(found.EnteredMs, row.RecodableMs)
+			found.EnteredMs = append(found.EnteredMs, row.recodableMs)
 		}
 		if !whole {
 			break

@@ -30,7 +30,7 @@ func (s step) swap(swap *pb.Swap) *pb.Result {
 	for _, pack := range swap.GetPacks() {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
 			old := s.swapBlock(sources[i], pack, offset, result)
-			return old != nil, old.GetRecodableMs() != 0 || s.leavesStripe(old.GetPack(), pack)
+			return old != nil, old != nil && (old.recodableMs != 0 || s.leavesStripe(old, pack))
 		})
 		s.noteWeak(pack)
 		sources = sources[len(pack.Blocks):]
@@ -40,13 +40,18 @@ func (s step) swap(swap *pb.Swap) *pb.Result {
 }
 
 // leavesStripe reports whether a block goes from a stripe to copies that the namespace's stripe can take the place of again.
-func (s step) leavesStripe(from, to *blockpb.Pack) bool {
-	return from.GetScheme().GetData() > 1 && to.Scheme.Data == 1 && s.header.Level >= level.One &&
+func (s step) leavesStripe(from *packRow, to *blockpb.Pack) bool {
+	return from.data > 1 && to.Scheme.Data == 1 && s.header.Level >= level.One &&
 		block.Recodes(s.header.Settings) && to.Scheme.Parity <= s.header.Settings.Stripe.Parity
 }
 
 // readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.
 func (s step) readSources(sources []source) {
+	for i, each := range sources {
+		if i == 0 || each.from != sources[i-1].from {
+			s.rows.Expect(s.blocks.packKey(each.from))
+		}
+	}
 	for rest := sources; len(rest) > 0 && s.header.Level >= level.One; {
 		n := 1
 		for n < len(rest) && rest[n].from == rest[0].from {
@@ -64,23 +69,23 @@ func (s step) readSources(sources []source) {
 }
 
 // swapBlock moves a block to an offset in a new pack, and returns the row of the pack that it leaves, or nil if it stays.
-func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *pb.Result) (old *pb.Pack) {
+func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *pb.Result) (old *packRow) {
 	b := from.block
 	// A row that this entry has read already would not learn of a slice.
 	bySlice := from.pack != nil && pack.Scheme.Data > 1 && s.blocks.blocks.find(block.Hash(b.Sha256)) == nil
 	if bySlice {
-		old = from.pack.row
+		old = from.pack
 	} else if row := s.blocks.get(s.rows, b.Sha256); row != nil && !samePack(row.Pack, pack.Id) && row.Size == b.Size {
-		old = s.blocks.pack(s.rows, row.Pack)
+		old = s.blocks.namedPack(s.rows, nameOf(row.Pack))
 	}
-	switch had := old.GetPack(); {
-	case had == nil || nameOf(had.Id) != from.from || had.Scheme.Parity > pack.Scheme.Parity:
+	switch {
+	case old == nil || !old.living() || old.name != from.from || old.parity > pack.Scheme.Parity:
 		return nil
-	case s.stores.mostInZone(pack.Scheme) > int(pack.Scheme.Parity) && s.stores.exposes(had.Scheme, pack.Scheme):
+	case s.stores.mostInZone(pack.Scheme) > int(pack.Scheme.Parity) && s.stores.exposes(old.scheme(), pack.Scheme):
 		result.HeldBack = true
 		return nil
 	case bySlice:
-		addSlice(old, slice{offset: from.offset, length: b.Size, stripe: nameOf(pack.Id), stripeOffset: offset})
+		s.blocks.addSlice(old, slice{offset: from.offset, length: b.Size, stripe: nameOf(pack.Id), stripeOffset: offset})
 		s.blocks.take(from.pack, b.Size, 0)
 		s.blocks.noteMove(b, from.pack, from.offset, nameOf(pack.Id))
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -148,7 +149,7 @@ func TestAShardThatWasPassedOverGoesWithNoQuestionAndNoneThatIsNamedGoesWithIt(t
 	// The next number would not do: a write that goes round a slow store gives it to a shard that the pack names.
 	stray := &blockpb.Pack{Id: pack.Id, Shards: []*blockpb.Shard{{Node: pack.Shards[0].Node, Incarnation: 1, Send: block.MaxSends - 1}}}
 	stored := make(chan error, 1)
-	store.NewClient(r.mesh.Net(gatewayNode)).Start(t.Context(), holderOf(stray.Shards[0]), block.NameOf(ns.Id, stray, stray.Shards[0]),
+	store.NewClient(r.mesh.Net(gatewayNode)).Start(t.Context(), transport.Peer{Node: stray.Shards[0].Node, Incarnation: stray.Shards[0].Incarnation}, block.NameOf(ns.Id, stray, stray.Shards[0]),
 		random(1<<10), time.Minute, func(err error) { stored <- err })
 	must(t, <-stored)
 	pack.PassedOver = append(stray.Shards, pack.Shards[1]) // That one is a lie.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
 
@@ -60,12 +61,12 @@ func (b *outbox) add(to address, names []byte, tallies ...*upkeeppb.Tally) {
 	b.waiting += len(names)/block.ShardNameBytes + len(tallies)
 }
 
-func (b *outbox) addShards(shards []heldShard, provedIn uint32) {
+func (b *outbox) addShards(shards []namespace.Shard, provedIn uint32) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var name [block.ShardNameBytes]byte
 	for _, shard := range shards {
-		b.add(address{shard.on, provedIn}, shard.name.Append(name[:0]))
+		b.add(address{holderOf(shard), provedIn}, shard.Name.Append(name[:0]))
 	}
 }
 

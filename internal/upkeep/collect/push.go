@@ -14,7 +14,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
@@ -43,16 +42,15 @@ type pusher struct {
 	early       map[block.ShardName]*earlyShards
 	earlyShards int
 	slice       background.Slice
+
+	// These save allocations.
+	gathered namespace.Garbage
+	judge    pb.Judge
 }
 
 type earlyShards struct {
-	shards []heldShard
+	shards []namespace.Shard
 	since  time.Time
-}
-
-type heldShard struct {
-	name block.ShardName
-	on   transport.Peer
 }
 
 func newPusher(c Config) *pusher {
@@ -96,21 +94,22 @@ func (p *pusher) speakers(group uint64) (nodes []uint32) {
 	return nodes
 }
 
-func (p *pusher) push(group uint64, garbage namespace.Garbage) {
+func (p *pusher) push(group uint64, parts []namespace.Garbage) {
 	speakers, self := p.speakers(group), p.Net.Self().Node
 	if !slices.Contains(speakers, self) {
 		return
 	}
-	p.keepEarly(shardsOf(group, garbage.Early))
+	garbage := p.gather(group, parts)
+	p.keepEarly(garbage.Early)
 	rows, err := p.Server.Host().View(group)
 	if err != nil {
 		return
 	}
 	defer rows.Close()
-	erased := map[uint64][]heldShard{}
-	for _, shard := range p.order(rows, shardsOf(group, garbage.Dropped)) {
-		if slices.Contains(garbage.Ended, shard.name.Lease) {
-			erased[shard.name.Lease] = append(erased[shard.name.Lease], shard)
+	erased := map[uint64][]namespace.Shard{}
+	for _, shard := range p.order(rows, garbage.Dropped) {
+		if slices.Contains(garbage.Ended, shard.Name.Lease) {
+			erased[shard.Name.Lease] = append(erased[shard.Name.Lease], shard)
 		}
 	}
 	for _, id := range garbage.Ended {
@@ -122,29 +121,37 @@ func (p *pusher) push(group uint64, garbage namespace.Garbage) {
 	}
 }
 
-func shardsOf(group uint64, garbage []namespace.Shard) []heldShard {
-	shards := make([]heldShard, len(garbage))
-	for i, shard := range garbage {
-		shard.Name.Namespace = group
-		shards[i] = heldShard{shard.Name, transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}}
+func holderOf(shard namespace.Shard) transport.Peer {
+	return transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
+}
+
+// gather joins what a group's entries have let go, and completes the names. It is good until the next call.
+func (p *pusher) gather(group uint64, parts []namespace.Garbage) *namespace.Garbage {
+	g := &p.gathered
+	g.Dropped, g.Early, g.Ended = g.Dropped[:0], g.Early[:0], g.Ended[:0]
+	for _, part := range parts {
+		g.Dropped, g.Early, g.Ended = append(g.Dropped, part.Dropped...), append(g.Early, part.Early...), append(g.Ended, part.Ended...)
 	}
-	return shards
+	for _, shards := range [...][]namespace.Shard{g.Dropped, g.Early} {
+		for i := range shards {
+			shards[i].Name.Namespace = group
+		}
+	}
+	return g
 }
 
-func holderOf(shard *blockpb.Shard) transport.Peer {
-	return transport.Peer{Node: shard.GetNode(), Incarnation: shard.GetIncarnation()}
-}
-
-// order has those shards erased that the rows prove to be garbage, and returns them.
-func (p *pusher) order(rows *tables.Reader, shards []heldShard) (erased []heldShard) {
+// order has those shards erased that the rows prove to be garbage, and returns them in the same memory.
+func (p *pusher) order(rows *tables.Reader, shards []namespace.Shard) (erased []namespace.Shard) {
+	erased, judge := shards[:0], &p.judge
 	for some := range slices.Chunk(shards, namesPerQuestion) {
 		p.slice.GiveWay()
-		judge := &pb.Judge{Names: make([]byte, 0, len(some)*block.ShardNameBytes)}
+		judge.Names = judge.Names[:0]
 		for _, shard := range some {
-			judge.Names = shard.name.Append(judge.Names)
+			judge.Names = shard.Name.Append(judge.Names)
 		}
-		verdicts := namespace.Answer(rows, &pb.Query{Op: &pb.Query_Judge{Judge: judge}}, 0).Verdicts
-		if rows.Err() != nil {
+		scratch := namespace.TakeQueryScratch()
+		verdicts := namespace.AnswerWith(scratch, rows, &pb.Query{Op: &pb.Query_Judge{Judge: judge}}, 0, nil).Verdicts
+		if scratch.GiveBack(); rows.Err() != nil {
 			break
 		}
 		for i, verdict := range verdicts {
@@ -159,30 +166,29 @@ func (p *pusher) order(rows *tables.Reader, shards []heldShard) (erased []heldSh
 }
 
 // tally tells each store how many shards of an ended lease are accounted for.
-func (p *pusher) tally(rows *tables.Reader, lease block.ShardName, erased []heldShard) {
+func (p *pusher) tally(rows *tables.Reader, lease block.ShardName, erased []namespace.Shard) {
 	counts := map[transport.Peer]uint32{}
 	for _, shard := range erased {
-		counts[shard.on]++
+		counts[holderOf(shard)]++
 	}
-	for pack := range namespace.PacksUnder(rows, lease.Lease) {
-		p.slice.GiveWay()
-		for _, shard := range pack.GetShards() {
-			if shard.Replacement == nil {
-				counts[holderOf(shard)]++
-			}
+	seen := 0
+	for shard := range namespace.ShardsUnder(rows, lease.Lease) {
+		if seen++; seen%namesPerQuestion == 0 {
+			p.slice.GiveWay()
 		}
+		counts[holderOf(shard)]++
 	}
 	for store, count := range counts {
 		p.outbox.addTally(store, &upkeeppb.Tally{Namespace: lease.Namespace, Lease: lease.Lease, Shards: count})
 	}
 }
 
-func (p *pusher) keepEarly(shards []heldShard) {
+func (p *pusher) keepEarly(shards []namespace.Shard) {
 	for _, shard := range shards[:min(len(shards), maxEarlyShards-p.earlyShards)] {
-		waiting := p.early[leaseOf(shard.name)]
+		waiting := p.early[leaseOf(shard.Name)]
 		if waiting == nil {
 			waiting = &earlyShards{since: time.Now()}
-			p.early[leaseOf(shard.name)] = waiting
+			p.early[leaseOf(shard.Name)] = waiting
 		}
 		waiting.shards = append(waiting.shards, shard)
 		p.earlyShards++
@@ -190,14 +196,14 @@ func (p *pusher) keepEarly(shards []heldShard) {
 }
 
 // takeEarly returns each shard once, though a command that is sent again lets it go again.
-func (p *pusher) takeEarly(lease block.ShardName) []heldShard {
+func (p *pusher) takeEarly(lease block.ShardName) []namespace.Shard {
 	waiting := p.early[lease]
 	if waiting == nil {
 		return nil
 	}
 	delete(p.early, lease)
 	p.earlyShards -= len(waiting.shards)
-	slices.SortFunc(waiting.shards, func(a, b heldShard) int { return a.name.Compare(b.name) })
+	slices.SortFunc(waiting.shards, func(a, b namespace.Shard) int { return a.Name.Compare(b.Name) })
 	return slices.Compact(waiting.shards)
 }
 
