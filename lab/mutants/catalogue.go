@@ -107,7 +107,7 @@ func noLeaseCheck() mutant {
 // noIncarnationCheck takes a receipt from a disk that the log knows to be gone.
 func noIncarnationCheck() mutant {
 	return mutant{"skip-the-incarnation-check", append(lostShard(), sign{"heals", "PACKS_DEGRADED"}), []edit{
-		{"internal/metadata/namespace/gate.go", "case store.Incarnation != shard.Incarnation:", "case false:"},
+		{"internal/metadata/namespace/receipts.go", "case store.incarnation != shard.Incarnation:", "case false:"},
 	}}
 }
 
@@ -209,6 +209,6 @@ func batchIgnoresGate() mutant {
 // neighboursResult has a gateway give each member of a batch the result of the next one.
 func neighboursResult() mutant {
 	return mutant{"batch-answers-the-neighbour", append(lostCommit(), sign{"applied-once", "was told another"}), []edit{
-		{"internal/gateway/commit/entry.go", "m.result = result.Results[i]", "m.result = result.Results[(i+1)%len(result.Results)]"},
+		{"internal/gateway/commit/entry.go", "m := untried[0]", "m := e.members[(len(e.members)-len(untried)+1)%len(result.Versions)]"},
 	}}
 }

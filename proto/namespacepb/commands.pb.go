@@ -2425,8 +2425,12 @@ type Result struct {
 	Header *Header `protobuf:"bytes,5,opt,name=header,proto3" json:"header,omitempty"`
 	// For Repair: why each replacement was not made, or "" if it was.
 	RefusedReplacements []string `protobuf:"bytes,8,rep,name=refused_replacements,json=refusedReplacements,proto3" json:"refused_replacements,omitempty"`
-	// For Batch: one for each command that was tried. The rest did not fit in the entry's work.
-	Results []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	// For Batch: one for each command that was tried. The rest did not fit in the entry's work. It is the version that the
+	// command has just made, or 0 if it has the next of `results`. Level 0 has only those.
+	Versions []uint64  `protobuf:"varint,9,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Results  []*Result `protobuf:"bytes,20,rep,name=results,proto3" json:"results,omitempty"`
+	// For the outcomes of those versions.
+	LoggedMs uint64 `protobuf:"varint,10,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
 	// For Swap: some block has stayed where it was, since only its old pack survives the loss of a zone.
 	HeldBack bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// For DeleteSnapshot: the name, if that snapshot is removed, now or since before. Settle must not say so until every replica has heard.
@@ -2563,11 +2567,25 @@ func (x *Result) GetRefusedReplacements() []string {
 	return nil
 }
 
+func (x *Result) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 func (x *Result) GetResults() []*Result {
 	if x != nil {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Result) GetLoggedMs() uint64 {
+	if x != nil {
+		return x.LoggedMs
+	}
+	return 0
 }
 
 func (x *Result) GetHeldBack() bool {
@@ -6066,7 +6084,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04Seal\x12\x19\n" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
-	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xa4\x05\n" +
+	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xdd\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -6082,8 +6100,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12/\n" +
 	"\x06header\x18\x05 \x01(\v2\x17.varve.namespace.HeaderR\x06header\x121\n" +
-	"\x14refused_replacements\x18\b \x03(\tR\x13refusedReplacements\x121\n" +
-	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\x12\x1c\n" +
+	"\x14refused_replacements\x18\b \x03(\tR\x13refusedReplacements\x12\x1a\n" +
+	"\bversions\x18\t \x03(\x04R\bversions\x121\n" +
+	"\aresults\x18\x14 \x03(\v2\x17.varve.namespace.ResultR\aresults\x12\x1b\n" +
+	"\tlogged_ms\x18\n" +
+	" \x01(\x04R\bloggedMs\x12\x1c\n" +
 	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +

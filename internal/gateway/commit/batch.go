@@ -66,11 +66,12 @@ type member struct {
 	// hurried makes it a batch by itself, which leaves at once.
 	hurried bool
 
-	// done ends once these are set. With neither a result nor an error, the log has not tried it.
-	done   sync.WaitGroup
-	result *pb.Result
-	doubt  route.Doubt
-	err    error
+	// done ends once these are set. With no outcome, result or error, the log has not tried it.
+	done    sync.WaitGroup
+	outcome *varvepb.Outcome
+	result  *pb.Result
+	doubt   route.Doubt
+	err     error
 }
 
 // commit returns when the member's batch has ended, which it does in seconds. The client cannot call it off, since

@@ -6,11 +6,13 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // entry is the part of a batch that goes into one namespace's log.
@@ -101,13 +103,23 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 	pl.meta.Start(e.ns, command, pl.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt route.Doubt, err error) {
 		answered(result)
 		ended()
-		for i, m := range e.members {
-			if m.doubt, m.err = doubt, errs.Copy(err); i < len(result.Results) {
-				m.result = result.Results[i]
-			}
-			m.done.Done()
-		}
+		e.reply(result, doubt, err)
 	})
+}
+
+// reply gives each member its part of the entry's result.
+func (e *entry) reply(result *pb.Result, doubt route.Doubt, err error) {
+	untried := e.members
+	for version, other := range namespace.ResultsOf(result) {
+		m := untried[0]
+		if m.result, untried = other, untried[1:]; other == nil {
+			m.outcome = &varvepb.Outcome{Version: version, LoggedMs: result.LoggedMs}
+		}
+	}
+	for _, m := range e.members {
+		m.doubt, m.err = doubt, errs.Copy(err)
+		m.done.Done()
+	}
 }
 
 func failUploads(members []*member, err error) (others []*member) {

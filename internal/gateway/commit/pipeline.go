@@ -265,7 +265,9 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 		if spills = spills || unread && p.to.Transaction == ""; spills || !p.small() || p.unconfirmed != nil {
 			break
 		}
-		if result, err := p.commitInBatch(r, options); result != nil || err != nil {
+		if result, err := p.commitInBatch(r, options); p.room.member.outcome != nil {
+			return p.room.member.outcome, nil
+		} else if result != nil || err != nil {
 			return r.conclude(p.ctx, result, err)
 		}
 		if !p.triesAgain() {

@@ -25,26 +25,25 @@ func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 		s.enterCommit(shared)
 	}
 	s.unentered = s.leftOut(batch.GetPacks())
-	results := make([]*pb.Result, 0, len(batch.GetCommands()))
-	s.successes = make([]success, len(batch.GetCommands()))
-	for _, command := range batch.GetCommands() {
-		if len(results) > 0 && room.spent() {
+	result := s.newBatchResult(len(batch.GetCommands()))
+	for i, command := range batch.GetCommands() {
+		if i > 0 && room.spent() {
 			break
 		}
-		if command.Request == nil || command.GetCommit() == nil {
-			results = append(results, failed(errs.New(errs.Invalid, "a batch holds only commits with request IDs")))
-			continue
-		}
-		if commit := command.GetCommit(); commit.Transaction != "" || slices.ContainsFunc(commit.Changes, readsHistory) {
-			s.saveHistory()
-		}
-		result := s.once(command)
-		if result.Outcome != nil {
-			result.Outcome.LoggedMs = s.header.LoggedMs
-		}
-		results = append(results, result)
+		s.addResult(result, s.commitMember(command))
 	}
-	return &pb.Result{Results: results}
+	return result
+}
+
+func (s step) commitMember(command *pb.Command) *pb.Result {
+	commit := command.GetCommit()
+	if command.Request == nil || commit == nil {
+		return failed(errs.New(errs.Invalid, "a batch holds only commits with request IDs"))
+	}
+	if commit.Transaction != "" || slices.ContainsFunc(commit.Changes, readsHistory) {
+		s.saveHistory()
+	}
+	return s.once(command)
 }
 
 // leftOut returns the blocks that came in some packs, and lie in none of them.

@@ -38,14 +38,14 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return &pb.Result{TooLarge: true, Error: errs.New(errs.Invalid, "the commit is too large for one entry")}
 	case err != nil:
 		return failed(err)
-	case len(p.edits) == 0 && !slices.ContainsFunc(commit.Changes, restores):
+	case len(p.edited) == 0 && !slices.ContainsFunc(commit.Changes, restores):
 		return failed(errNothingToCommit())
-	case !froze && s.frozen(0, p.eachPath):
+	case !froze && s.hasFreeze(0) && s.frozen(0, p.eachPath):
 		return failed(errHeldUp())
 	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, readsNewest))
 		return refuseOvertaken()
-	case s.holdsUp(p.eachPath):
+	case s.header.StagedCommit != nil && s.holdsUp(p.eachPath):
 		return failed(errHeldUp())
 	}
 	if refused := s.gateCommit(commit, 0); refused != nil {
@@ -54,9 +54,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 
 	// Every check is behind it.
 	s.enterCommit(commit)
-	s.newVersion(commit.Options, published, uint64(len(p.edits)), len(p.edits) <= maxListedChanges)
-	for _, path := range p.paths() {
-		e := p.edits[path]
+	s.newVersion(commit.Options, published, uint64(len(p.edited)), len(p.edited) <= maxListedChanges)
+	for _, e := range p.inOrder() {
+		path := e.path
 		s.reference(e.after)
 		s.header.Files += uint64(countOf(e.after) - countOf(e.before))
 		s.header.Bytes += e.after.GetSize() - e.before.GetSize()

@@ -101,12 +101,12 @@ func (p *plan) markConditions(changes []*pb.Change) {
 		if c.Change.IfVersion == nil && c.IfEtag == "" {
 			continue
 		}
-		if e := p.edits[c.Change.Path]; e != nil {
+		if e := p.edits.find(c.Change.Path); e != nil {
 			e.conditional = true
 		}
 		if c.Change.Recursive {
-			for path, e := range p.edits {
-				e.conditional = e.conditional || strings.HasPrefix(path, c.Change.Path)
+			for _, e := range p.edited {
+				e.conditional = e.conditional || strings.HasPrefix(e.path, c.Change.Path)
 			}
 		}
 	}

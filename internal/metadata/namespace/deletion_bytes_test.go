@@ -21,7 +21,7 @@ func TestTheRoomKeptForDeletingIsThatOfTheLivingFiles(t *testing.T) {
 		for ; files.Valid(); files.Next() {
 			file := &pb.File{}
 			files.Read(file)
-			living += step{loggedBy: format4}.deletionBytes(string(files.Key()[1:]), file)
+			living += step{scratch: &scratch{applying: applying{loggedBy: format4}}}.deletionBytes(string(files.Key()[1:]), file)
 		}
 		files.Close()
 		if kept := r.machine.header.DeletionBytes; kept != living {

@@ -64,7 +64,7 @@ func TestACommitInABatchNeverRestsOnAnOldCopyOfWhatItUploaded(t *testing.T) {
 			for _, change := range []*pb.Change{put("second", "bytes"), put("neighbour", "other")} {
 				batch.Commands = append(batch.Commands, &pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{change}}}})
 			}
-			results := b.apply(&pb.Command{Op: &pb.Command_Batch{Batch: batch}}).Results
+			results := resultsOf(b.apply(&pb.Command{Op: &pb.Command_Batch{Batch: batch}}))
 			if !results[0].Error.GetSendBytes() {
 				t.Fatalf("got %v, want to be asked for the bytes", results[0])
 			}

@@ -22,12 +22,13 @@ func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Schem
 		return nil
 	}
 	var refused *pb.Result
-	spent := map[uint64]uint64{}
+	defer s.spentBytes.reset(keptPacks)
 	for i, pack := range packs {
-		spent[pack.Id.Lease] += uint64(pack.Size)
+		spent := s.spentBytes.ensure(pack.Id.Lease)
+		*spent += uint64(pack.Size)
 		scheme, err := owed(pack)
 		if err == nil {
-			err = s.checkLease(pack.Id, spent[pack.Id.Lease])
+			err = s.checkLease(pack.Id, *spent)
 		}
 		if err == nil {
 			err = s.checkReceipts(pack)
@@ -73,10 +74,7 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
 			// A row keeps one size. To move it by another would spoil its packs' counts, and later stop every replica.
-			size := uploaded.find(block.Hash(b.Sha256))
-			if size == nil {
-				size = uploaded.add(block.Hash(b.Sha256))
-			}
+			size := uploaded.ensure(block.Hash(b.Sha256))
 			if cmp.Or(*size, s.blocks.get(s.rows, b.Sha256).GetSize(), b.Size) != b.Size {
 				return failed(errs.New(errs.Invalid, "block %x has two sizes", b.Sha256))
 			}
@@ -158,64 +156,18 @@ func (s step) checkLease(id *blockpb.PackId, spentBytes uint64) error {
 	return nil
 }
 
-func (s step) checkReceipts(pack *blockpb.Pack) error {
-	if len(pack.Shards) != block.Width(pack.Scheme) {
-		return fmt.Errorf("a pack has %d of its %d shards", len(pack.Shards), block.Width(pack.Scheme))
-	}
-	zoneLimit := s.stores.mostInZone(pack.Scheme)
-	for i, shard := range pack.Shards {
-		if err := s.stores.checkReceipt(shard, pack.Shards[:i], zoneLimit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkReceipt reports why a shard cannot join some others of its pack.
-func (s *stores) checkReceipt(shard *blockpb.Shard, others []*blockpb.Shard, zoneLimit int) error {
-	store := s.byNode[shard.Node]
-	switch {
-	case store == nil || store.Absent:
-		return fmt.Errorf("node %d is not known as a store", shard.Node)
-	case store.Incarnation != shard.Incarnation:
-		return fmt.Errorf("node %d is at incarnation %d, not %d", shard.Node, store.Incarnation, shard.Incarnation)
-	case store.Down:
-		return fmt.Errorf("node %d is down", shard.Node)
-	case store.Draining:
-		return fmt.Errorf("node %d is being emptied", shard.Node)
-	}
-	inZone := 1
-	for _, other := range others {
-		neighbour := s.byNode[other.Node]
-		// A disk that is gone takes no room in its zone or machine. But a pack names each node once, until that place is filled too.
-		if s.gone(other) && other.Node != shard.Node {
-			continue
-		}
-		if sameMachine(store, neighbour) {
-			return fmt.Errorf("node %d has two shards of a pack, or its machine has", shard.Node)
-		}
-		if neighbour.Zone == store.Zone {
-			inZone++
-		}
-	}
-	if inZone > zoneLimit {
-		return fmt.Errorf("zone %s has more than %d shards of a pack", store.Zone, zoneLimit)
-	}
-	return nil
-}
-
 // checkPacks makes sure that packs are well formed, and are distinct.
 func (s step) checkPacks(packs []*blockpb.Pack) error {
 	if len(packs) == 0 {
 		return nil
 	}
-	ids := map[packName]bool{}
+	defer s.packsSeen.reset(keptPacks)
 	for _, pack := range packs {
-		id := nameOf(pack.GetId())
-		if ids[id] || !wellFormed(pack) || pack.Size > s.header.Settings.GetBlockSize() {
+		seen := s.packsSeen.ensure(nameOf(pack.GetId()))
+		if *seen || !wellFormed(pack) || pack.Size > s.header.Settings.GetBlockSize() {
 			return errs.New(errs.Invalid, "malformed pack")
 		}
-		ids[id] = true
+		*seen = true
 	}
 	return nil
 }

@@ -38,8 +38,6 @@ type Machine struct {
 	garbage   Garbage
 	// wasPiece is for AppliedPiece.
 	wasPiece bool
-	// unsaved is empty between entries.
-	unsaved pb.History
 	// shortOfRoom is what the entry that is being applied says, or else the last.
 	shortOfRoom bool
 	// owedBytes counts for OwedBytes.
@@ -150,22 +148,15 @@ func (m *Machine) Trouble() *pb.Header {
 	return &pb.Header{TroubleIndex: m.header.TroubleIndex, MendedIndex: m.header.MendedIndex, FaultyPacks: m.header.FaultyPacks}
 }
 
-// step is the application of one entry.
+// step is the application of one entry. It is small enough to be passed in registers.
 type step struct {
 	*Machine
 	*scratch
-	batch    *tables.Batch
-	rows     *tables.Reader
-	blocks   *blockRows
-	index    uint64
-	unixMs   int64
-	loggedBy dataFormat
+	rows *tables.Reader
 	// fallbacksAsked says that their stores have been asked about the commit, and so know more than the rows.
 	fallbacksAsked bool
 	// halvings makes this step's pieces smaller.
 	halvings int
-	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
-	unentered map[block.Hash]bool
 }
 
 // Apply runs the Entry at an index of the log.
@@ -182,7 +173,8 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	if d.commandErr != nil {
 		return failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
 	}
-	s := step{Machine: m, scratch: memory, batch: batch, rows: &batch.Reader, blocks: &memory.touched, index: index, unixMs: entry.UnixMs, loggedBy: formatOf(entry)}
+	memory.applying = applying{batch: batch, blocks: &memory.touched, index: index, unixMs: entry.UnixMs, loggedBy: formatOf(entry)}
+	s := step{Machine: m, scratch: memory, rows: &batch.Reader}
 	if s.header.Level < entry.Level {
 		s.takeUpOldRaises()
 		s.header.Level = entry.Level
@@ -213,7 +205,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	}
 	s.saveBlocks()
 	s.countOpen()
-	s.outcomes.save(batch, index)
+	s.answered.save(batch, index)
 	if result.Outcome != nil {
 		result.Outcome.LoggedMs = s.header.LoggedMs
 	}

@@ -1,9 +1,10 @@
 package namespace
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
-	"maps"
+	"hash/maphash"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -18,35 +19,25 @@ const (
 	// A span's index is dropped once it has gone unused for so long.
 	indexLifeMs = 3000
 	// An entry leaves this much memory for results to the next.
-	keptResultBytes = 4 << 10
+	keptResultBytes = 64 << 10
 )
 
 // outcomes finds and records what became of requests. An entry writes one row for all those that were born in the same
 // span of time. Nearly every request is new and only just born, so memory has an index of the few spans in use, and any
 // other is indexed from its rows when a request of that age comes. The index changes no result and no budget of work.
 type outcomes struct {
-	spans map[uint64]*spanIndex
+	// spans are in order.
+	spans []spanIndex
+	seed  maphash.Seed
 	nowMs uint64
 	// emptyFrom is the span after the newest that has an outcome.
 	emptyFrom uint64
-	// unsaved are the spans that the entry has added to.
-	unsaved []*spanIndex
-	// encoded holds their results.
-	encoded []byte
 }
 
 type requestKey [8 + NonceBytes]byte
 
-type spanIndex struct {
-	span uint64
-	// entries has the entry whose row has each request.
-	entries map[requestKey]uint64
-	usedMs  uint64
-	unsaved pb.Outcomes
-}
-
 func loadOutcomes(rows *tables.Reader) outcomes {
-	o := outcomes{spans: map[uint64]*spanIndex{}}
+	o := outcomes{seed: maphash.MakeSeed()}
 	newest := rows.Last(tableKey(tableOutcomes), tables.After(tableKey(tableOutcomes)))
 	defer newest.Close()
 	if newest.Valid() {
@@ -63,56 +54,69 @@ func keyOfRequest(id *varvepb.RequestId) (key requestKey) {
 
 func outcomesKey(span, entry uint64) []byte { return numberKey(tableOutcomes, span, entry) }
 
-func (o *outcomes) indexOf(rows *tables.Reader, id *varvepb.RequestId) *spanIndex {
-	span := id.BirthMs / birthSpanMs
-	index := o.spans[span]
-	if index == nil {
-		index = &spanIndex{span: span, entries: make(map[requestKey]uint64, o.spans[span-1].requests())}
-		if o.spans[span] = index; span < o.emptyFrom {
-			rows.Uncounted(func() { index.load(rows) })
+// indexOf returns one that is good until the next call.
+func (o *outcomes) indexOf(rows *tables.Reader, span uint64) *spanIndex {
+	at := len(o.spans) - 1
+	if found := at >= 0 && o.spans[at].span == span; !found {
+		at, found = slices.BinarySearchFunc(o.spans, span, func(index spanIndex, span uint64) int { return cmp.Compare(index.span, span) })
+		if !found {
+			o.spans = slices.Insert(o.spans, at, spanIndex{span: span})
+			rows.Uncounted(func() { o.load(rows, at) })
 		}
 	}
-	index.usedMs = o.nowMs
-	return index
+	o.spans[at].usedMs = o.nowMs
+	return &o.spans[at]
 }
 
-// requests is 0 for a span that is not indexed.
-func (index *spanIndex) requests() int {
-	if index == nil {
-		return 0
+func (o *outcomes) load(rows *tables.Reader, at int) {
+	index := &o.spans[at]
+	if index.span >= o.emptyFrom {
+		if at > 0 && o.spans[at-1].span+1 == index.span {
+			index.makeRoom(o.spans[at-1].requests)
+			index.entries = make([]uint64, 0, len(o.spans[at-1].entries)*5/4)
+		}
+		return
 	}
-	return len(index.entries)
-}
-
-func (index *spanIndex) load(rows *tables.Reader) {
 	cursor := rows.ScanPrefix(numberKey(tableOutcomes, index.span))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		row := &pb.Outcomes{}
 		cursor.Read(row)
 		for key := range slices.Chunk(row.Requests, len(requestKey{})) {
-			index.entries[requestKey(key)] = binary.BigEndian.Uint64(cursor.Key()[numberedBytes:])
+			index.add(tagOf(o.seed, (*requestKey)(key)), binary.BigEndian.Uint64(cursor.Key()[numberedBytes:]))
 		}
 	}
 }
 
-// find returns a request's outcome, or nil. The request must not have been born before the floor.
-func (o *outcomes) find(rows *tables.Reader, id *varvepb.RequestId) *pb.Result {
+// findOutcome returns a request's, or nil. The request must not have been born before the floor.
+func (s step) findOutcome(id *varvepb.RequestId) *pb.Result {
 	if len(id.Nonce) != NonceBytes {
 		return nil
 	}
-	index, key := o.indexOf(rows, id), keyOfRequest(id)
-	entry, found := index.entries[key]
-	if !found {
+	span, key := id.BirthMs/birthSpanMs, keyOfRequest(id)
+	for entry := range s.outcomes.indexOf(s.rows, span).candidates(tagOf(s.outcomes.seed, &key)) {
+		// Tags differ between replicas, so only the look that finds it may count.
+		var found *pb.Result
+		if s.rows.Uncounted(func() { found = s.outcomeIn(span, entry, key) }); found != nil {
+			return s.outcomeIn(span, entry, key)
+		}
+	}
+	return nil
+}
+
+// outcomeIn returns what an entry answered to a request, or nil if it only had others of that span.
+func (s step) outcomeIn(span, entry uint64, key requestKey) *pb.Result {
+	row, result := &pb.Outcomes{}, &pb.Result{}
+	if at := slices.Index(s.answered.spans, span); at >= 0 && entry == s.index {
+		row = s.answered.rows[at]
+	} else {
+		s.rows.Get(outcomesKey(span, entry), row)
+	}
+	encoded, found := resultIn(row, key)
+	if len(row.Results) == 0 || result.UnmarshalVT(encoded) != nil {
+		s.rows.Fail(fmt.Errorf("the outcome that entry %d recorded cannot be read", entry))
+	} else if !found {
 		return nil
-	}
-	encoded, found := resultIn(&index.unsaved, key)
-	if row := (&pb.Outcomes{}); !found && rows.Get(outcomesKey(index.span, entry), row) {
-		encoded, found = resultIn(row, key)
-	}
-	result := &pb.Result{}
-	if !found || result.UnmarshalVT(encoded) != nil {
-		rows.Fail(fmt.Errorf("the outcome that entry %d recorded cannot be read", entry))
 	}
 	return result
 }
@@ -126,36 +130,61 @@ func resultIn(row *pb.Outcomes, key requestKey) (encoded []byte, found bool) {
 	return nil, false
 }
 
-func (o *outcomes) add(rows *tables.Reader, entry uint64, id *varvepb.RequestId, result *pb.Result) {
-	index, key := o.indexOf(rows, id), keyOfRequest(id)
-	start, size := len(o.encoded), result.SizeVT()
-	o.encoded = slices.Grow(o.encoded, size)[:start+size]
-	encoded := o.encoded[start:]
-	_, err := result.MarshalToSizedBufferVT(encoded)
-	if rows.Fail(err); len(index.unsaved.Results) == 0 {
-		o.unsaved = append(o.unsaved, index)
-	}
-	index.entries[key], o.emptyFrom = entry, max(o.emptyFrom, index.span+1)
-	index.unsaved.Requests, index.unsaved.Results = append(index.unsaved.Requests, key[:]...), append(index.unsaved.Results, encoded)
-}
-
-// save ends an entry.
-func (o *outcomes) save(batch *tables.Batch, entry uint64) {
-	for _, index := range o.unsaved {
-		row := &index.unsaved
-		batch.Put(outcomesKey(index.span, entry), row)
-		row.Requests, row.Results = row.Requests[:0], slices.Delete(row.Results, 0, len(row.Results))
-	}
-	o.unsaved = slices.Delete(o.unsaved, 0, len(o.unsaved))
-	if o.encoded = o.encoded[:0]; cap(o.encoded) > keptResultBytes {
-		o.encoded = nil
-	}
+func (s step) addOutcome(id *varvepb.RequestId, result *pb.Result) {
+	o, span, key := &s.outcomes, id.BirthMs/birthSpanMs, keyOfRequest(id)
+	o.indexOf(s.rows, span).add(tagOf(o.seed, &key), s.index)
+	o.emptyFrom = max(o.emptyFrom, span+1)
+	s.rows.Fail(s.answered.add(span, &key, result))
 }
 
 // passTime begins an entry.
 func (o *outcomes) passTime(nowMs uint64) {
 	if nowMs/birthSpanMs != o.nowMs/birthSpanMs {
-		maps.DeleteFunc(o.spans, func(_ uint64, index *spanIndex) bool { return later(index.usedMs, indexLifeMs) <= nowMs })
+		o.spans = slices.DeleteFunc(o.spans, func(index spanIndex) bool { return later(index.usedMs, indexLifeMs) <= nowMs })
 	}
 	o.nowMs = nowMs
+}
+
+// unsavedOutcomes are the rows that an entry has yet to write.
+type unsavedOutcomes struct {
+	spans []uint64
+	// rows has spare ones beyond those of the spans.
+	rows []*pb.Outcomes
+	// encoded holds their results.
+	encoded []byte
+}
+
+func (u *unsavedOutcomes) rowOf(span uint64) *pb.Outcomes {
+	at := slices.Index(u.spans, span)
+	if at < 0 {
+		at, u.spans = len(u.spans), append(u.spans, span)
+	}
+	if at == len(u.rows) {
+		u.rows = append(u.rows, &pb.Outcomes{})
+	}
+	return u.rows[at]
+}
+
+func (u *unsavedOutcomes) add(span uint64, key *requestKey, result *pb.Result) error {
+	row, start, size := u.rowOf(span), len(u.encoded), result.SizeVT()
+	u.encoded = slices.Grow(u.encoded, size)[:start+size]
+	row.Requests, row.Results = append(row.Requests, key[:]...), append(row.Results, u.encoded[start:])
+	_, err := result.MarshalToSizedBufferVT(u.encoded[start:])
+	return err
+}
+
+// save ends an entry.
+func (u *unsavedOutcomes) save(batch *tables.Batch, entry uint64) {
+	for at, span := range u.spans {
+		batch.Put(outcomesKey(span, entry), u.rows[at])
+	}
+}
+
+func (u *unsavedOutcomes) reset() {
+	for _, row := range u.rows[:len(u.spans)] {
+		row.Requests, row.Results = row.Requests[:0], row.Results[:0]
+	}
+	if u.spans, u.encoded = u.spans[:0], u.encoded[:0]; cap(u.encoded) > keptResultBytes {
+		*u = unsavedOutcomes{}
+	}
 }

@@ -71,8 +71,8 @@ func (p *plan) restoresUnasked(head *uint64) bool {
 	if head == nil || *head == p.header.Head {
 		return false
 	}
-	for _, path := range p.paths() {
-		if p.edits[path].restored && (*head < p.header.Oldest || p.changedSince(*head, path)) {
+	for _, e := range p.inOrder() {
+		if e.restored && (*head < p.header.Oldest || p.changedSince(*head, e.path)) {
 			return true
 		}
 	}

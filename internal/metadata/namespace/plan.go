@@ -37,9 +37,9 @@ type plan struct {
 	takesLost bool
 	// lease is the transaction that the edits are for, or 0 if they are to make a version.
 	lease uint64
-	edits map[string]*edit
-	// edited has their paths.
-	edited []string
+	edits rowSet[string, edit]
+	// edited has the same, for sorting.
+	edited []*edit
 	// changeID is that of the change being planned.
 	changeID []byte
 	// lastCopied is the version that made the youngest file that it copies or puts back.
@@ -61,6 +61,7 @@ type plan struct {
 
 // edit takes a path from one file to another. Either may be nil.
 type edit struct {
+	path          string
 	before, after *pb.File
 	ifVersion     *uint64
 	changeID      []byte
@@ -81,20 +82,22 @@ func (p *plan) begin(s step, base tree, pieces int) *plan {
 	return p
 }
 
-// reset keeps the memory of a small plan. Clearing a map costs by its greatest size.
+// reset keeps the memory of a small plan.
 func (p *plan) reset() {
-	if p.edits == nil || len(p.edited) > maxListedChanges {
-		p.edits, p.edited = map[string]*edit{}, nil
+	clear(p.edits.keys)
+	if p.edits.reset(maxListedChanges); len(p.edited) > maxListedChanges {
+		p.edited = nil
 	}
-	clear(p.edits)
-	clear(p.edited)
 	*p = plan{edits: p.edits, edited: p.edited[:0]}
 }
 
 func (p *plan) work() int { return p.budget().used() - p.started + p.promised }
 
-func (p *plan) paths() []string {
-	slices.Sort(p.edited)
+// inOrder returns the edits by their paths.
+func (p *plan) inOrder() []*edit {
+	if len(p.edited) > 1 {
+		slices.SortFunc(p.edited, func(a, b *edit) int { return strings.Compare(a.path, b.path) })
+	}
 	return p.edited
 }
 
@@ -236,7 +239,7 @@ func (p *plan) restoreFile(path string, now, then *pb.File) (err error) {
 		p.delete(path, now)
 	default:
 		if err = p.reuse(path, path, then, nil); err == nil {
-			p.edits[path].restored = true
+			p.edits.find(path).restored = true
 		}
 	}
 	return err
@@ -256,7 +259,7 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 	if err := p.reuse(path, to, file, change.IfVersion); err != nil {
 		return err
 	}
-	p.edits[to].moved = change.GetCopy().Move && p.movesFromBase(path, file)
+	p.edits.find(to).moved = change.GetCopy().Move && p.movesFromBase(path, file)
 	return nil
 }
 
@@ -276,13 +279,13 @@ func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 }
 
 func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded bool) error {
-	e := p.edits[path]
+	e := p.edits.find(path)
 	if e == nil {
-		e = p.editRoom.New()
+		var before *pb.File
 		if !p.deferred {
-			e.before = p.base.file(path)
+			before = p.base.file(path)
 		}
-		p.addEdit(path, e)
+		e = p.addEdit(path, before)
 	}
 	if e.after != nil {
 		return errWrittenTwice(path)
@@ -300,23 +303,24 @@ func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded boo
 
 // addEdit counts the rows that a path has already, since to change it is to write them again: a file that dies moves to
 // another table, and a spill's deletion keeps what the spill has written there.
-func (p *plan) addEdit(path string, e *edit) {
-	p.edits[path], p.edited = e, append(p.edited, path)
+func (p *plan) addEdit(path string, before *pb.File) *edit {
+	e := p.edits.add(path)
+	e.path, e.before, p.edited = path, before, append(p.edited, e)
 	p.bytes += e.before.SizeVT()
 	if p.lease == 0 {
 		p.bytes += p.bytesToMeet(path)
 	} else if p.deferred && e.before != nil {
 		p.bytes += p.intentAt(p.lease, path).SizeVT()
 	}
+	return e
 }
 
 func (p *plan) delete(path string, file *pb.File) {
-	if p.edits[path] == nil {
-		e := p.editRoom.New()
-		e.before = file
-		p.addEdit(path, e)
+	e := p.edits.find(path)
+	if e == nil {
+		e = p.addEdit(path, file)
 	}
-	p.edits[path].deletes = true
+	e.deletes = true
 	p.promised += editWork
 }
 
@@ -373,4 +377,10 @@ func errNoSuchPath(path string) *errs.Error {
 }
 
 // eachPath goes in order. A reader that stops early must have done the same work on every replica.
-func (p *plan) eachPath(yield func(string) bool) { slices.Values(p.paths())(yield) }
+func (p *plan) eachPath(yield func(string) bool) {
+	for _, e := range p.inOrder() {
+		if !yield(e.path) {
+			return
+		}
+	}
+}

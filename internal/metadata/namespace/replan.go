@@ -156,7 +156,7 @@ func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
 	if err != nil {
 		return err
 	}
-	if e := p.edits[target]; e != nil && e.after != nil {
+	if e := p.edits.find(target); e != nil && e.after != nil {
 		if err := s.clearStaleWrite(lease, target); err != nil {
 			return err
 		}
@@ -200,7 +200,7 @@ func (s step) clearStaleWrite(lease *pb.Lease, target string) error {
 		return nil
 	}
 	p, err := s.planPath(c, source)
-	if e := p.edits[target]; err == nil && (e == nil || e.after == nil) {
+	if e := p.edits.find(target); err == nil && (e == nil || e.after == nil) {
 		s.takeBack(lease, c.Id, source, target)
 	}
 	return err
@@ -246,9 +246,9 @@ func (s step) planPath(c *pb.Change, path string) (*plan, error) {
 		err = p.add(c, "") // It finds nothing, and knows whether that is an error.
 	}
 	// The check may have passed these.
-	for _, path := range p.paths() {
-		if e := p.edits[path]; e.ifVersion != nil {
-			p.checkCondition(path, p.base.file(path), e.ifVersion)
+	for _, e := range p.inOrder() {
+		if e.ifVersion != nil {
+			p.checkCondition(e.path, p.base.file(e.path), e.ifVersion)
 		}
 	}
 	return p, cmp.Or(err, p.verdict())

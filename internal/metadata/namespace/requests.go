@@ -74,7 +74,7 @@ func (s step) once(command *pb.Command) *pb.Result {
 // recorded returns a request's outcome, or nil.
 func (s step) recorded(id *varvepb.RequestId) *pb.Result {
 	if id.BirthMs >= s.header.FloorMs {
-		return s.outcomes.find(s.rows, id)
+		return s.findOutcome(id)
 	}
 	if result := (&pb.Result{}); s.rows.Get(slowOutcomeKey(id), result) {
 		return result
@@ -87,7 +87,7 @@ func (s step) record(id *varvepb.RequestId, result *pb.Result) {
 		result.Error.Settled = true
 	}
 	if id.BirthMs >= s.header.FloorMs {
-		s.outcomes.add(s.rows, s.index, id, result)
+		s.addOutcome(id, result)
 	}
 }
 

@@ -123,7 +123,7 @@ func TestEveryOutcomeOfABatchIsFoundLongAfterItsIndexAndItsVersionHaveGone(t *te
 		b.nowMs += birthSpanMs / 2
 		batch.Commands = append(batch.Commands, b.request(nil, ifVersion(0, put(fmt.Sprint(i/2)))))
 	}
-	first := b.apply(&pb.Command{Op: &pb.Command_Batch{Batch: batch}}).Results
+	first := resultsOf(b.apply(&pb.Command{Op: &pb.Command_Batch{Batch: batch}}))
 	wantFirstAnswers := func() (work int) {
 		for i, command := range batch.Commands {
 			again := b.apply(&pb.Command{Request: command.Request, Op: &pb.Command_Settle{Settle: &pb.Settle{}}})

@@ -234,3 +234,14 @@ func (b *rig) wantCode(err *errs.Error, code string) {
 		b.t.Fatalf("got %v, want %s", err, code)
 	}
 }
+
+// resultsOf spells out those of a batch's commits.
+func resultsOf(batch *pb.Result) (results []*pb.Result) {
+	for version, result := range ResultsOf(batch) {
+		if result == nil {
+			result = &pb.Result{Outcome: &varvepb.Outcome{Version: version, LoggedMs: batch.LoggedMs}}
+		}
+		results = append(results, result)
+	}
+	return results
+}

@@ -49,6 +49,14 @@ func (s *rowSet[Key, Row]) slot(key Key) *uint32 {
 	}
 }
 
+// ensure returns a key's row, which is empty if it had none.
+func (s *rowSet[Key, Row]) ensure(key Key) *Row {
+	if row := s.find(key); row != nil {
+		return row
+	}
+	return s.add(key)
+}
+
 // add returns an empty row, for a key that has none.
 func (s *rowSet[Key, Row]) add(key Key) *Row {
 	n := len(s.rows)

@@ -73,17 +73,17 @@ func (s *sim) judgeBatch(command *pb.Command) *pb.Result {
 	if entered && shared.mustRefuse || len(batch.Packs) > 0 && !entered && !shared.mustRefuse && !shared.mayRefuse && !s.offeredBefore(command) {
 		breakf("a batch's packs entered: %v, want %+v", entered, shared)
 	}
-	if n := len(result.Results); n == 0 || n > len(batch.Commands) || n < len(batch.Commands) && s.pieceWork == pieceWork {
+	if n := len(resultsOf(result)); n == 0 || n > len(batch.Commands) || n < len(batch.Commands) && s.pieceWork == pieceWork {
 		breakf("a batch of %d has %d results", len(batch.Commands), n)
 	}
 	head := s.newest()
-	for i, answer := range result.Results {
+	for i, answer := range resultsOf(result) {
 		s.member = &member{answer, gates[i]}
 		s.judgeRequest(batch.Commands[i])
 	}
 	s.member = nil
 	s.reachIf(s.newest() > head+1, "versions share an entry")
-	s.reachIf(len(result.Results) < len(batch.Commands), "batch cut short")
+	s.reachIf(len(resultsOf(result)) < len(batch.Commands), "batch cut short")
 	s.reachIf(len(batch.Packs) > 0 && !entered, "batch's packs refused")
 	return result
 }

@@ -359,7 +359,7 @@ func (s *sim) checkHeader() {
 
 // outcomeOf finds what the log recorded for a request that had to wait.
 func (s *sim) outcomeOf(id *varvepb.RequestId) *pb.Result {
-	result := step{Machine: &Machine{header: s.machine.header, outcomes: loadOutcomes(&s.batch.Reader)}, rows: &s.batch.Reader}.recorded(id)
+	result := step{Machine: &Machine{header: s.machine.header, outcomes: loadOutcomes(&s.batch.Reader)}, scratch: &scratch{}, rows: &s.batch.Reader}.recorded(id)
 	if result == nil {
 		breakf("a commit has stopped waiting, and has no outcome")
 	}

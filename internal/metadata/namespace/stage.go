@@ -302,8 +302,8 @@ func (s step) claim(lease *pb.Lease, c *pb.Change) {
 // In a spill a write wins over a deletion, and two writes are an error.
 func (s step) intend(lease *pb.Lease, p *plan) error {
 	t := lease.Transaction
-	for _, path := range p.paths() {
-		e, old := p.edits[path], s.intentAt(lease.Id, path)
+	for _, e := range p.inOrder() {
+		path, old := e.path, s.intentAt(lease.Id, e.path)
 		intent := &pb.Intent{File: e.after, IfVersion: e.ifVersion, Uploaded: e.uploaded, ChangeId: e.changeID}
 		if l := s.header.StagedCommit; t.WatchesCopies && l.GetLease() == lease.Id && l.AskedIndex != 0 {
 			intent.Written = s.index
@@ -405,7 +405,7 @@ func (s step) workOnce() {
 	case trial && p.copiesUnasked(job.CopiesHead):
 		t.Jobs, err = t.Jobs[1:], errSourceWritten(job.Change)
 	case errors.Is(err, errPlanFull):
-		if job.From, err = p.rest, nil; len(p.edits) > 0 {
+		if job.From, err = p.rest, nil; len(p.edited) > 0 {
 			excuseAbsence(job.Change)
 		}
 	case trial && err == nil:

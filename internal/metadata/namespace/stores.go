@@ -13,6 +13,7 @@ import (
 // a pack and the loss of one of its nodes have one order (rule 3).
 type stores struct {
 	byNode map[uint32]*pb.Store
+	states storeStates
 	// byZone counts the machines with a store that is there to stay, be it up or down, and machines all that have one.
 	byZone   map[string]int
 	machines int
@@ -51,7 +52,7 @@ func (s *stores) count() {
 		zone, name string
 		node       uint32
 	}
-	*s = stores{byNode: s.byNode, byZone: map[string]int{}}
+	*s = stores{byNode: s.byNode, states: statesOf(s.byNode), byZone: map[string]int{}}
 	machines := map[machine]bool{}
 	for _, store := range s.byNode {
 		s.anyReplaced = s.anyReplaced || store.Incarnation > 1
@@ -208,7 +209,7 @@ func (s step) recheckStagedCommit() {
 
 // gone reports whether a shard's disk is known never to come back.
 func (s *stores) gone(shard *blockpb.Shard) bool {
-	return s.byNode[shard.Node].GetIncarnation() > shard.Incarnation
+	return s.states.of(shard.Node).incarnation > shard.Incarnation
 }
 
 // lost reports whether a shard is gone or faulty.
@@ -216,7 +217,7 @@ func (s *stores) lost(shard *blockpb.Shard) bool { return shard.Faulty || s.gone
 
 // missing reports whether a shard is lost, or on a node that is down.
 func (s *stores) missing(shard *blockpb.Shard) bool {
-	return s.lost(shard) || s.byNode[shard.Node].GetDown()
+	return s.lost(shard) || s.states.of(shard.Node).down
 }
 
 func (s *stores) whole(pack *blockpb.Pack) bool {

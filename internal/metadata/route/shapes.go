@@ -24,13 +24,7 @@ func fitsCommand(result *pb.Result, command *pb.Command) bool {
 	case command.Request != nil || command.GetBegin() != nil || command.GetFence() != nil:
 		return result.Outcome != nil
 	case command.GetBatch() != nil:
-		commands := command.GetBatch().Commands
-		for i, each := range result.Results {
-			if i == len(commands) || !fitsCommand(each, commands[i]) {
-				return false
-			}
-		}
-		return true
+		return fitsBatch(result, command.GetBatch().Commands)
 	case command.GetReserve() != nil:
 		settings := result.Header.GetSettings()
 		return result.Lease != nil && block.ValidScheme(settings.GetCopies()) && block.ValidScheme(settings.GetStripe()) &&
@@ -41,6 +35,19 @@ func fitsCommand(result *pb.Result, command *pb.Command) bool {
 		return result.Header != nil
 	}
 	return len(result.RefusedReplacements) == len(command.GetRepair().GetReplacements())
+}
+
+func fitsBatch(result *pb.Result, commands []*pb.Command) bool {
+	others := result.Results
+	for i, version := range result.Versions {
+		switch {
+		case i == len(commands) || version == 0 && (len(others) == 0 || !fitsCommand(others[0], commands[i])):
+			return false
+		case version == 0:
+			others = others[1:]
+		}
+	}
+	return len(others) == 0
 }
 
 // FitsQuery reports whether an answer that is no error could be that of a query.

@@ -1,0 +1,63 @@
+package namespace
+
+import (
+	"iter"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// Nearly every commit of a batch makes a version, and the batch's result then has only that number.
+
+// success is the result of the commit that a batch has just made. The next one uses it again.
+type success struct {
+	result  pb.Result
+	outcome varvepb.Outcome
+}
+
+// madeVersion is succeeded, without an allocation for a commit of a batch.
+func (s step) madeVersion(version uint64) *pb.Result {
+	if s.decoded.command.GetBatch() == nil || s.header.Level == level.Zero {
+		return succeeded(version)
+	}
+	s.made.result.Outcome, s.made.outcome.Version = &s.made.outcome, version
+	return &s.made.result
+}
+
+func (s step) newBatchResult(commits int) *pb.Result {
+	if s.header.Level == level.Zero {
+		return &pb.Result{}
+	}
+	return &pb.Result{Versions: make([]uint64, 0, commits), LoggedMs: s.header.LoggedMs}
+}
+
+// addResult takes that of a batch's next commit.
+func (s step) addResult(batch, commit *pb.Result) {
+	if commit == &s.made.result {
+		batch.Versions = append(batch.Versions, commit.Outcome.Version)
+		return
+	}
+	if commit.Outcome != nil {
+		commit.Outcome.LoggedMs = s.header.LoggedMs
+	}
+	if batch.Results = append(batch.Results, commit); s.header.Level >= level.One {
+		batch.Versions = append(batch.Versions, 0)
+	}
+}
+
+// ResultsOf yields, for each commit that a batch has tried, the version that it made or else its result.
+func ResultsOf(batch *pb.Result) iter.Seq2[uint64, *pb.Result] {
+	return func(yield func(uint64, *pb.Result) bool) {
+		others := batch.GetResults()
+		for _, version := range batch.GetVersions() {
+			var other *pb.Result
+			if version == 0 {
+				other, others = others[0], others[1:]
+			}
+			if !yield(version, other) {
+				return
+			}
+		}
+	}
+}
