@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -54,39 +56,49 @@ type batcher struct {
 
 // member is one publish in a batch.
 type member struct {
-	ns *clusterpb.Namespace
-	// The command is made of the three that follow it.
+	ns    *clusterpb.Namespace
+	piece *pb.Commit
+	// command has the request's ID, and the piece already encoded.
 	command pb.Command
-	op      pb.Command_Commit
-	commit  pb.Commit
-	options varvepb.CommitOptions
 	// upload has its bytes, complete and hashed, and is nil if there are none.
 	upload  *upload.Upload
 	grounds grounds
-	// hurried makes it a batch by itself, which leaves at once.
-	hurried bool
 
-	// done ends once these are set. With no outcome, result or error, the log has not tried it.
-	done    sync.WaitGroup
-	outcome *varvepb.Outcome
-	result  *pb.Result
-	doubt   route.Doubt
-	err     error
+	// done ends once these are set. With neither a result nor an error, the log has not tried it.
+	done   sync.WaitGroup
+	result *pb.Result
+	doubt  route.Doubt
+	err    error
+
+	// The result of a success lies in these.
+	success pb.Result
+	outcome varvepb.Outcome
 }
 
 // commit returns when the member's batch has ended, which it does in seconds. The client cannot call it off, since
 // others depend on its lease and its buffer.
-func (b *batcher) commit(m *member) {
-	m.result, m.doubt, m.err = nil, false, nil
+func (b *batcher) commit(m *member, id *varvepb.RequestId) {
+	encoded := encodeAsOp(m.piece)
+	defer recycle.Put(encoded)
+	m.command.Request = id
+	m.command.ProtoReflect().SetUnknown(encoded)
 	m.done.Add(1)
 	b.inside.Add(1)
 	defer b.inside.Add(-1)
-	if m.hurried {
-		b.send([]*member{m})
-	} else {
-		b.send(b.join(m))
-	}
+	b.send(b.join(m))
 	m.done.Wait()
+}
+
+// encodeAsOp returns a commit as the field of a Command. Its publish does that while the changes are in the processor's cache.
+// By the beat they are not, and the whole batch would wait for it.
+func encodeAsOp(commit *pb.Commit) []byte {
+	const commitField, mostHeadBytes, leastPooledBytes = 2, 8, 256
+	size := commit.SizeVT()
+	encoded := protowire.AppendTag(recycle.Get(max(mostHeadBytes+size, leastPooledBytes))[:0], commitField, protowire.BytesType)
+	encoded = protowire.AppendVarint(encoded, uint64(size))
+	encoded = encoded[:len(encoded)+size]
+	_, _ = commit.MarshalToSizedBufferVT(encoded) // As in route.Encode, it cannot fail.
+	return encoded
 }
 
 // join returns the batch if it is due now.
@@ -94,7 +106,7 @@ func (b *batcher) join(m *member) []*member {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.waiting = append(b.waiting, m)
-	b.changes += len(m.commit.Changes)
+	b.changes += len(m.piece.Changes)
 	if m.upload != nil {
 		b.bytes += m.upload.GatheredBytes()
 	}
@@ -139,7 +151,7 @@ func (b *batcher) takeThoseWithoutBytes() (taken []*member) {
 	defer b.mu.Unlock()
 	b.waiting = slices.DeleteFunc(b.waiting, func(m *member) bool {
 		if m.upload == nil {
-			taken, b.changes = append(taken, m), b.changes-len(m.commit.Changes)
+			taken, b.changes = append(taken, m), b.changes-len(m.piece.Changes)
 		}
 		return m.upload == nil
 	})
@@ -184,7 +196,7 @@ func (b *batcher) send(batch []*member) {
 		return
 	}
 	var answered sync.Once
-	began, hurried := time.Now(), batch[0].hurried
+	began := time.Now()
 	entries, unwritten := entriesOf(batch), make([]*packs.Unwritten, 0, len(batch))
 	for _, e := range entries {
 		unwritten = e.pack(unwritten)
@@ -196,11 +208,7 @@ func (b *batcher) send(batch []*member) {
 	for _, m := range b.takeThoseWithoutBytes() {
 		entries = addLate(entries, m)
 	}
-	noteRound := func() {
-		if !hurried {
-			answered.Do(func() { b.noteRound(time.Since(began)) })
-		}
-	}
+	noteRound := func() { answered.Do(func() { b.noteRound(time.Since(began)) }) }
 	b.pl.net.Together(func() {
 		for _, e := range entries {
 			e.propose(b.pl, noteRound)

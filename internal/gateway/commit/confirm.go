@@ -30,14 +30,18 @@ import (
 // written it, so it may be larger than what a copy has them read.
 const readBackUploadBytes = 1 << 30
 
-// confirmUploads returns a refusal like the gate's of the packs whose receipts no longer hold, or nil.
-func (p *Publish) confirmUploads(uploaded []*blockpb.Pack) (refused *pb.Result) {
+// confirmUploads returns a refusal like the gate's of the packs whose receipts no longer hold, or nil. It goes round
+// a store that is late, unless it is patient: else a publish among many slow stores would write its packs again and again.
+func (p *Publish) confirmUploads(uploaded []*blockpb.Pack, patient bool) (refused *pb.Result) {
 	if p.fresh || len(uploaded) == 0 {
 		p.fresh = false
 		return nil
 	}
-	rotten := p.readBack(uploaded)
-	for i, standing := range p.pl.packs.ConfirmReceipts(p.ctx, p.ns.Id, uploaded) {
+	rotten, confirm := p.readBack(uploaded), p.pl.packs.ConfirmPromptReceipts
+	if patient {
+		confirm = p.pl.packs.ConfirmReceipts
+	}
+	for i, standing := range confirm(p.ctx, p.ns.Id, uploaded) {
 		if standing.Whole() && !rotten[i] {
 			continue
 		}
@@ -89,16 +93,25 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 			return false, nil
 		}
 	}
+	if spills {
+		return unread, nil
+	}
+	many, err := p.confirmSources(r, p.changes)
+	return unread || many, err
+}
+
+// confirmSources asks about the blocks that some changes take from other files.
+func (p *Publish) confirmSources(r *request, changes []*pb.Change) (unread bool, _ error) {
 	var reusing []*pb.Change
-	for _, c := range p.changes {
+	for _, c := range changes {
 		if c.Reuse != pb.Reuse_REUSE_HINT {
 			reusing = append(reusing, &pb.Change{Change: &varvepb.Change{Path: c.Change.Path}, Blocks: c.Blocks})
 		} else if c.Change.GetCopy() != nil || c.Change.GetRestore() != nil {
 			reusing = append(reusing, c)
 		}
 	}
-	if len(reusing) == 0 || spills {
-		return unread, nil
+	if len(reusing) == 0 {
+		return false, nil
 	}
 	if err := p.noteWrites(reusing); err != nil {
 		return false, err
@@ -111,7 +124,7 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 		inFull := page.Overwrites || slices.ContainsFunc(reusing, func(c *pb.Change) bool { return len(c.Blocks) > 0 })
 		many, err = false, p.confirmMany(r, asked, inFull)
 	}
-	return unread || many, err
+	return many, err
 }
 
 // confirm has the stores read some references. If they are many it waits for that only with `now`, and else leaves them to a commit's wait in the log.

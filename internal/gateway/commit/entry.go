@@ -12,7 +12,6 @@ import (
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // entry is the part of a batch that goes into one namespace's log.
@@ -42,7 +41,7 @@ func entriesOf(batch []*member) []*entry {
 
 func newEntry(members []*member, roomForCommands []*pb.Command) *entry {
 	e := &entry{ns: members[0].ns, members: members}
-	e.command.Op, e.op.Batch, e.batch.Protection, e.batch.Commands = &e.op, &e.batch, members[0].commit.Protection, roomForCommands
+	e.command.Op, e.op.Batch, e.batch.Protection, e.batch.Commands = &e.op, &e.batch, members[0].piece.Protection, roomForCommands
 	return e
 }
 
@@ -60,7 +59,7 @@ func compareEntries(a, b *member) int {
 	if a.ns.Id != b.ns.Id {
 		return cmp.Compare(a.ns.Id, b.ns.Id)
 	}
-	return cmp.Compare(a.commit.Protection, b.commit.Protection)
+	return cmp.Compare(a.piece.Protection, b.piece.Protection)
 }
 
 // pack lays the members' blocks end to end, and adds its packs to those of the other entries.
@@ -94,6 +93,14 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 	if len(e.members) == 0 {
 		return
 	}
+	// Copies go first, or the puts beside them would change their sources.
+	copies := 0
+	for i, m := range e.members {
+		if len(m.grounds.references) > 0 {
+			copy(e.members[copies+1:], e.members[copies:i])
+			e.members[copies], copies = m, copies+1
+		}
+	}
 	var on grounds
 	for _, m := range e.members {
 		batch.Commands = append(batch.Commands, &m.command)
@@ -113,7 +120,7 @@ func (e *entry) reply(result *pb.Result, doubt route.Doubt, err error) {
 	for version, other := range namespace.ResultsOf(result) {
 		m := untried[0]
 		if m.result, untried = other, untried[1:]; other == nil {
-			m.outcome = &varvepb.Outcome{Version: version, LoggedMs: result.LoggedMs}
+			m.result, m.success.Outcome, m.outcome.Version, m.outcome.LoggedMs = &m.success, &m.outcome, version, result.LoggedMs
 		}
 	}
 	for _, m := range e.members {

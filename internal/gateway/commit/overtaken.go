@@ -35,9 +35,20 @@ type moment struct {
 
 func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 
-// triesAgain reports whether a publish that its batch has not decided is to verify its sources again, for another.
-func (p *Publish) triesAgain() bool {
-	return p.room.member.result.GetOvertaken() && p.upload == nil && p.overtaken < maxTriedAgain
+// verifyAgain readies the next attempt at a small commit that has been overtaken. If that is too, the log makes the writers of its
+// sources wait for the one after. Else each try would be as likely to fail as the last, and most likely in a cluster that is slow.
+func (p *Publish) verifyAgain(piece *pb.Commit, r *request) error {
+	p.triesLeft, p.grounds = p.triesLeft-1, grounds{}
+	unread, err := p.confirmSources(r, piece.Changes)
+	if unread {
+		p.triesLeft = 0 // The attempt only lets the writers go on.
+	} else {
+		piece.CopiesHead, piece.Unconfirmed = p.asked.copiesHead, p.unconfirmed
+	}
+	if piece.Freezes = p.triesLeft > 0; p.pl.askedAgain != nil {
+		p.pl.askedAgain()
+	}
+	return err
 }
 
 // noteHead takes the version at which the sources of a commit's changes were looked up, for the question about them.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // A commit that outgrows one log entry is staged, piece by piece, in an implicit transaction: one of the gateway's own, called its spill.
@@ -48,6 +49,26 @@ func (p *Publish) spillPiece() error {
 		return err
 	}
 	return p.stage(piece)
+}
+
+func (p *Publish) takePiece() (*pb.Commit, error) {
+	piece := p.describePiece(&pb.Commit{})
+	return piece, p.store(piece)
+}
+
+// commitAsSpill stages the last piece, and commits them all.
+func (p *Publish) commitAsSpill(last *pb.Commit, r *request, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+	last.Options, last.Freezes, p.triesLeft = nil, false, 0
+	if err := p.stage(last); err != nil {
+		return nil, r.doubt.Explain(err)
+	}
+	commit := &pb.CommitTransaction{Transaction: p.spill.Ref, Options: options}
+	if err := r.confirmTransaction(p.ctx, commit); err != nil {
+		return nil, r.doubt.Explain(err)
+	}
+	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
+	p.spill.Leave()
+	return r.decide(p.ctx, &pb.Command{Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
 }
 
 func (p *Publish) stage(piece *pb.Commit) (err error) {

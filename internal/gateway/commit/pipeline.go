@@ -9,11 +9,11 @@
 //     (package upload). Bytes that a change only names, as a copy does, are stored already: Commit has the
 //     stores verify them (confirm.go).
 //  3. Batch. A small publish has stored nothing yet. On a busy gateway it waits a few milliseconds, and shares a pack and
-//     a log entry with others of its namespace (batch.go, entry.go). If that entry does not decide it, it goes on by itself.
+//     a log entry with others of its namespace (batch.go, entry.go). Any other publish, and any second attempt, has an entry to itself.
 //  4. Propose. The changes, the new packs and the request's ID go to the leader as one command (metadata/route). The leader
 //     admits and stamps it (metadata/host), and each replica applies it (metadata/namespace): first the ID's earlier
-//     outcome, then the idempotency key, the conditions and the gate. A pack that the gate turns away is written again,
-//     and the command is proposed again.
+//     outcome, then the idempotency key, the conditions and the gate. If that does not decide the request, remedy
+//     removes the cause, and the publish goes back to stage 3.
 //  5. Reply. The client gets the log's outcome, or an error that says truly whether anything may have been applied.
 //
 // A lease is a namespace's leave to write so many bytes of packs. The gate is the log's check of a new pack: its lease must
@@ -66,8 +66,8 @@ const (
 	// Most publishes have no more than usualChanges.
 	usualChanges = 4
 	// A refusal by the gate usually means that the gateway's map or the leader's is a moment behind.
-	maxGateRounds = 5
-	gatePause     = 50 * time.Millisecond
+	maxRewrites = 4
+	gatePause   = 50 * time.Millisecond
 )
 
 // Destination says where a publish goes.
@@ -107,8 +107,10 @@ type Publish struct {
 	grounds     grounds
 	readings    []*reading
 	asked       moment
-	// overtaken counts the batches in which it has found a source changed.
-	overtaken int
+	// triesLeft is how often it may yet verify its sources again, if others overtake it.
+	triesLeft int
+	// gathered is set while its bytes are in no pack, so that it may share one.
+	gathered bool
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
 
@@ -127,6 +129,8 @@ type Publish struct {
 	// A small publish needs no memory but this.
 	room struct {
 		request request
+		options varvepb.CommitOptions
+		piece   pb.Commit
 		member  member
 		list    [usualChanges]*pb.Change
 		changes [usualChanges]pb.Change
@@ -255,112 +259,96 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != namespace.NonceBytes {
 		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", namespace.NonceBytes)
 	}
-	w.ID, options = r.id, logIn(&p.room.member.options, p.ticket.Flow.Key, options)
+	w.ID, options = r.id, logIn(&p.room.options, p.ticket.Flow.Key, options)
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
-	for {
-		unread, err := p.confirmPiece(r, spills)
-		if err != nil {
-			return nil, r.doubt.Explain(err)
-		}
-		if spills = spills || unread && p.to.Transaction == ""; spills || !p.small() || p.unconfirmed != nil {
-			break
-		}
-		if result, err := p.commitInBatch(r, options); p.room.member.outcome != nil {
-			return p.room.member.outcome, nil
-		} else if result != nil || err != nil {
-			return r.conclude(p.ctx, result, err)
-		}
-		if !p.triesAgain() {
-			break
-		}
-		p.overtaken, p.grounds = p.overtaken+1, grounds{}
-	}
-	return p.commitConfirmed(r, options, spills)
-}
-
-// Stage 3: batch.
-
-// small reports whether the publish may join a batch: it is a commit of a few files, none of whose bytes has left yet.
-func (p *Publish) small() bool {
-	return p.to.Transaction == "" && p.spill == nil && p.asked.head == nil && p.unresolved == nil &&
-		len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
-		!slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.Recursive }) &&
-		(p.upload == nil || !p.upload.Began() && p.upload.GatheredBytes() <= maxMemberBytes)
-}
-
-// commitInBatch makes a small publish's first attempt. It returns nothing if the publish is to go on by itself, which
-// is how all that is rare is dealt with: a refusal by the gate, a block that must be sent, a wait for a large commit.
-func (p *Publish) commitInBatch(r *request, options *varvepb.CommitOptions) (*pb.Result, error) {
-	m := &p.room.member
-	m.commit = pb.Commit{Changes: p.changes, Protection: p.to.Protection, Options: options, Call: p.to.Call, Attempt: p.to.Attempt, CopiesHead: p.asked.copiesHead}
-	m.command.Request, m.command.Op, m.op.Commit = r.id, &m.op, &m.commit
-	m.ns, m.grounds, m.hurried = p.ns, p.grounds, p.overtaken > 0
-	if p.upload != nil && p.upload.GatheredBytes() > 0 {
-		m.upload = p.upload
-	}
-	p.pl.batches.commit(m)
-	r.doubt = r.doubt || m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
-	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
-	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
-		return nil, nil
-	}
-	if m.err != nil || m.result.GetError() == nil || m.result.Error.Settled || m.result.Error.StaleRequest {
-		return m.result, m.err
-	}
-	return nil, nil
-}
-
-// Stage 4: propose, for a publish that no batch has decided.
-
-// commitConfirmed follows the stores' answer about what the last piece reuses.
-func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, spills bool) (*varvepb.Outcome, error) {
-	piece, err := p.takePiece()
+	unread, err := p.confirmPiece(r, spills)
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
-	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
-	if p.upload != nil {
-		p.upload.DropIntake()
-	}
-	if !spills {
-		piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
-		piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved)
-		result, err := p.send(piece, r)
-		if result.GetOvertaken() && p.to.Transaction != "" {
-			result, err = p.sendOvertaken(piece, r)
-		}
-		if err != nil || !result.TooLarge && (!result.Overtaken || p.to.Transaction != "") {
-			return r.conclude(p.ctx, result, err)
-		}
-		piece.Options = nil
-	}
-	if err := p.stage(piece); err != nil {
-		return nil, r.doubt.Explain(err)
-	}
-	commit := &pb.CommitTransaction{Transaction: p.spill.Ref, Options: options}
-	if err := r.confirmTransaction(p.ctx, commit); err != nil {
-		return nil, r.doubt.Explain(err)
-	}
-	// From here on the log sees the spill through, or ends it. If the log never hears of the commit, it expires.
-	p.spill.Leave()
-	return r.decide(p.ctx, &pb.Command{Op: &pb.Command_CommitTransaction{CommitTransaction: commit}})
+	return p.commitConfirmed(r, options, spills || unread && p.to.Transaction == "")
 }
 
-// takePiece waits for every shard's receipt, and returns the piece as a command's.
-func (p *Publish) takePiece() (piece *pb.Commit, err error) {
-	piece = &pb.Commit{Changes: p.changes, Protection: p.to.Protection, Transaction: p.to.Transaction, Unconfirmed: p.unconfirmed}
+// commitConfirmed follows the stores' answer about what the last piece reuses.
+func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, spills bool) (*varvepb.Outcome, error) {
+	piece := p.describePiece(&p.room.piece)
+	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
+	if p.gathered = !spills && p.small(); !p.gathered {
+		if err := p.storeRest(piece); err != nil {
+			return nil, r.doubt.Explain(err)
+		}
+	}
+	if spills {
+		return p.commitAsSpill(piece, r, options)
+	}
+	piece.Options, piece.CopiesHead, piece.CopiesWritten = options, p.asked.copiesHead, p.asked.copiesWritten
+	if piece.Unconfirmed = cmp.Or(piece.Unconfirmed, p.unresolved); p.gathered && p.upload == nil {
+		p.triesLeft = maxTriedAgain
+	}
+	result, err := p.send(piece, r)
+	switch {
+	case err != nil:
+	case result.Overtaken && p.to.Transaction != "":
+		result, err = p.sendOvertaken(piece, r)
+	case result.Overtaken || result.TooLarge:
+		return p.commitAsSpill(piece, r, options)
+	}
+	return r.conclude(p.ctx, result, err)
+}
+
+func (p *Publish) describePiece(piece *pb.Commit) *pb.Commit {
+	piece.Changes, piece.Protection, piece.Transaction, piece.Unconfirmed = p.changes, p.to.Protection, p.to.Transaction, p.unconfirmed
 	piece.AskedHead, piece.AskedStamp = p.asked.head, p.asked.stamp
+	return piece
+}
+
+// store gives a piece packs of its own, and waits for every shard's receipt. The next piece may then begin.
+func (p *Publish) store(piece *pb.Commit) (err error) {
 	if p.upload != nil {
 		piece.Packs, err = p.upload.Flush()
 		p.fresh = p.upload.Fresh()
 	}
 	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
-	p.changes, p.blocks, p.changeBytes, p.unconfirmed = nil, 0, 0, nil
-	return piece, err
+	p.changes, p.blocks, p.changeBytes, p.unconfirmed, p.gathered = nil, 0, 0, nil, false
+	return err
 }
 
-// send proposes a piece until its packs have passed the gate, or cannot.
+// storeRest is store for the last piece.
+func (p *Publish) storeRest(piece *pb.Commit) error {
+	if p.upload != nil {
+		defer p.upload.DropIntake()
+	}
+	return p.store(piece)
+}
+
+// Stages 3 and 4: batch and propose.
+
+// small reports whether the publish may share an entry: it is a commit of a few files, none of whose bytes has left yet.
+func (p *Publish) small() bool {
+	return p.to.Transaction == "" && p.asked.head == nil && p.unresolved == nil && p.unconfirmed == nil &&
+		len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
+		!slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.Recursive }) &&
+		(p.upload == nil || !p.upload.Began() && p.upload.GatheredBytes() <= maxMemberBytes)
+}
+
+// send makes attempts at a piece until the log has decided it, or nothing is left to remedy.
 func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
+	for rewrites := 0; ; {
+		result, err := p.attempt(piece, r, rewrites)
+		if err != nil || result.GetOutcome() != nil {
+			return result, err
+		}
+		if again, err := p.remedy(piece, r, result, rewrites); !again || err != nil {
+			return result, err
+		}
+		rewrites += min(1, len(result.GetRefusals()))
+	}
+}
+
+// attempt puts the piece into one entry. It has no result if the log has not tried it there.
+func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Result, error) {
+	if p.gathered {
+		return p.shareEntry(piece, r)
+	}
 	if piece.Transaction != "" {
 		if err := p.sendPacksAhead(piece); err != nil {
 			return nil, err
@@ -369,22 +357,51 @@ func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
 	if p.to.Hold {
 		piece.Changes = nil
 	}
-	for round := 1; ; round++ {
-		result, err := p.confirmUploads(piece.Packs), error(nil)
-		if result == nil {
-			if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
-				r.evidence = p.pl.evidence(p.ns, piece.Packs, p.grounds)
-			}
-			result, err = r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
-		}
-		if err != nil || len(result.Refusals) == 0 || round == maxGateRounds {
-			return result, err
-		}
-		time.Sleep(time.Duration(round-1) * gatePause)
-		if err := p.upload.Rewrite(piece.Packs, result.Refusals); err != nil {
-			return nil, err
+	if refused := p.confirmUploads(piece.Packs, rewrites > 0); refused != nil {
+		return refused, nil
+	}
+	if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
+		r.evidence = p.pl.evidence(p.ns, piece.Packs, p.grounds)
+	}
+	return r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
+}
+
+// shareEntry has the next batch store the piece's bytes and propose it.
+func (p *Publish) shareEntry(piece *pb.Commit, r *request) (*pb.Result, error) {
+	m := &p.room.member
+	if m.ns, m.piece, m.grounds = p.ns, piece, p.grounds; p.upload != nil && p.upload.GatheredBytes() > 0 {
+		m.upload = p.upload
+	}
+	p.pl.batches.commit(m, r.id)
+	r.doubt = r.doubt || m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
+	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
+	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(piece.Changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
+		return nil, nil
+	}
+	return m.result, m.err
+}
+
+// remedy follows an attempt that has made no version, and reports whether there is to be another.
+func (p *Publish) remedy(piece *pb.Commit, r *request, result *pb.Result, rewrites int) (again bool, _ error) {
+	if refusal := result.GetError(); refusal.GetSettled() || refusal.GetStaleRequest() {
+		return false, nil
+	}
+	// It may have met its neighbours' trouble, such as a shared pack that the gate has turned away.
+	if again = p.gathered; again {
+		if err := p.storeRest(piece); err != nil {
+			return false, err
 		}
 	}
+	switch {
+	case result.GetOvertaken() && p.triesLeft > 0:
+		return true, p.verifyAgain(piece, r)
+	case result.GetOvertaken():
+		return false, nil
+	case len(result.GetRefusals()) > 0 && rewrites < maxRewrites:
+		time.Sleep(time.Duration(rewrites) * gatePause)
+		return true, p.upload.Rewrite(piece.Packs, result.Refusals)
+	}
+	return again, nil
 }
 
 // propose sends a command, and again for as long as the namespace says that it is at work.

@@ -108,8 +108,8 @@ func TestASmallCopyThatIsOvertakenInItsBatchHasItsNewSourceReadAndNeedsNoSpill(t
 			}
 			p.room.member.grounds.heard = time.Now().Add(time.Hour) // Only the log is to notice.
 		})
-		if rotten != errs.Is(copying.err, errs.Damaged) || p.overtaken != 1 || !rotten && p.spill != nil {
-			t.Fatalf("got %v after %d further tries, with the spill %v", copying.err, p.overtaken, p.spill)
+		if rotten != errs.Is(copying.err, errs.Damaged) || maxTriedAgain-p.triesLeft != 1 || !rotten && p.spill != nil {
+			t.Fatalf("got %v after %d further tries, with the spill %v", copying.err, maxTriedAgain-p.triesLeft, p.spill)
 		}
 		if !rotten {
 			r.wantFile("b", newer)

@@ -83,7 +83,9 @@ func TestACommitThatWaitsForAnElectionAsksItsStoresAgain(t *testing.T) {
 		},
 		"a copy in a batch": func(r *rig, data []byte) (*Publish, func(*request) (*pb.Result, error)) {
 			p := copying(r, data)
-			return p, func(request *request) (*pb.Result, error) { return p.commitInBatch(request, nil) }
+			return p, func(request *request) (*pb.Result, error) {
+				return p.shareEntry(p.describePiece(&pb.Commit{CopiesHead: p.asked.copiesHead}), request)
+			}
 		},
 	} {
 		for _, lost := range []bool{true, false} {

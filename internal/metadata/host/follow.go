@@ -121,7 +121,7 @@ func isUnwanted(m *cluster.Map, group uint64, id consensus.ReplicaID) bool {
 func (s *Server) drop(group uint64) error {
 	err := s.host.DropIf(group, func(id consensus.ReplicaID) bool { return !isSpared(s.maps.Map(), group, id) })
 	if !errs.Is(err, errs.Conflict) {
-		s.room.keepForDeleting(group, 0)
+		s.room.keepForDeleting(s.room.deletingOf(group), 0)
 		s.withdrawals.words.Delete(group)
 		s.replicas.Delete(group)
 	}

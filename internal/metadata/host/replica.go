@@ -36,6 +36,9 @@ type replica struct {
 	pieces   pieceSize
 	sums     summer
 	oldTimes namespace.OldTimes
+	// These belong to the applier.
+	listed   listed
+	deleting *atomic.Uint64
 
 	mu       sync.Mutex
 	progress namespace.Progress
@@ -52,7 +55,7 @@ func (s *Server) openReplica(group uint64, rows *tables.Reader) (*replica, error
 	}
 	progress := machine.Progress()
 	return &replica{
-		server: s, group: group, machine: machine, progress: progress,
+		server: s, group: group, machine: machine, progress: progress, deleting: s.room.deletingOf(group),
 		clock: rand.Uint64() | 1, anchorMs: progress.LoggedMs, anchoredAt: time.Now(),
 	}, nil
 }
@@ -84,18 +87,32 @@ func (r *replica) Applied() {
 	r.mu.Unlock()
 	r.server.garbage.add(r.group, r.machine.TakeGarbage())
 	r.server.agenda.add(r)
-	r.server.noteOwed(r.group, r.machine.OwedBytes())
-	r.server.room.keepForDeleting(r.group, r.machine.DeletionBytes())
+	r.server.room.keepForDeleting(r.deleting, r.machine.DeletionBytes())
+	r.list(listed{true, progress.NeedsUpkeep(), progress.Asking, r.machine.OwedBytes()})
 	r.server.room.watch()
-	if _, listed := r.server.untidy.Load(r.group); !listed && progress.NeedsUpkeep() {
-		r.server.untidy.Store(r.group, nil)
-	} else if listed && !progress.NeedsUpkeep() {
-		r.server.untidy.Delete(r.group)
-	}
-	r.server.noteAsking(r.group, progress.Asking)
 	if progress.Urgent && !r.advancing.Load() {
 		r.server.prompt(r)
 	}
+}
+
+// listed is what the server's lists of groups say of a replica.
+type listed struct {
+	known, untidy, asking bool
+	owedBytes             uint64
+}
+
+// list leaves the lists alone while nothing changes, as after nearly every batch. Each look at one waits for memory.
+func (r *replica) list(now listed) {
+	if now == r.listed && !now.asking {
+		return
+	}
+	if r.listed = now; now.untidy {
+		r.server.untidy.Store(r.group, nil)
+	} else {
+		r.server.untidy.Delete(r.group)
+	}
+	r.server.noteOwed(r.group, now.owedBytes)
+	r.server.noteAsking(r.group, now.asking)
 }
 
 func (r *replica) loggedMs() uint64 {

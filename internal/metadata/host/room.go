@@ -127,12 +127,13 @@ func (r *room) beyondKept() uint64 {
 	return all - min(all, r.keptBytes/2)
 }
 
-func (r *room) keepForDeleting(group, bytes uint64) {
-	kept, found := r.deleting.Load(group)
-	if !found {
-		kept, _ = r.deleting.LoadOrStore(group, new(atomic.Uint64))
-	}
-	r.allDeleting.Add(bytes - kept.(*atomic.Uint64).Swap(bytes))
+func (r *room) deletingOf(group uint64) *atomic.Uint64 {
+	kept, _ := r.deleting.LoadOrStore(group, new(atomic.Uint64))
+	return kept.(*atomic.Uint64)
+}
+
+func (r *room) keepForDeleting(kept *atomic.Uint64, bytes uint64) {
+	r.allDeleting.Add(bytes - kept.Swap(bytes))
 }
 
 func (s *Server) noteOwed(group, bytes uint64) {

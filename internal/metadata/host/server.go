@@ -172,7 +172,7 @@ func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machi
 	s.withdrawals.beginWord(group)
 	s.replicas.Store(group, r)
 	s.noteOwed(group, r.machine.OwedBytes())
-	s.room.keepForDeleting(group, r.machine.DeletionBytes())
+	s.room.keepForDeleting(r.deleting, r.machine.DeletionBytes())
 	if r.now().SealIndex != 0 {
 		s.agenda.add(r) // It may never apply another entry.
 	}

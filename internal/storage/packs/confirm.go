@@ -59,6 +59,21 @@ func (p *Packs) ConfirmReceipts(ctx context.Context, namespace uint64, packs []*
 	return p.newInquiry(namespace, packs, nil).run(ctx, receiptPatience, (*Standing).Whole)
 }
 
+// ConfirmPromptReceipts is ConfirmReceipts, but waits for the last stores only about as long as it would take to write their packs again.
+func (p *Packs) ConfirmPromptReceipts(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
+	in, began := p.newInquiry(namespace, packs, nil), time.Now()
+	in.forStragglers = func() time.Duration {
+		bytes := 0
+		for i := range in.standings {
+			if !in.standings[i].Whole() {
+				bytes += int(packs[i].Size)
+			}
+		}
+		return stragglerPatience + patiencePerLag*time.Since(began) + transferTime(2*bytes, fairBytesPerSecond)
+	}
+	return in.run(ctx, receiptPatience, (*Standing).Readable)
+}
+
 // ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each. They also read
 // all their shards of the first packs, until those add up to readBytes.
 func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
@@ -121,6 +136,8 @@ type inquiry struct {
 	count     int
 	// forLiving takes the place of a shorter patience while a store that has yet to answer seems alive.
 	forLiving time.Duration
+	// forStragglers says how long the other stores have, once every pack stands well enough.
+	forStragglers func() time.Duration
 }
 
 // question is one call to a store.
@@ -142,6 +159,7 @@ type shardAt struct{ pack, place int }
 
 func (p *Packs) newInquiry(namespace uint64, packs []*blockpb.Pack, spans []*storepb.Span) *inquiry {
 	in := &inquiry{Packs: p, standings: make([]Standing, len(packs)), questions: map[transport.Peer][]*question{}}
+	in.forStragglers = func() time.Duration { return stragglerPatience }
 	m := p.maps.Map()
 	for i, pack := range packs {
 		in.standings[i].pack = pack
@@ -215,7 +233,7 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 			return in.standings
 		}
 		if stragglers == nil && !slices.ContainsFunc(in.standings, func(s Standing) bool { return !enough(&s) }) {
-			stragglers = time.After(stragglerPatience)
+			stragglers = time.After(in.forStragglers())
 		}
 		if stragglers != nil && awaited == 0 {
 			break
