@@ -97,4 +97,25 @@ func TestOnlyTheClustersAdminChangesAQuota(t *testing.T) {
 	lab.want(0, "ns", "set", "tiles", "--quota", "1MiB", "--max-staged", "1GiB")
 	lab.want(0, "ns", "rm", "tiles", "--yes")
 	lab.want(7, "ns", "create", "tiles", "--reuse")
+	s.want(0, "key", "create", "founder", "--admin-of", "cores", "--write-config", lab.config+"2")
+	lab.config += "2"
+	lab.want(7, "ns", "create", "cores", "--quota", "1000TiB")
+	lab.want(0, "ns", "create", "cores")
+}
+
+func TestAVersionMayBeLargerThanTheCapButNotThanTheQuota(t *testing.T) {
+	s := newShell(t, "--max-staged", "1MiB", "--hard-cap=false", "--quota", "4MiB")
+	dir := folderOf(t, map[string]string{"a": blocksOf("abcdefghijklmnopqrstuvwxyz"), "b": blocksOf("ABCDEFGHIJKLMNOPQRSTUVWXYZ")})
+	s.wantQuotaRefusal("txn", "begin", "tiles", "--size", "5MiB")
+	txn := "varve://tiles@" + result[struct{ Ref string }](s, "txn", "begin", "tiles").Ref
+	s.want(0, "put", dir+"/a", txn+"/")
+	if shown := s.want(0, "ns", "show", "tiles"); !strings.Contains(shown, "in jobs that have gone beyond that") {
+		t.Errorf("it shows %s", shown)
+	}
+	s.want(0, "txn", "commit", txn)
+	s.want(0, "ns", "set", "tiles", "--hard-cap")
+	s.want(5, "put", dir+"/b", "varve://tiles/")
+	s.want(0, "ns", "set", "tiles", "--hard-cap=false")
+	s.want(0, "put", dir+"/b", "varve://tiles/")
+	s.want(0, "verify", "varve://tiles")
 }

@@ -41,6 +41,7 @@ const (
 	cleanAudit     = "clean-audit"
 	heals          = "heals"
 	neverWeaker    = "never-weaker"
+	withinQuota    = "within-quota"
 	honestStatus   = "honest-status"
 	namesTheWait   = "names-the-wait"
 	emptied        = "emptied"
@@ -146,6 +147,7 @@ func (c *checker) checkNamespace() {
 		c.checkTransactions()
 		c.checkReads()
 		c.checkCollection()
+		c.checkQuota()
 		c.checkReadBack()
 		c.checkOrder()
 		c.askPorcupine()

@@ -49,7 +49,7 @@ func (c *Call) meetsExpectation() bool {
 	if c.Expect == ExpectRefusal {
 		return c.Code == client.Unavailable || c.Code == client.Overloaded || c.Code == client.Unknown || c.Code == client.Full
 	}
-	return c.Expect == "" || c.Code == CodeOK
+	return c.Expect == "" || c.Code == CodeOK || c.atQuota()
 }
 
 // mayAnswer never allows damaged, since no run destroys more than the protection covers.
@@ -58,7 +58,7 @@ func (c *checker) mayAnswer(call *Call) bool {
 	case CodeOK, codeLost, client.NotFound, client.Unavailable, client.Overloaded:
 		return true
 	case client.Full:
-		return c.record.Untold && call.isWrite()
+		return c.record.Untold && call.isWrite() && (c.QuotaBytes != 0 || !call.atQuota())
 	case client.Conflict, client.Unknown:
 		return call.isWrite()
 	case CodeSendBytes:

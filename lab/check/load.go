@@ -27,7 +27,9 @@ type NamespaceLoad struct {
 	Replicas     uint32
 	KeepVersions uint64
 	KeepFor      time.Duration
-	Jobs         Jobs
+	// QuotaBytes, if set, needs a namespace that keeps every version. StagedBytes lowers its cap, which jobs may still go beyond.
+	QuotaBytes, StagedBytes uint64
+	Jobs                    Jobs
 	// Rest is the mean pause between two steps of a job: 20 ms unless set.
 	Rest time.Duration
 	// CiteEvery is how many versions compete for one snapshot's name: 100 unless set. What a snapshot names is never collected.

@@ -136,6 +136,7 @@ type History struct {
 	// Versions expire if KeepVersions is set.
 	KeepVersions uint64
 	KeepFor      time.Duration
+	QuotaBytes   uint64 `json:",omitempty"`
 	// Writes are indexed by their IDs.
 	Writes []*Write `json:"-"`
 	Calls  []*Call  `json:"-"`

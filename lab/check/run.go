@@ -132,6 +132,12 @@ func (r *Run) meet(ctx context.Context) (client.Status, error) {
 func (r *Run) create(ctx context.Context, load Load, n NamespaceLoad) error {
 	h := &History{Name: r.config.Prefix + n.Name, Protection: n.Protection, Copies: load.Copies, Stripe: load.Stripe, KeepVersions: n.KeepVersions, KeepFor: n.KeepFor}
 	settings := client.Settings{Protection: h.Protection, Copies: h.Copies, Stripe: h.Stripe, BlockSize: blockSizeBytes, KeepVersions: &h.KeepVersions, KeepFor: &h.KeepFor}
+	if h.QuotaBytes = n.QuotaBytes; n.QuotaBytes != 0 {
+		settings.QuotaBytes = &n.QuotaBytes
+	}
+	if n.StagedBytes != 0 {
+		settings.MaxStagedBytes, settings.HardCap = n.StagedBytes, new(false)
+	}
 	d, random := r.patient(), r.fork()
 	created, err := d.CreateNamespace(ctx, h.Name, client.CreateOptions{Settings: settings, Replicas: n.Replicas})
 	if err == nil && len(created.Replicas) == 0 {

@@ -34,6 +34,7 @@ func catalogue() []mutant {
 		passOverUnasked(),      // 8
 		forgetOutcome(),        // 9
 		neighboursResult(),     // 9
+		spareBeyondQuota(),     // 10
 	}
 }
 

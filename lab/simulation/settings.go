@@ -12,6 +12,9 @@ import (
 // One seed in so many is heavy, and costs several of the others.
 const heavyOneIn = 8
 
+// One in so many, and never a heavy one, has limits on bytes.
+const limitedOneIn = 4
+
 // settings are what a seed chooses before anything runs.
 type settings struct {
 	Nodes, Zones int
@@ -50,6 +53,9 @@ func drawSettings(seed uint64) settings {
 	if seed%heavyOneIn == 0 {
 		s.makeHeavy()
 	}
+	if seed%limitedOneIn == 1 {
+		s.addLimits(r)
+	}
 	if seed >= firstDisaster {
 		s.fitForDisaster()
 	}
@@ -64,6 +70,14 @@ func (s *settings) makeHeavy() {
 	s.Load.Namespaces = append(s.Load.Namespaces, check.NamespaceLoad{
 		Name: "heavy", Protection: "auto", KeepVersions: 30, Rest: 100 * time.Millisecond, Jobs: check.Jobs{Plain: 1, Sheaves: 1},
 	})
+}
+
+// addLimits adds a namespace that reaches its quota, and gives the others so small a cap that their larger jobs go beyond it.
+func (s *settings) addLimits(r *rand.Rand) {
+	for i := range s.Load.Namespaces {
+		s.Load.Namespaces[i].StagedBytes = 1 << 20
+	}
+	s.Load.Namespaces = append(s.Load.Namespaces, check.Limited(oneOf[uint64](r, 600<<10, 700<<10, 1<<20)))
 }
 
 // drawLoad varies the tiny load, so that the seeds between them have every kind of namespace and of job.

@@ -294,6 +294,16 @@ def test_a_quota_refuses_writes_until_it_is_lifted(client):
     assert client.namespace(ns).quota_bytes == 0
 
 
+def test_a_transaction_may_be_larger_than_the_cap(client):
+    ns = new_namespace(client, max_staged_bytes=2 << 20, hard_cap=False)
+    files = {str(i): os.urandom(1 << 20) for i in range(5)}
+    with client.transaction(ns) as txn:
+        for path, data in files.items():
+            client.put(txn.url(path), data)
+        assert client.namespace(ns).uncapped_bytes >= 5 << 20
+    assert client.namespace(ns).stored_bytes == 5 << 20
+
+
 def test_room_is_refused_before_the_work(client):
     ns = new_namespace(client, max_staged_bytes=256 << 20)
     with pytest.raises(varve.VarveError, match="stag"):

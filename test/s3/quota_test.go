@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 
@@ -24,5 +25,20 @@ func TestPastAQuotaOnlyNewBytesAreRefused(t *testing.T) {
 		u.ok("DELETE /limited/a", nil)
 		u.ok("GET /limited/copy", nil)
 		wantCleanAudit(u.t, c, "limited")
+	}})
+}
+
+func TestAnObjectMayBeLargerThanTheCapOnStagedBytes(t *testing.T) {
+	t.Parallel()
+	inBuckets(t, map[string]func(user, *harness.Cluster){"capped": func(u user, c *harness.Cluster) {
+		c.Varve("ns", "set", "capped", "--max-staged", "4MiB", "--hard-cap=false").OK(u.t)
+		parts := [][]byte{randomBytes(1, 5<<20), randomBytes(2, 5<<20), randomBytes(3, 1000)}
+		target, complete := u.beginUpload("/capped/parts", parts...)
+		u.ok("PUT /capped/whole", randomBytes(4, 6<<20))
+		u.ok("POST "+target, complete)
+		if !bytes.Equal(u.ok("GET /capped/parts", nil).body, bytes.Join(parts, nil)) {
+			u.t.Error("it does not read back")
+		}
+		wantCleanAudit(u.t, c, "capped")
 	}})
 }

@@ -35,7 +35,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 
 		"RecoverNamespace": method(s.RecoverNamespace, operator),
 
-		"CreateNamespace": method(g.CreateNamespace, named[*varvepb.CreateNamespaceRequest](access.Admin)),
+		"CreateNamespace": method(g.CreateNamespace, creator),
 		"UpdateNamespace": method(g.Commits.UpdateNamespace, d.configurer),
 		"DeleteNamespace": method(g.DeleteNamespace, named[*varvepb.DeleteNamespaceRequest](access.Admin)),
 		"SetPublic":       method(deposited(g, w.setPublic), owner),

@@ -23,3 +23,11 @@ func (d *door) configurer(ctx context.Context, c access.Caller, r *varvepb.Updat
 	r.Settings.QuotaBytes = nil // Or it could undo a change that the admin makes meanwhile.
 	return nil
 }
+
+// creator leaves the first quota to the cluster's admin too, since one exempts its namespace from sharing the last of the disks.
+func creator(ctx context.Context, c access.Caller, r *varvepb.CreateNamespaceRequest) error {
+	if err := c.May(ctx, access.Admin, r.Name); err != nil || r.Settings.GetQuotaBytes() == 0 || c.MayOperate() == nil {
+		return err
+	}
+	return errs.New(errs.Denied, "only the cluster's admin may give a quota; the namespace was not created")
+}

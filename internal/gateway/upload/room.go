@@ -64,6 +64,9 @@ func (u *Upload) DropIntake() {
 
 // takeBudget sets aside staging room for the whole upload, if its size is known.
 func (u *Upload) takeBudget() error {
+	if err := u.checkDiskShare(u.leftBytes); err != nil {
+		return err
+	}
 	if u.mayShareLease() {
 		err := u.takeFromLease(u.leftBytes)
 		// Only a lease of its own draws on what a transaction has reserved, or is told that it is the youngest.
@@ -108,7 +111,12 @@ func (u *Upload) nearKeysShare() bool {
 	return u.flow.Key != "" && u.to.Transaction != "" && u.lease.FreeBytes() < limit/namespace.KeptShare+limit/namespace.KeyShare+uint64(u.leftBytes)
 }
 
-func (u *Upload) take(bytes int64) error { return u.up.countStaging(u.takeFromLease(bytes)) }
+func (u *Upload) take(bytes int64) error {
+	if err := u.checkDiskShare(bytes); err != nil {
+		return err
+	}
+	return u.up.countStaging(u.takeFromLease(bytes))
+}
 
 func (u *Upload) takeFromLease(bytes int64) error {
 	if u.to.Transaction != "" && !u.own {

@@ -70,6 +70,7 @@ type Lease struct {
 	writer    uint64
 	packs     atomic.Uint64
 	freeBytes atomic.Uint64
+	rawBytes  atomic.Uint64
 
 	// Guarded by Keeper.mu.
 	users                   int
@@ -191,6 +192,7 @@ func (k *Keeper) newLease(ns *clusterpb.Namespace, opened *pb.Result, sentAt tim
 		openedAt: time.Now(), renewedAt: renewedAt, budgetBytes: opened.Lease.GetBudgetBytes(),
 	}
 	l.freeBytes.Store(opened.FreeBytes)
+	l.rawBytes.Store(opened.Header.GetRawBytes())
 	return l
 }
 
@@ -272,6 +274,7 @@ func (l *Lease) renewal(needBytes uint64) *pb.Reserve {
 // renewed is called with Keeper.mu held.
 func (l *Lease) renewed(result *pb.Result, sentAt time.Time) {
 	l.freeBytes.Store(result.FreeBytes)
+	l.rawBytes.Store(result.Header.GetRawBytes())
 	if sentAt.After(l.shrunkAt) {
 		l.budgetBytes = max(l.budgetBytes, result.Lease.GetBudgetBytes())
 	}

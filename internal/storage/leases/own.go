@@ -52,3 +52,6 @@ func (l *Lease) Shrink(bytes uint64) {
 
 // FreeBytes returns how much of the namespace's cap was free once the lease had its present budget.
 func (l *Lease) FreeBytes() uint64 { return l.freeBytes.Load() }
+
+// RawBytes returns the size of all the namespace's shards at that time.
+func (l *Lease) RawBytes() uint64 { return l.rawBytes.Load() }

@@ -167,4 +167,9 @@ func (s *Store) Overdue(trashFor time.Duration) time.Duration {
 }
 
 // Pressed reports whether the disk is so nearly full that the trash should be emptied without its rest.
-func (s *Store) Pressed() bool { return s.disk.pressed() }
+// That is so a little before gateways would refuse a namespace for its share of the disks (journal 216).
+func (s *Store) Pressed() bool {
+	const usedForEachFree = 14
+	free, err := s.disk.freeBytes()
+	return s.disk.pressed() || err == nil && s.Usage().SegmentBytes/usedForEachFree > free
+}

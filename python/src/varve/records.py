@@ -97,6 +97,8 @@ class Namespace(_Record):
     snapshots: int = 0
     #: The most that may be stored and staged. 0 means none.
     quota_bytes: int = 0
+    #: The part of the staged bytes in jobs that have gone beyond the cap on those.
+    uncapped_bytes: int = 0
 
     @classmethod
     def _decode(cls, message: Mapping[str, Any]) -> "Namespace":

@@ -1,0 +1,18 @@
+package mutants
+
+// spareBeyondQuota checks what a lease needs, but gives it all the spare that it asks for.
+func spareBeyondQuota() mutant {
+	return mutant{"spare-beyond-the-quota", []sign{{"within-quota", ""}}, []edit{
+		{"internal/metadata/namespace/quota.go", "(room - extra) / quotaSpareShare", "math.MaxUint64"},
+	}}
+}
+
+// roomClauses bound what one job, key or namespace may take (rule 10).
+func roomClauses() []clause {
+	const quota, uncapped = "metadata/namespace/quota.go", "metadata/namespace/staging_uncapped.go"
+	return []clause{
+		inFile("keep-spare-under-a-lower-quota", "TestAQuotaCountsEachStoredAndStagedByteOnce", quota, "isShared(lease) && ", "false && "),
+		inFile("leave-large-jobs-out-of-the-quota", "TestAJobThatIsBeingWrittenIsBoundedOnlyByTheQuota", quota, "+s.leases.uncapped.unstored()", ""),
+		inFile("uncap-whatever-is-abandoned", "TestJobsThatVanishFillTheCapAndNoMore", uncapped, "idle <= s.mostIdleBytes()", "true"),
+	}
+}
