@@ -40,19 +40,27 @@ func recoveriesOf(recoveries ...*varvepb.Recovery) (list []Recovery) {
 type RecoveredNamespace struct {
 	// Recovery is nil if the namespace does not serve yet. GetNamespace has it later.
 	*Recovery
-	// Survivor is the node whose replica it went on from.
+	// Survivor is the node on which it went on: from that node's replica, or else from the backup on the store that Backup names.
 	Survivor string   `json:"survivor"`
+	Backup   string   `json:"backup"`
 	Notes    []string `json:"notes"`
 }
 
-// RecoverNamespace has a namespace go on from the newest replica that is left, and gives the others up for good. It is a Conflict
+// RecoverNamespaceOptions are the options of RecoverNamespace.
+type RecoverNamespaceOptions struct {
+	// Force goes on from a backup although a store that does not answer may have a newer one; no gain was measured. It is off because
+	// snapshots could then be lost (journal 221). Turn it on only when those stores are gone for good too.
+	Force bool
+}
+
+// RecoverNamespace has a namespace go on from the newest replica or backup that is left, and gives the others up for good. It is a Conflict
 // while a majority answers. ListLost then has the files whose shards have gone.
-func (c *Client) RecoverNamespace(ctx context.Context, name string) (RecoveredNamespace, error) {
+func (c *Client) RecoverNamespace(ctx context.Context, name string, options RecoverNamespaceOptions) (RecoveredNamespace, error) {
 	var out varvepb.RecoverNamespaceResponse
-	if err := c.recoverGroup(ctx, "RecoverNamespace", &varvepb.RecoverNamespaceRequest{Name: name}, &out); err != nil {
+	if err := c.recoverGroup(ctx, "RecoverNamespace", &varvepb.RecoverNamespaceRequest{Name: name, Force: options.Force}, &out); err != nil {
 		return RecoveredNamespace{}, err
 	}
-	recovered := RecoveredNamespace{Survivor: out.Survivor, Notes: orEmpty(out.Notes)}
+	recovered := RecoveredNamespace{Survivor: out.Survivor, Backup: out.Backup, Notes: orEmpty(out.Notes)}
 	if out.Recovery != nil {
 		recovered.Recovery = &recoveriesOf(out.Recovery)[0]
 	}

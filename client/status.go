@@ -87,6 +87,10 @@ type Backlog struct {
 	RecodableBytes   uint64 `json:"recodable_bytes"`
 	OverdueSeconds   uint64 `json:"overdue_seconds"`
 	OverdueOn        string `json:"overdue_on"`
+	// BackupLagSeconds is how far the slowest backup of a namespace is behind, beyond the usual second.
+	BackupLagSeconds uint64 `json:"backup_lag_seconds"`
+	// WithoutBackup counts the namespaces that have a replica on every store.
+	WithoutBackup uint32 `json:"without_backup"`
 }
 
 // HotNamespace is one of the busiest few.
@@ -123,9 +127,12 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		PacksDegraded: out.PacksDegraded, PacksLost: out.PacksLost, WeakestPack: marginOf(out.WeakestPack), WeakestGroup: marginOf(out.WeakestGroup),
 		StoredBytes: out.StoredBytes, RawBytes: out.RawBytes, FreeBytes: out.FreeBytes, RequestsPerSecond: out.RequestsPerSecond,
 		WritesPerSecond: out.WritesPerSecond, WriteP50Ms: out.WriteP50Ms, WriteP99Ms: out.WriteP99Ms,
-		Repair:  RepairProgress{repair.GetPacks(), repair.GetBytesPerSecond(), repair.GetSecondsLeft()},
-		Backlog: Backlog{backlog.GetReclaimableBytes(), backlog.GetRecodableBytes(), backlog.GetOverdueSeconds(), backlog.GetOverdueOn()},
-		Builds:  map[string]uint32{}, RefusalsPerSecond: map[string]float64{},
+		Repair: RepairProgress{repair.GetPacks(), repair.GetBytesPerSecond(), repair.GetSecondsLeft()},
+		Backlog: Backlog{
+			backlog.GetReclaimableBytes(), backlog.GetRecodableBytes(), backlog.GetOverdueSeconds(), backlog.GetOverdueOn(),
+			backlog.GetBackupLagSeconds(), backlog.GetWithoutBackup(),
+		},
+		Builds: map[string]uint32{}, RefusalsPerSecond: map[string]float64{},
 
 		Nodes:    convertAll(out.Nodes, nodeOf),
 		Problems: convertAll(out.Problems, func(p *varvepb.Problem) Problem { return Problem{p.Code, p.Severity, p.Message, p.Remedy} }),

@@ -15,8 +15,13 @@ import (
 const maxLostShown = 1000
 
 func (a *app) nsRecoverCommand() *cobra.Command {
-	command := a.writing("recover NAME", "Go on from the last replicas of a namespace whose majority is gone for good", 1, inNamespace(a.recoverNamespace))
-	command.Long = `Have a namespace go on from the newest replica that is left, and give the others up for good. It is refused while a
+	var options client.RecoverNamespaceOptions
+	command := a.writing("recover NAME", "Go on from the last replica or the backup of a namespace whose majority is gone for good", 1,
+		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
+			return a.recoverNamespace(ctx, c, args[0], options)
+		}))
+	command.Flags().BoolVar(&options.Force, "force", false, "go on from a backup although a store that does not answer may have a newer one")
+	command.Long = `Have a namespace go on from the newest replica or backup that is left, and give the others up for good. It is refused while a
 majority answers. It says what may have been lost, and lists the files that cannot be read. Open transactions end, branches stay,
 and versions go on from a far higher number. If the other nodes can return with their disks, wait for them instead.`
 	return a.addYes(command)
@@ -27,15 +32,14 @@ type recoveredNamespace struct {
 	LostFiles []client.LostFile `json:"lost_files"`
 }
 
-func (a *app) recoverNamespace(ctx context.Context, c *client.Client, args []string) error {
-	name := args[0]
+func (a *app) recoverNamespace(ctx context.Context, c *client.Client, name string, options client.RecoverNamespaceOptions) error {
 	if !a.yes {
 		if err := a.confirm(ctx, "this gives up the replicas of "+name+" that do not answer, with any commits and snapshots that only they have"); err != nil {
 			return err
 		}
 	}
 	a.ownAdvice = "Its shards stay on the stores meanwhile."
-	recovered, err := c.RecoverNamespace(ctx, name)
+	recovered, err := c.RecoverNamespace(ctx, name, options)
 	if err != nil {
 		return err
 	}
@@ -48,7 +52,11 @@ func (a *app) recoverNamespace(ctx context.Context, c *client.Client, args []str
 		report.LostFiles = append(report.LostFiles, file)
 	}
 	return a.print(report, func(p page) {
-		p.line("recovered %s%s from its replica on %s", client.Scheme, name, report.Survivor)
+		if report.Backup != "" {
+			p.line("recovered %s%s from its backup on %s", client.Scheme, name, report.Backup)
+		} else {
+			p.line("recovered %s%s from its replica on %s", client.Scheme, name, report.Survivor)
+		}
 		if r := report.Recovery; r != nil {
 			p.line("kept: all up to version %d, whose files are now version %d", r.LastVersion, r.ResumedVersion)
 			p.line("lost: %s", formatLoss(*r))

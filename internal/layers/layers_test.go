@@ -36,6 +36,7 @@ func layers() [][]string {
 		{"internal/fleet/rollback", "internal/upkeep/confirm"},
 		{"internal/storage/packs", "internal/storage/leases", "internal/fleet/membership", "internal/fleet/replicas", "internal/upkeep/audit"},
 		{"internal/metadata/host"},
+		{"internal/backup"},
 		{"internal/metadata/route"},
 		{"internal/metadata/namespace", "internal/metadata/cluster"},
 		{"internal/metadata/level/"},

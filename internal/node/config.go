@@ -103,6 +103,9 @@ type Config struct {
 	// That lets many nodes run in one process; no gain was measured. It is off because a real node must bound its memory.
 	// Turn it on only in tests and in the simulation (journal 36).
 	SharesProcess bool
+	// NoBackup has this node back no namespace up. That saves a few µs a commit. It is off because a namespace that loses all its
+	// replicas is then gone. Turn it on only in tests of what a recovery does without a backup, and on every node (journal 221).
+	NoBackup bool
 
 	// connections lies beneath the Listener, once the node runs.
 	connections *connections

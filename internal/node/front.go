@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/backup"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/api"
@@ -66,6 +67,7 @@ type running struct {
 	witness     *rollback.Witness
 	repair      *repair.Repair
 	salvage     *salvage.Salvage
+	keeper      *backup.Keeper // nil without the store role
 	disks       []*watchedFS
 	guard       *access.Guard
 	connections *connections

@@ -86,6 +86,7 @@ func newMetrics(current *atomic.Pointer[running], sharesProcess bool) http.Handl
 	registry.MustRegister(newRefusals(current.Load))
 	registry.MustRegister(tableMetrics(figure)...)
 	registry.MustRegister(repairMetrics(current.Load)...)
+	registry.MustRegister(backupMetrics(current.Load)...)
 	registry.MustRegister(replicaMetrics(current)...)
 	registry.MustRegister(notaryMetrics(figure)...)
 	registry.MustRegister(witnessMetrics(current.Load)...)

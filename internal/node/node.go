@@ -220,6 +220,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	running.disks = []*watchedFS{n.storeFS, n.metaFS}
 	running.guard = n.startGuard(parts)
 	n.startRepair(running)
+	n.startKeeper(running)
 	if n.record.Gateway {
 		door := gateway.New(gateway.Config{
 			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
@@ -267,6 +268,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	if n.store != nil {
 		group.Go(func() error { return n.store.AwaitDamage(ctx) })
 		group.Go(func() error { n.store.Watch(ctx); return nil })
+		group.Go(func() error { running.keeper.Run(ctx); return nil })
 	}
 	return group.Wait()
 }
@@ -300,7 +302,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 			MemoryBytes: n.TableMemoryBytes,
 			Tick:        n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
-			MayBeOutgrown: n.wasMember && !n.SingleVoter, TrustFor: n.TrustFor,
+			MayBeOutgrown: n.wasMember && !n.SingleVoter, TrustFor: n.TrustFor, BackupEvery: n.backupEvery(),
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
 			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})

@@ -69,6 +69,8 @@ func (p *reporter) report() *fleetpb.Report {
 		RefusalsPerSecond:       map[string]float64{},
 		WritesPerSecond:         map[uint32]float64{},
 	}
+	backups := p.running.backupFigures()
+	report.BackupLagSeconds, report.BackupsBehind, report.WithoutBackup = uint64(backups.Lag.Seconds()), backups.Behind, uint32(backups.Without)
 	for reason, count := range now.refusals {
 		if count > base.refusals[reason] {
 			report.RefusalsPerSecond[reason] = rate(base.refusals[reason], count)

@@ -42,7 +42,7 @@ func (s salvaging) lose(nodes ...*process) {
 // expectFile recovers the namespace if it needs that.
 func (s salvaging) expectFile(c *client.Client) {
 	s.t.Helper()
-	if _, err := c.RecoverNamespace(s.t.Context(), "tiles"); client.Code(err) != client.Conflict {
+	if _, err := c.RecoverNamespace(s.t.Context(), "tiles", client.RecoverNamespaceOptions{}); client.Code(err) != client.Conflict {
 		must(s.t, err)
 	}
 	got, _, err := c.Read(s.t.Context(), client.Address{Namespace: "tiles", Path: "a"}, client.ReadOptions{})
@@ -62,11 +62,11 @@ func TestNeitherRecoveryTouchesAGroupWhoseMajorityAnswers(t *testing.T) {
 	s := newSalvaging(t, "abc", 3)
 	s.lose(s.nodes[2])
 	c := s.client(s.nodes[0])
-	_, err := c.RecoverNamespace(t.Context(), "tiles")
+	_, err := c.RecoverNamespace(t.Context(), "tiles", client.RecoverNamespaceOptions{})
 	s.expectConflict(err, "needs no recovery")
 	_, err = c.RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	s.expectConflict(err, "needs no recovery")
-	if _, err := c.RecoverNamespace(t.Context(), "other"); client.Code(err) != client.NotFound {
+	if _, err := c.RecoverNamespace(t.Context(), "other", client.RecoverNamespaceOptions{}); client.Code(err) != client.NotFound {
 		t.Errorf("a namespace that is not there gives %v", err)
 	}
 	if m := s.mapAt(s.nodes[0]); m.Era() != 0 || m.EraEndedEpoch() != 0 {
@@ -111,7 +111,7 @@ func (s salvaging) replicasAt(via *process) []*process {
 func (s salvaging) recoverAt(via *process) (recovery *client.Recovery) {
 	var last string
 	s.await("the namespace is recovered", func() bool {
-		recovered, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles")
+		recovered, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles", client.RecoverNamespaceOptions{})
 		if err != nil && err.Error() != last {
 			last = err.Error()
 			s.t.Logf("the recovery at %s gives: %s", via.Name, last)

@@ -34,6 +34,8 @@ type Config struct {
 	Seed uint64
 	// Harsh has two operators recover at once, and a survivor that restarts do so on an old disk.
 	Harsh bool
+	// Total may take all of a namespace's replicas, adds snapshots to the load, and holds each recovery to what the backup promises.
+	Total bool
 	// TokenHolder reaches the nodes as `varve root recover` does. Nil means the site's own transport, for nodes without a token.
 	TokenHolder http.RoundTripper
 	Log         *slog.Logger
@@ -49,8 +51,8 @@ type run struct {
 	// entries are the namespaces as this round found them.
 	entries []client.NamespaceEntry
 	// restarted says that a survivor has in this round. Nothing else excuses a root that waits.
-	restarted      bool
-	rootRecoveries atomic.Int64
+	restarted                    bool
+	rootRecoveries, restorations atomic.Int64
 }
 
 // Run plays a few disasters, and returns what it counted. The site needs LeastNodes, in one zone or each in its own.
@@ -67,6 +69,7 @@ func Run(ctx context.Context, site faults.Site, config Config) (map[string]int, 
 	stop()
 	writers.Wait()
 	r.counts["recoveries of the root"] = int(r.rootRecoveries.Load())
+	r.counts["recoveries from a backup"] = int(r.restorations.Load())
 	for _, l := range r.loads {
 		if err == nil {
 			err = r.judge(ctx, l)
@@ -84,10 +87,13 @@ func (r *run) begin(ctx context.Context, writers *sync.WaitGroup) error {
 		if _, err := r.client(r.nodesBut()).CreateNamespace(ctx, name, client.CreateOptions{Settings: settings}); err != nil {
 			return err
 		}
-		l := &load{namespace: name}
+		l := &load{namespace: name, strikes: map[uint64]time.Time{}}
 		r.loads = append(r.loads, l)
 		for _, node := range r.nodesBut() {
 			writers.Go(func() { l.write(ctx, r.client([]string{node}), node, 4*r.Tick) })
+			if r.Total {
+				writers.Go(func() { l.cite(ctx, r.client([]string{node}), node, time.Duration(1+7*i)*time.Second) })
+			}
 		}
 	}
 	return r.awaitWhole(ctx)

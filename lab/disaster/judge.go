@@ -42,6 +42,14 @@ func (r *run) judge(ctx context.Context, l *load) error {
 			return fmt.Errorf("%s: version %d (%s): %w", l.namespace, c.version, c.message, err)
 		}
 	}
+	if r.Total && l.keeperLost.Load() {
+		r.counts["namespaces that did without a keeper"]++
+	} else if r.Total {
+		r.counts["snapshots acknowledged"] += len(l.citations)
+		if err := l.checkBackedUp(ctx, reader, a); err != nil {
+			return fmt.Errorf("%s: %w", l.namespace, err)
+		}
+	}
 	return checkOrder(l.commits)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -15,6 +16,11 @@ type load struct {
 	namespace string
 	mu        sync.Mutex
 	commits   []commit
+	citations []citation
+	// strikes has when each era was last struck.
+	strikes map[uint64]time.Time
+	// keeperLost says that a recovery has owned up to doing without a store that may have had a newer backup.
+	keeperLost atomic.Bool
 }
 
 // commit is one that was acknowledged. Its message is its own, and each of its files holds that and its path.

@@ -82,6 +82,9 @@ func (r *run) round(ctx context.Context) error {
 		restart = slices.Insert(restart, 1, r.site.Restore)
 		time.Sleep(r.upTo(time.Second / 2))
 	}
+	for _, l := range r.loads {
+		l.noteStrike()
+	}
 	err = errors.Join(err, fate.strike(victims))
 	if !r.Harsh {
 		time.Sleep(r.upTo(2 * r.DownAfter))
@@ -123,7 +126,7 @@ func (r *run) rootWaits(ctx context.Context, victims []string) bool {
 	})
 }
 
-// aim draws a majority of a group that leaves every namespace a replica.
+// aim draws a majority of a group that leaves every namespace a replica, or else all of one's. Then any other node suffers as a survivor would.
 func (r *run) aim(ctx context.Context, group string) (victims, survivors []string, err error) {
 	operator := r.client(r.nodesBut())
 	status, err := operator.Status(ctx)
@@ -137,6 +140,10 @@ func (r *run) aim(ctx context.Context, group string) (victims, survivors []strin
 		voters = slices.Clone(entries[i].Replicas)
 	}
 	r.dice.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	if r.Total && group != rootName && len(voters) < copies && r.dice.IntN(4) > 0 {
+		others := r.nodesBut(voters...)
+		return voters, []string{others[r.dice.IntN(len(others))]}, nil
+	}
 	victims, survivors = voters[:len(voters)/2+1], voters[len(voters)/2+1:]
 	for _, entry := range entries {
 		if len(victims) >= copies || !slices.ContainsFunc(entry.Replicas, func(node string) bool { return !slices.Contains(victims, node) }) {
@@ -182,7 +189,7 @@ func (r *run) recoverEach(ctx context.Context, operator *client.Client, victims 
 	err := r.recoverRoot(ctx, operator, victims)
 	for _, l := range r.loads {
 		if err == nil {
-			err = r.recoverNamespace(ctx, operator, l.namespace)
+			err = r.recoverNamespace(ctx, operator, l)
 		}
 	}
 	return err
@@ -200,8 +207,15 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	return unlessConflict(err)
 }
 
-func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, name string) error {
-	recovered, err := operator.RecoverNamespace(ctx, name)
+func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *load) error {
+	name := l.namespace
+	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
+	if recovered.Backup != "" {
+		r.restorations.Add(1)
+	}
+	if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
+		l.keeperLost.Store(true)
+	}
 	r.Log.Info("ns recover", "name", name, "result", fmt.Sprintf("%+v", recovered.Recovery), "notes", recovered.Notes, "error", err)
 	return unlessConflict(err)
 }

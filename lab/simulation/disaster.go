@@ -14,6 +14,9 @@ const firstDisaster = 1_000_000_000
 // firstHarsh is the seed from which on a disaster is harsh.
 const firstHarsh = 2_000_000_000
 
+// firstTotal is the seed from which on a disaster is total instead.
+const firstTotal = 3_000_000_000
+
 // fitForDisaster keeps the seed's timers and latencies.
 func (s *settings) fitForDisaster() {
 	s.Nodes = max(s.Nodes, disaster.LeastNodes)
@@ -21,7 +24,7 @@ func (s *settings) fitForDisaster() {
 }
 
 func (s *site) runDisaster(ctx context.Context, seed uint64) Result {
-	counts, err := disaster.Run(ctx, s, disaster.Config{Seed: seed, Harsh: seed >= firstHarsh, Log: s.log})
+	counts, err := disaster.Run(ctx, s, disaster.Config{Seed: seed, Harsh: seed >= firstHarsh && seed < firstTotal, Total: seed >= firstTotal, Log: s.log})
 	result := Result{Trace: fmt.Sprintf("%016x", s.trace.hash), Simulated: time.Since(s.trace.began), Counts: counts}
 	for _, m := range s.machines {
 		m.end(m.running, m.host.PowerOff)

@@ -931,7 +931,9 @@ type Replica struct {
 	// The voter that is to leave once this one votes, or 0.
 	Replaces uint64 `protobuf:"fixed64,5,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// It is wanted only for as long as the node of that voter is down or draining.
-	StandIn       bool `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	StandIn bool `protobuf:"varint,6,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
+	// For an heir, as it was chosen.
+	Backup        *BackupEnd `protobuf:"bytes,140,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1008,13 @@ func (x *Replica) GetStandIn() bool {
 		return x.StandIn
 	}
 	return false
+}
+
+func (x *Replica) GetBackup() *BackupEnd {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
 }
 
 // Tombstone cites the entry that sealed a namespace in its own log.
@@ -2664,6 +2673,7 @@ type ChooseSurvivor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
 	Replica       uint64                 `protobuf:"fixed64,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	Backup        *BackupEnd             `protobuf:"bytes,140,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2710,6 +2720,13 @@ func (x *ChooseSurvivor) GetReplica() uint64 {
 		return x.Replica
 	}
 	return 0
+}
+
+func (x *ChooseSurvivor) GetBackup() *BackupEnd {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
 }
 
 // BeginEra is the first entry of a new era of the root's. It is never proposed, and does nothing at any other index.
@@ -2780,6 +2797,68 @@ func (x *BeginEra) GetSilent() []uint32 {
 func (x *BeginEra) GetEra() uint32 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+// BackupEnd is the last entry of a namespace's newest backup. A recovery keeps at least that much.
+type BackupEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The store to read it from, as a Raft ID of generation 0, or 0 if the survivor has it all.
+	Keeper        uint64 `protobuf:"fixed64,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupEnd) Reset() {
+	*x = BackupEnd{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupEnd) ProtoMessage() {}
+
+func (x *BackupEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
+func (*BackupEnd) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *BackupEnd) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
 	}
 	return 0
 }
@@ -2866,14 +2945,15 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04home\x18\x06 \x01(\rR\x04home\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eera_generation\x18P \x01(\rR\reraGeneration\x12 \n" +
-	"\vunconfirmed\x18Q \x01(\bR\vunconfirmed\"\xb3\x01\n" +
+	"\vunconfirmed\x18Q \x01(\bR\vunconfirmed\"\xe6\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x14.varve.cluster.StageR\x05stage\x12!\n" +
 	"\flisted_epoch\x18\x03 \x01(\x04R\vlistedEpoch\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x12\x1a\n" +
 	"\breplaces\x18\x05 \x01(\x06R\breplaces\x12\x19\n" +
-	"\bstand_in\x18\x06 \x01(\bR\astandIn\"k\n" +
+	"\bstand_in\x18\x06 \x01(\bR\astandIn\x121\n" +
+	"\x06backup\x18\x8c\x01 \x01(\v2\x18.varve.cluster.BackupEndR\x06backup\"k\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"seal_index\x18\x01 \x01(\x04R\tsealIndex\x12!\n" +
@@ -3030,15 +3110,20 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06EndEra\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1d\n" +
 	"\n" +
-	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\"@\n" +
+	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\"s\n" +
 	"\x0eChooseSurvivor\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\x06R\areplica\"v\n" +
+	"\areplica\x18\x02 \x01(\x06R\areplica\x121\n" +
+	"\x06backup\x18\x8c\x01 \x01(\v2\x18.varve.cluster.BackupEndR\x06backup\"v\n" +
 	"\bBeginEra\x12&\n" +
 	"\x03map\x18\x01 \x01(\v2\x14.varve.cluster.DeltaR\x03map\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x06R\areplica\x12\x16\n" +
 	"\x06silent\x18\x03 \x03(\rR\x06silent\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\rR\x03era*R\n" +
+	"\x03era\x18\x04 \x01(\rR\x03era\"M\n" +
+	"\tBackupEnd\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06keeper\x18\x03 \x01(\x06R\x06keeper*R\n" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +
@@ -3075,7 +3160,7 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
@@ -3107,51 +3192,54 @@ var file_clusterpb_cluster_proto_goTypes = []any{
 	(*EndEra)(nil),           // 27: varve.cluster.EndEra
 	(*ChooseSurvivor)(nil),   // 28: varve.cluster.ChooseSurvivor
 	(*BeginEra)(nil),         // 29: varve.cluster.BeginEra
-	(*varvepb.Settings)(nil), // 30: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 31: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 32: varve.v1.Error
+	(*BackupEnd)(nil),        // 30: varve.cluster.BackupEnd
+	(*varvepb.Settings)(nil), // 31: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 32: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 33: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	5,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	30, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	31, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	10, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	8,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
 	9,  // 4: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
 	0,  // 5: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	31, // 6: varve.cluster.Key.grants:type_name -> varve.v1.Grant
-	2,  // 7: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
-	7,  // 8: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
-	8,  // 9: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
-	13, // 10: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
-	3,  // 11: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
-	12, // 12: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
-	26, // 13: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
-	21, // 14: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	24, // 15: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	16, // 16: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	17, // 17: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	18, // 18: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	19, // 19: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	13, // 20: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	22, // 21: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	27, // 22: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
-	28, // 23: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
-	29, // 24: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
-	2,  // 25: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	18, // 26: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	20, // 27: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	3,  // 28: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 29: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	30, // 30: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	10, // 31: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	32, // 32: varve.cluster.Result.error:type_name -> varve.v1.Error
-	6,  // 33: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	14, // 34: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 6: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
+	32, // 7: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	2,  // 8: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
+	7,  // 9: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
+	8,  // 10: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
+	13, // 11: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	3,  // 12: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
+	12, // 13: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
+	26, // 14: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
+	21, // 15: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	24, // 16: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	16, // 17: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	17, // 18: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	18, // 19: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	19, // 20: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	13, // 21: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	22, // 22: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	27, // 23: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
+	28, // 24: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
+	29, // 25: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
+	2,  // 26: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	18, // 27: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	20, // 28: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	3,  // 29: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 30: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	31, // 31: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	10, // 32: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	33, // 33: varve.cluster.Result.error:type_name -> varve.v1.Error
+	6,  // 34: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	30, // 35: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
+	14, // 36: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -3181,7 +3269,7 @@ func file_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -213,9 +213,13 @@ type Report struct {
 	// The disk under its log and tables has only the room that is kept for deleting.
 	MetaLow bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
 	// Its store has failed, which the root may not have heard yet.
-	StoreDead     bool `protobuf:"varint,160,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreDead bool `protobuf:"varint,160,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
+	// As in backup.Figures.
+	BackupLagSeconds uint64   `protobuf:"varint,140,opt,name=backup_lag_seconds,json=backupLagSeconds,proto3" json:"backup_lag_seconds,omitempty"`
+	BackupsBehind    []uint64 `protobuf:"fixed64,141,rep,packed,name=backups_behind,json=backupsBehind,proto3" json:"backups_behind,omitempty"`
+	WithoutBackup    uint32   `protobuf:"varint,142,opt,name=without_backup,json=withoutBackup,proto3" json:"without_backup,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -353,6 +357,27 @@ func (x *Report) GetStoreDead() bool {
 	return false
 }
 
+func (x *Report) GetBackupLagSeconds() uint64 {
+	if x != nil {
+		return x.BackupLagSeconds
+	}
+	return 0
+}
+
+func (x *Report) GetBackupsBehind() []uint64 {
+	if x != nil {
+		return x.BackupsBehind
+	}
+	return nil
+}
+
+func (x *Report) GetWithoutBackup() uint32 {
+	if x != nil {
+		return x.WithoutBackup
+	}
+	return 0
+}
+
 // Formats are those of a node's directory.
 type Formats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +438,8 @@ type Survey struct {
 	// If not 0, the node is first fenced against the group's earlier eras.
 	Era uint32 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	// For the root: that of the sender's map.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint64               `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Backup        *clusterpb.BackupEnd `protobuf:"bytes,140,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +495,13 @@ func (x *Survey) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Survey) GetBackup() *clusterpb.BackupEnd {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
 // Remains answers a Survey.
 type Remains struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -485,7 +518,13 @@ type Remains struct {
 	// The latest of the root's that the node has promised, or has the map of.
 	Era uint32 `protobuf:"varint,8,opt,name=era,proto3" json:"era,omitempty"`
 	// What the sender's map lacks, if anything.
-	Delta         *clusterpb.Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
+	Delta *clusterpb.Delta `protobuf:"bytes,9,opt,name=delta,proto3" json:"delta,omitempty"`
+	// For a namespace: its replica has all of the Survey's `backup`.
+	HoldsBackup bool `protobuf:"varint,140,opt,name=holds_backup,json=holdsBackup,proto3" json:"holds_backup,omitempty"`
+	// It is reading the namespace back from a backup.
+	Restoring bool `protobuf:"varint,141,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// Its log and tables can take no replica.
+	NoHost        bool `protobuf:"varint,142,opt,name=no_host,json=noHost,proto3" json:"no_host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +622,27 @@ func (x *Remains) GetDelta() *clusterpb.Delta {
 	return nil
 }
 
+func (x *Remains) GetHoldsBackup() bool {
+	if x != nil {
+		return x.HoldsBackup
+	}
+	return false
+}
+
+func (x *Remains) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
+}
+
+func (x *Remains) GetNoHost() bool {
+	if x != nil {
+		return x.NoHost
+	}
+	return false
+}
+
 var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
@@ -601,7 +661,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\x12\x1a\n" +
-	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\xaa\a\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\xa9\b\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +
@@ -620,7 +680,10 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\aleading\x18\xeb\x01 \x03(\v2\x14.varve.fleet.ReplicaR\aleading\x12\x1a\n" +
 	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x12\x1e\n" +
 	"\n" +
-	"store_dead\x18\xa0\x01 \x01(\bR\tstoreDead\x1aD\n" +
+	"store_dead\x18\xa0\x01 \x01(\bR\tstoreDead\x12-\n" +
+	"\x12backup_lag_seconds\x18\x8c\x01 \x01(\x04R\x10backupLagSeconds\x12&\n" +
+	"\x0ebackups_behind\x18\x8d\x01 \x03(\x06R\rbackupsBehind\x12&\n" +
+	"\x0ewithout_backup\x18\x8e\x01 \x01(\rR\rwithoutBackup\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
@@ -632,11 +695,12 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"7\n" +
 	"\aFormats\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"F\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\"y\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\x90\x02\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x121\n" +
+	"\x06backup\x18\x8c\x01 \x01(\v2\x18.varve.cluster.BackupEndR\x06backup\"\xed\x02\n" +
 	"\aRemains\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -647,7 +711,10 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\achecked\x18\x06 \x01(\bR\achecked\x12!\n" +
 	"\froot_answers\x18\a \x01(\bR\vrootAnswers\x12\x10\n" +
 	"\x03era\x18\b \x01(\rR\x03era\x12*\n" +
-	"\x05delta\x18\t \x01(\v2\x14.varve.cluster.DeltaR\x05deltaB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
+	"\x05delta\x18\t \x01(\v2\x14.varve.cluster.DeltaR\x05delta\x12\"\n" +
+	"\fholds_backup\x18\x8c\x01 \x01(\bR\vholdsBackup\x12\x1d\n" +
+	"\trestoring\x18\x8d\x01 \x01(\bR\trestoring\x12\x18\n" +
+	"\ano_host\x18\x8e\x01 \x01(\bR\x06noHostB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
 
 var (
 	file_fleetpb_fleet_proto_rawDescOnce sync.Once
@@ -663,29 +730,31 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 
 var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fleetpb_fleet_proto_goTypes = []any{
-	(*Replicas)(nil),        // 0: varve.fleet.Replicas
-	(*Replica)(nil),         // 1: varve.fleet.Replica
-	(*Report)(nil),          // 2: varve.fleet.Report
-	(*Formats)(nil),         // 3: varve.fleet.Formats
-	(*Survey)(nil),          // 4: varve.fleet.Survey
-	(*Remains)(nil),         // 5: varve.fleet.Remains
-	nil,                     // 6: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                     // 7: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                     // 8: varve.fleet.Report.WritesPerSecondEntry
-	(*clusterpb.Delta)(nil), // 9: varve.cluster.Delta
+	(*Replicas)(nil),            // 0: varve.fleet.Replicas
+	(*Replica)(nil),             // 1: varve.fleet.Replica
+	(*Report)(nil),              // 2: varve.fleet.Report
+	(*Formats)(nil),             // 3: varve.fleet.Formats
+	(*Survey)(nil),              // 4: varve.fleet.Survey
+	(*Remains)(nil),             // 5: varve.fleet.Remains
+	nil,                         // 6: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 7: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 8: varve.fleet.Report.WritesPerSecondEntry
+	(*clusterpb.BackupEnd)(nil), // 9: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 10: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
-	1, // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
-	6, // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	7, // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	8, // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
-	1, // 4: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	9, // 5: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
+	6,  // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	7,  // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	8,  // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	1,  // 4: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
+	9,  // 5: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	10, // 6: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fleetpb_fleet_proto_init() }

@@ -4022,7 +4022,9 @@ func (x *ListTransactions) GetBranches() bool {
 type Judge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 4,096 of this namespace's shard names, end to end, as block.ShardName encodes them.
-	Names         []byte `protobuf:"bytes,1,opt,name=names,proto3" json:"names,omitempty"`
+	Names []byte `protobuf:"bytes,1,opt,name=names,proto3" json:"names,omitempty"`
+	// The asker erases on these verdicts, so they wait for the backup.
+	Final         bool `protobuf:"varint,140,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4062,6 +4064,13 @@ func (x *Judge) GetNames() []byte {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *Judge) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
 }
 
 // Survey finds packs to rewrite: the degraded ones that hold a commit up, if there are any, and else the emptiest.
@@ -5183,7 +5192,9 @@ type Answer struct {
 	// The version that the moment of a CheckDate names, or 0 if its look-up cannot be misled. For a Describe that has a ref, the version of that.
 	DatedVersion uint64 `protobuf:"varint,415,opt,name=dated_version,json=datedVersion,proto3" json:"dated_version,omitempty"`
 	// One for each of the first files of a LocateMany. `dated_version` is then the version that its ref names.
-	Many          []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
+	Many []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
+	// The entry that must be backed up before the verdicts are given. It does not leave the replica.
+	ProvedAt      uint64 `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5433,6 +5444,13 @@ func (x *Answer) GetMany() []*Located {
 		return x.Many
 	}
 	return nil
+}
+
+func (x *Answer) GetProvedAt() uint64 {
+	if x != nil {
+		return x.ProvedAt
+	}
+	return 0
 }
 
 type Located struct {
@@ -6234,9 +6252,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	" \x01(\x04R\x04head\x12\x16\n" +
 	"\x06ranges\x18\v \x03(\rR\x06ranges\".\n" +
 	"\x10ListTransactions\x12\x1a\n" +
-	"\bbranches\x18\x01 \x01(\bR\bbranches\"\x1d\n" +
+	"\bbranches\x18\x01 \x01(\bR\bbranches\"4\n" +
 	"\x05Judge\x12\x14\n" +
-	"\x05names\x18\x01 \x01(\fR\x05names\"\xd5\x02\n" +
+	"\x05names\x18\x01 \x01(\fR\x05names\x12\x15\n" +
+	"\x05final\x18\x8c\x01 \x01(\bR\x05final\"\xd5\x02\n" +
 	"\x06Survey\x12'\n" +
 	"\x0fdead_sixteenths\x18\x01 \x01(\rR\x0edeadSixteenths\x12\x1d\n" +
 	"\n" +
@@ -6338,7 +6357,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x86\v\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xa4\v\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -6377,7 +6396,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"references\x12)\n" +
 	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\x12$\n" +
 	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\x12,\n" +
-	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04manyJ\x04\bZ\x10[\"\xad\x03\n" +
+	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04many\x12\x1c\n" +
+	"\tproved_at\x18\x9f\x01 \x01(\x04R\bprovedAtJ\x04\bZ\x10[\"\xad\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +

@@ -1680,6 +1680,7 @@ func (m *Judge) CloneVT() *Judge {
 		return (*Judge)(nil)
 	}
 	r := new(Judge)
+	r.Final = m.Final
 	if rhs := m.Names; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2204,6 +2205,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.References = m.References.CloneVT()
 	r.Call = m.Call.CloneVT()
 	r.DatedVersion = m.DatedVersion
+	r.ProvedAt = m.ProvedAt
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -6828,6 +6830,18 @@ func (m *Judge) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Final {
+		i--
+		if m.Final {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Names) > 0 {
 		i -= len(m.Names)
 		copy(dAtA[i:], m.Names)
@@ -8138,6 +8152,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ProvedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvedAt))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Fallbacks != nil {
 		size, err := m.Fallbacks.MarshalToSizedBufferVT(dAtA[:i])
@@ -10923,6 +10944,9 @@ func (m *Judge) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Final {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11578,6 +11602,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Fallbacks != nil {
 		l = m.Fallbacks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProvedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvedAt))
 	}
 	if m.Disputed {
 		n += 3
@@ -21311,6 +21338,26 @@ func (m *Judge) UnmarshalVT(dAtA []byte) error {
 				m.Names = []byte{}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Final", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Final = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25387,6 +25434,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 159:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvedAt", wireType)
+			}
+			m.ProvedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 198:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Disputed", wireType)

@@ -1784,8 +1784,12 @@ type Backlog struct {
 	// The age of the oldest upkeep that is due and not done, and the node that has it.
 	OverdueSeconds uint64 `protobuf:"varint,3,opt,name=overdue_seconds,json=overdueSeconds,proto3" json:"overdue_seconds,omitempty"`
 	OverdueOn      string `protobuf:"bytes,4,opt,name=overdue_on,json=overdueOn,proto3" json:"overdue_on,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How far the slowest backup of a namespace is behind, beyond the usual second.
+	BackupLagSeconds uint64 `protobuf:"varint,140,opt,name=backup_lag_seconds,json=backupLagSeconds,proto3" json:"backup_lag_seconds,omitempty"`
+	// Namespaces that have a replica on every store, and so no backup.
+	WithoutBackup uint32 `protobuf:"varint,141,opt,name=without_backup,json=withoutBackup,proto3" json:"without_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backlog) Reset() {
@@ -1844,6 +1848,20 @@ func (x *Backlog) GetOverdueOn() string {
 		return x.OverdueOn
 	}
 	return ""
+}
+
+func (x *Backlog) GetBackupLagSeconds() uint64 {
+	if x != nil {
+		return x.BackupLagSeconds
+	}
+	return 0
+}
+
+func (x *Backlog) GetWithoutBackup() uint32 {
+	if x != nil {
+		return x.WithoutBackup
+	}
+	return 0
 }
 
 // HotNamespace is one of the busiest few.
@@ -2728,8 +2746,10 @@ func (x *Recovery) GetEndedTransactions() uint64 {
 }
 
 type RecoverNamespaceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Go on from a backup even though a store that does not answer may have a newer one.
+	Force         bool `protobuf:"varint,140,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2771,13 +2791,22 @@ func (x *RecoverNamespaceRequest) GetName() string {
 	return ""
 }
 
+func (x *RecoverNamespaceRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type RecoverNamespaceResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Recovery *Recovery              `protobuf:"bytes,1,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The node whose replica it went on from.
 	Survivor string `protobuf:"bytes,2,opt,name=survivor,proto3" json:"survivor,omitempty"`
 	// What the operator should know, in sentences.
-	Notes         []string `protobuf:"bytes,3,rep,name=notes,proto3" json:"notes,omitempty"`
+	Notes []string `protobuf:"bytes,3,rep,name=notes,proto3" json:"notes,omitempty"`
+	// The store whose backup it went on from, if it did. `survivor` is then the node that read it back.
+	Backup        string `protobuf:"bytes,140,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2831,6 +2860,13 @@ func (x *RecoverNamespaceResponse) GetNotes() []string {
 		return x.Notes
 	}
 	return nil
+}
+
+func (x *RecoverNamespaceResponse) GetBackup() string {
+	if x != nil {
+		return x.Backup
+	}
+	return ""
 }
 
 type RecoverRootRequest struct {
@@ -7102,13 +7138,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0eRepairProgress\x12\x14\n" +
 	"\x05packs\x18\x01 \x01(\x04R\x05packs\x12(\n" +
 	"\x10bytes_per_second\x18\x02 \x01(\x01R\x0ebytesPerSecond\x12!\n" +
-	"\fseconds_left\x18\x03 \x01(\x04R\vsecondsLeft\"\xa7\x01\n" +
+	"\fseconds_left\x18\x03 \x01(\x04R\vsecondsLeft\"\xfe\x01\n" +
 	"\aBacklog\x12+\n" +
 	"\x11reclaimable_bytes\x18\x01 \x01(\x04R\x10reclaimableBytes\x12'\n" +
 	"\x0frecodable_bytes\x18\x02 \x01(\x04R\x0erecodableBytes\x12'\n" +
 	"\x0foverdue_seconds\x18\x03 \x01(\x04R\x0eoverdueSeconds\x12\x1d\n" +
 	"\n" +
-	"overdue_on\x18\x04 \x01(\tR\toverdueOn\"R\n" +
+	"overdue_on\x18\x04 \x01(\tR\toverdueOn\x12-\n" +
+	"\x12backup_lag_seconds\x18\x8c\x01 \x01(\x04R\x10backupLagSeconds\x12&\n" +
+	"\x0ewithout_backup\x18\x8d\x01 \x01(\rR\rwithoutBackup\"R\n" +
 	"\fHotNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x13requests_per_second\x18\x02 \x01(\x01R\x11requestsPerSecond\"\x80\x01\n" +
@@ -7176,13 +7214,15 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12'\n" +
 	"\x0fmissing_entries\x18\x06 \x01(\x04R\x0emissingEntries\x12-\n" +
-	"\x12ended_transactions\x18\a \x01(\x04R\x11endedTransactions\"-\n" +
+	"\x12ended_transactions\x18\a \x01(\x04R\x11endedTransactions\"D\n" +
 	"\x17RecoverNamespaceRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"|\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
+	"\x05force\x18\x8c\x01 \x01(\bR\x05force\"\x95\x01\n" +
 	"\x18RecoverNamespaceResponse\x12.\n" +
 	"\brecovery\x18\x01 \x01(\v2\x12.varve.v1.RecoveryR\brecovery\x12\x1a\n" +
 	"\bsurvivor\x18\x02 \x01(\tR\bsurvivor\x12\x14\n" +
-	"\x05notes\x18\x03 \x03(\tR\x05notes\"*\n" +
+	"\x05notes\x18\x03 \x03(\tR\x05notes\x12\x17\n" +
+	"\x06backup\x18\x8c\x01 \x01(\tR\x06backup\"*\n" +
 	"\x12RecoverRootRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"\x93\x01\n" +
 	"\x13RecoverRootResponse\x12\x1a\n" +

@@ -54,6 +54,8 @@ func (r report) addRepair(reports nodeReports, counts []finding[*pb.Counted]) {
 		r.Repair.Packs += said.GetRepairNeeds()
 		r.Repair.BytesPerSecond += said.GetRepairedBytesPerSecond()
 		shardsPerSecond += said.GetRepairedShardsPerSecond()
+		r.Backlog.BackupLagSeconds = max(r.Backlog.BackupLagSeconds, said.GetBackupLagSeconds())
+		r.Backlog.WithoutBackup += said.GetWithoutBackup()
 		if said.GetOverdueSeconds() > r.Backlog.OverdueSeconds {
 			r.Backlog.OverdueSeconds, r.Backlog.OverdueOn = said.OverdueSeconds, said.node.Name
 		}

@@ -14,6 +14,7 @@ func Remedies() []Remedy {
 		{"GROUP_NO_MAJORITY", "Bring their nodes back, with their disks: those that are named here as down or silent. Wipe and remove none. If they are gone for good, run `varve ns recover`."},
 		{"GROUP_WAITING", "Start the node that is waited for, or others that are down, since some are its group's notaries. Remove it only if it will never return."},
 		{"REPLICAS_DIFFER", "Bring the group's other replicas back, so that a majority can say which is right."},
+		{"BACKUP_BEHIND", "Bring stores back, mend the network to them, or make room on them. Until then snapshots and collection may wait."},
 		{"META_DAMAGED", "Nothing, while the other nodes are up. If it happens again, replace the disk."},
 		{"META_DISK_FAILED", "Look at the disk, and restart the node on it or on a new one."},
 		{"META_DISK_FULL", "Free some room on that disk, but delete nothing in the node's directory. Then raise --reserve-bytes."},

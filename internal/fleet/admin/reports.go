@@ -157,7 +157,7 @@ func withSoundness(report *fleetpb.Report, host *consensus.Host) *fleetpb.Report
 }
 
 func (r report) addReports(reports nodeReports) {
-	var damaged, failed, full, low, differing []string
+	var damaged, failed, full, low, differing, unbacked []string
 	r.Builds = map[string]uint32{}
 	for _, said := range reports {
 		name := said.node.Name
@@ -168,12 +168,17 @@ func (r report) addReports(reports nodeReports) {
 		r.Builds[said.Build]++
 		damaged, failed, full = appendIf(said.MetaDamaged, damaged, name), appendIf(said.MetaFailed, failed, name), appendIf(said.MetaFull, full, name)
 		low = appendIf(said.MetaLow && !said.MetaFull, low, name)
+		for _, group := range said.BackupsBehind {
+			unbacked = append(unbacked, r.groupName(group))
+		}
 		for _, group := range said.Disputed {
 			differing = append(differing, r.groupName(group)+" on "+name)
 		}
 	}
 	slices.Sort(r.NodesSilent)
 	r.addIfAny(healthError, "REPLICAS_DIFFER", "replicas hold different rows, and no majority says which are right, so none is stopped or copied", differing)
+	slices.Sort(unbacked)
+	r.addIfAny(healthWarn, "BACKUP_BEHIND", "namespaces' backups are over 30 s behind, so the loss of all their replicas would cost more", slices.Compact(unbacked))
 	r.addIfAny(healthWarn, "META_DAMAGED", "nodes' logs or tables are damaged, and are rebuilt once their groups and the root can do without them", damaged)
 	r.addIfAny(healthWarn, "META_DISK_FAILED", "nodes' disks have failed, so they run no replica until they are restarted", failed)
 	r.addIfAny(healthWarn, "META_DISK_FULL", "the disks under nodes' logs and tables are full, so their replicas take no commits", full)

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
@@ -17,7 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// RecoverNamespace has a namespace that has lost its majority go on from the newest replica that is left.
+// RecoverNamespace has a namespace that has lost its majority go on from the newest replica or backup that is left.
 func (s *Salvage) RecoverNamespace(ctx context.Context, r *varvepb.RecoverNamespaceRequest) (*varvepb.RecoverNamespaceResponse, error) {
 	if err := names.CheckNamespace(r.Name); err != nil {
 		return nil, err
@@ -34,7 +36,11 @@ func (s *Salvage) RecoverNamespace(ctx context.Context, r *varvepb.RecoverNamesp
 		return nil, errs.New(errs.NotFound, "there is no namespace %q", r.Name)
 	}
 	found := s.survey(ctx, m.Members(), &fleetpb.Survey{Group: ns.Id}, nil)
-	if err := s.checkLost(ctx, m, ns, found); err != nil {
+	if restoring := found.where(finding.GetRestoring); len(restoring) > 0 && m.Heir(ns.Id).Peer() == cluster.Peer(restoring[0].node) {
+		keeper := m.Node(consensus.ReplicaID(m.Replica(ns.Id, m.Heir(ns.Id)).GetBackup().GetKeeper()).Peer().Node)
+		return s.awaitEra(ctx, ns, choice{heir: restoring[0], backups: backups{keeper: keeper}, fromBackup: true})
+	}
+	if err := s.checkLost(ctx, m, ns, found, r.Force); err != nil {
 		return nil, err
 	}
 	if !m.BetweenEras(ns.Id) {
@@ -44,15 +50,16 @@ func (s *Salvage) RecoverNamespace(ctx context.Context, r *varvepb.RecoverNamesp
 		}
 	}
 	// The namespace serves nothing from here on, so a caller that goes away does not end the work.
-	response, err := s.beginEra(context.WithoutCancel(ctx), ns.Id, found.where(answered).nodes())
+	ctx = context.WithoutCancel(ctx)
+	chosen, err := s.chooseHeir(ctx, ns.Id, found.where(answered).nodes(), r.Force)
 	if err != nil {
 		return nil, unfinished(ns.Name, err)
 	}
-	return response, nil
+	return s.awaitEra(ctx, ns, chosen)
 }
 
 // checkLost refuses a recovery that is not needed, or cannot be made.
-func (s *Salvage) checkLost(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace, found findings) error {
+func (s *Salvage) checkLost(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace, found findings, force bool) error {
 	if running := found.majority(m.Leaders(ns.Id)); !m.BetweenEras(ns.Id) && (running != nil || s.Meta.FindsLeader(ctx, ns.Id)) {
 		return errs.New(errs.Conflict, "a majority of the replicas of %s answers, so it needs no recovery; if it does not serve, `varve status` says why", ns.Name)
 	}
@@ -60,24 +67,36 @@ func (s *Salvage) checkLost(ctx context.Context, m *cluster.Map, ns *clusterpb.N
 		return errs.New(errs.Unavailable, "there is no answer from %v, which other nodes may still hear; a recovery does without only those that are marked down", unmarked)
 	}
 	if len(found.where(survives)) == 0 {
-		return errs.New(errs.Damaged, "no node that answers has a replica of %[1]s; bring one back, with its disk. "+
-			"If its node says that the disk is old, start it without the file `ledger`. If all are gone for good, "+
-			"remove their nodes with `varve node rm --force`, and then the namespace with `varve ns rm %[1]s --yes`", ns.Name)
+		return s.findBackups(ctx, m, ns.Id, found.where(answered).nodes()).check(ns.Name, force)
 	}
 	return nil
 }
 
-// beginEra takes a namespace whose era has ended to where it serves again.
-func (s *Salvage) beginEra(ctx context.Context, group uint64, nodes []*clusterpb.Node) (*varvepb.RecoverNamespaceResponse, error) {
-	survivor, err := s.chooseSurvivor(ctx, group, nodes)
-	if err != nil {
-		return nil, err
+// awaitHeir waits for as long as the heir is being read back from a backup, and then a while more.
+func (s *Salvage) awaitHeir(ctx context.Context, group uint64, node *clusterpb.Node) error {
+	leads := func(context.Context) bool { return !s.Maps.Map().ReplicaSet(group).GetUnconfirmed() }
+	for began := time.Now(); !await(ctx, leads); {
+		if !s.survey(ctx, []*clusterpb.Node{node}, &fleetpb.Survey{Group: group}, nil)[0].GetRestoring() && !leads(ctx) {
+			return fmt.Errorf("its replica on %s has not begun to lead; see that node's log", node.Name)
+		}
+		if time.Since(began) > restorePatience {
+			return fmt.Errorf("%s is still reading it back from its backup, and goes on with that", node.Name)
+		}
 	}
-	if !await(ctx, func(context.Context) bool { return !s.Maps.Map().ReplicaSet(group).GetUnconfirmed() }) {
-		return nil, fmt.Errorf("its replica on %s has not begun to lead; see that node's log", survivor.node.Name)
+	return nil
+}
+
+// awaitEra follows a namespace whose heir has been chosen to where it serves again.
+func (s *Salvage) awaitEra(ctx context.Context, ns *clusterpb.Namespace, chosen choice) (_ *varvepb.RecoverNamespaceResponse, err error) {
+	group, survivor := ns.Id, chosen.heir
+	if err := s.awaitHeir(ctx, group, survivor.node); err != nil {
+		return nil, unfinished(ns.Name, err)
 	}
 	response := &varvepb.RecoverNamespaceResponse{Survivor: survivor.node.Name, Notes: s.awaitGrowth(ctx, group)}
-	if survivor.Disputed {
+	if chosen.fromBackup {
+		response.Backup = chosen.keeper.GetName()
+	}
+	if survivor.Disputed && !chosen.fromBackup {
 		response.Notes = append(response.Notes, "the survivor's rows differed from another replica's, and no majority had said which were right; run `varve audit`")
 	}
 	if response.Recovery, err = s.lastRecovery(ctx, group); err != nil {
@@ -85,14 +104,17 @@ func (s *Salvage) beginEra(ctx context.Context, group uint64, nodes []*clusterpb
 	} else if !await(ctx, func(ctx context.Context) bool { return s.storesChecked(ctx, group) }) {
 		response.Notes = append(response.Notes, "the stores are still being checked for its shards, so `varve lost` may list more files later")
 	}
+	if len(chosen.unheard) > 0 && !response.Recovery.GetComplete() {
+		response.Notes = append(response.Notes, fmt.Sprintf("there was no answer from %v, which may have a backup that goes further", chosen.unheard))
+	}
 	return response, nil
 }
 
-// chooseSurvivor fences the nodes. Their replicas have stopped by then, so none has more than it says.
-func (s *Salvage) chooseSurvivor(ctx context.Context, group uint64, nodes []*clusterpb.Node) (finding, error) {
+// chooseHeir fences the nodes. Their replicas and backups stand still from then on, so none has more than it says.
+func (s *Salvage) chooseHeir(ctx context.Context, group uint64, nodes []*clusterpb.Node, force bool) (choice, error) {
 	m := s.Maps.Map()
 	if !m.BetweenEras(group) {
-		return finding{}, errors.New("another recovery has overtaken this one, or the root no longer answers")
+		return choice{}, errors.New("another recovery has overtaken this one, or the root no longer answers")
 	}
 	ns := m.NamespaceByID(group)
 	for _, node := range m.Members() {
@@ -102,15 +124,15 @@ func (s *Salvage) chooseSurvivor(ctx context.Context, group uint64, nodes []*clu
 	}
 	fenced := s.survey(ctx, nodes, &fleetpb.Survey{Group: group, Era: ns.Era}, m)
 	if err := checkFenced(fenced); err != nil {
-		return finding{}, err
+		return choice{}, err
 	}
-	if len(fenced.where(survives)) == 0 {
-		return finding{}, errors.New("its last replica has gone")
+	chosen, err := s.choose(ctx, m, group, fenced, force)
+	if err != nil {
+		return chosen, err
 	}
-	survivor := fenced.where(survives).newest()
-	choice := &clusterpb.ChooseSurvivor{Group: group, Replica: uint64(cluster.Replica(survivor.node, ns.ReplicaSet.EraGeneration))}
-	_, err := s.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_ChooseSurvivor{ChooseSurvivor: choice}})
-	return survivor, err
+	heir := &clusterpb.ChooseSurvivor{Group: group, Replica: uint64(cluster.Replica(chosen.heir.node, ns.ReplicaSet.EraGeneration)), Backup: chosen.end}
+	_, err = s.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_ChooseSurvivor{ChooseSurvivor: heir}})
+	return chosen, err
 }
 
 // lastRecovery first makes an entry, ahead of which the log is told of the stores that are up.

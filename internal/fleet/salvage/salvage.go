@@ -29,7 +29,9 @@ const (
 	surveyPatience = route.Timeout + 2*time.Second
 	// settlePatience bounds each wait for the new group. It goes on by itself afterwards.
 	settlePatience = 40 * time.Second
-	pollEvery      = 100 * time.Millisecond
+	// restorePatience ends the wait for a large backup before the client gives up.
+	restorePatience = time.Minute
+	pollEvery       = 100 * time.Millisecond
 	// callTries outlast the back-off of a link to a node that has just restarted.
 	callTries = 12
 )

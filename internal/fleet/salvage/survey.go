@@ -105,7 +105,7 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 			return nil, err
 		}
 	}
-	remains := s.remainsOf(survey.Group)
+	remains := s.remainsOf(survey.Group, survey.Backup)
 	if survey.Group != cluster.RootGroup {
 		return remains, nil
 	}
@@ -120,17 +120,22 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 	return remains, err
 }
 
-func (s *Salvage) remainsOf(group uint64) *fleetpb.Remains {
+func (s *Salvage) remainsOf(group uint64, backup *clusterpb.BackupEnd) *fleetpb.Remains {
 	if s.Server == nil {
 		return &fleetpb.Remains{}
 	}
+	if s.Server.Restoring(group) {
+		return &fleetpb.Remains{Restoring: true, NoHost: true}
+	}
 	left, found := s.Server.Host().Remains(group)
 	if !found {
-		return &fleetpb.Remains{}
+		disk := s.Server.Host().Soundness()
+		return &fleetpb.Remains{NoHost: disk.Failure != nil || disk.Damage != nil || disk.Blank}
 	}
 	return &fleetpb.Remains{
 		Replica: uint64(left.Replica), LastTerm: left.LastTerm, LastIndex: left.LastIndex, Stopped: left.Stopped, Disputed: left.Disputed,
-		Checked: slices.ContainsFunc(s.Server.Led(), func(led host.Led) bool { return led.Group == group && led.CrashIndex == 0 }),
+		HoldsBackup: s.Server.Host().Holds(group, consensus.Position{Index: backup.GetIndex(), Term: backup.GetTerm()}),
+		Checked:     slices.ContainsFunc(s.Server.Led(), func(led host.Led) bool { return led.Group == group && led.CrashIndex == 0 }),
 	}
 }
 

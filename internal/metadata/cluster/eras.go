@@ -98,7 +98,7 @@ func (m *Machine) chooseSurvivor(batch *tables.Batch, choice *clusterpb.ChooseSu
 	}
 	replicaSet := ns.ReplicaSet
 	replicaSet.Generation, replicaSet.Epoch = replicaSet.EraGeneration, m.state.epoch+1
-	replicaSet.Replicas = []*clusterpb.Replica{{Id: choice.Replica, ListedEpoch: replicaSet.Epoch}}
+	replicaSet.Replicas = []*clusterpb.Replica{{Id: choice.Replica, ListedEpoch: replicaSet.Epoch, Backup: choice.Backup}}
 	ns.Replicas, ns.Former = votersOf(replicaSet), nil
 	m.change(batch, &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{ns}})
 	return nil

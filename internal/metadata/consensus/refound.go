@@ -43,6 +43,10 @@ type Refounding struct {
 	OnlyCommitted bool
 	// Seed, unless it is nil, writes the rows to go on from if the node has no remains.
 	Seed func(*tables.Batch)
+	// Committed is the last entry that a backup has, or zero. The heir keeps at least that.
+	Committed Position
+	// Backup, unless it is nil, is gone on from in place of any remains.
+	Backup Backup
 }
 
 // RetireReplica stops the group's replica until the host is opened again, and keeps all that it has. It reports whether that was due,
@@ -90,7 +94,9 @@ func (h *Host) Refound(ctx context.Context, group uint64, next Refounding) error
 		h.halt(old, "has been retired by a recovery")
 	}
 	inherit := h.inherit
-	if _, found := h.remains(group); !found {
+	if _, found := h.remains(group); next.Backup != nil {
+		inherit = h.restore
+	} else if !found {
 		inherit = h.beginBlank
 	}
 	if err := recovered(func() error { return inherit(ctx, group, next) }); err != nil {
@@ -118,6 +124,9 @@ func (h *Host) inherit(ctx context.Context, group uint64, next Refounding) error
 	}
 	if err := h.replay(group, machine, applied, h.log.State(group).Commit); err != nil {
 		return err
+	}
+	if applied.Index < next.Committed.Index && !h.Holds(group, next.Committed) {
+		return errs.New(errs.Damaged, "the survivor no longer has all that the backup has")
 	}
 	keep, loss := h.weighTail(ctx, group, applied, next)
 	if err := h.replay(group, machine, applied, keep); err != nil {

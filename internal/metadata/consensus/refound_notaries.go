@@ -54,7 +54,7 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 		keep = remains.LastIndex
 		loss.None = !position{remains.LastTerm, keep}.before(noted)
 	}
-	if !loss.None && era.Of(noted.index) == era.Of(keep) {
+	if keep = max(keep, next.Committed.Index); !loss.None && era.Of(noted.index) == era.Of(keep) {
 		loss.Entries = max(noted.index, keep) - keep
 	}
 	return keep, loss

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/backup"
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -34,6 +35,10 @@ func (s *Server) RetireIfDue(group uint64) bool {
 // followEra reports whether the node's replica is retired and must stay as it is. Until the new era has a second voter it may be
 // needed for another recovery.
 func (s *Server) followEra(ctx context.Context, m *cluster.Map, group uint64) (keep bool, err error) {
+	if s.unmadeHeir(group) != 0 {
+		s.restore(ctx, group)
+		return true, nil
+	}
 	if !s.RetireIfDue(group) {
 		return false, nil
 	}
@@ -81,7 +86,11 @@ func (s *Server) refoundNamespace(ctx context.Context, group uint64, heir consen
 	// A replica that an earlier recovery did without has missed a whole era, and so have its notaries.
 	until, _ := s.listedUntil.Load(group)
 	outlived := until != heir.Generation()
-	return s.refound(ctx, group, consensus.Refounding{Heir: heir, Era: m.NamespaceByID(group).Era, Command: command, OnlyCommitted: outlived})
+	next, end := consensus.Refounding{Heir: heir, Era: m.NamespaceByID(group).Era, Command: command, OnlyCommitted: outlived}, m.Replica(group, heir).GetBackup()
+	if next.Committed = (consensus.Position{Index: end.GetIndex(), Term: end.GetTerm()}); end.GetKeeper() != 0 {
+		next.Backup = &backup.Reader{Net: s.net, Store: consensus.ReplicaID(end.Keeper).Peer(), Group: group}
+	}
+	return s.refound(ctx, group, next)
 }
 
 // RefoundRoot makes this node the root's only voter, in the era that it has promised.

@@ -124,6 +124,7 @@ func (s *Server) drop(group uint64) error {
 		s.room.keepForDeleting(s.room.deletingOf(group), 0)
 		s.withdrawals.words.Delete(group)
 		s.replicas.Delete(group)
+		s.backups.Forget(group)
 	}
 	return err
 }

@@ -31,6 +31,8 @@ type replica struct {
 	alarm    *time.Timer
 	// The ticks have found that news up to passedEpoch does not concern the rows as of the entry passedAt.
 	passedAt, passedEpoch uint64
+	// changeNoted is for backup.Source.Changed.
+	changeNoted atomic.Bool
 	// removing is set once the ticks have found it sealed.
 	removing bool
 	pieces   pieceSize
@@ -87,6 +89,7 @@ func (r *replica) Applied() {
 	r.mu.Unlock()
 	r.server.garbage.add(r.group, r.machine.TakeGarbage())
 	r.server.agenda.add(r)
+	r.server.backups.Changed(r.group, &r.changeNoted)
 	r.server.room.keepForDeleting(r.deleting, r.machine.DeletionBytes())
 	r.list(listed{true, progress.NeedsUpkeep(), progress.Asking, r.machine.OwedBytes()})
 	r.server.room.watch()

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/backup"
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
@@ -29,6 +30,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -56,6 +58,8 @@ type Config struct {
 	TrustFor time.Duration
 	// MayBeOutgrown keeps a group's only voter from serving clients (lone.go).
 	MayBeOutgrown bool
+	// BackupEvery is how often the namespaces are backed up. 0 means never.
+	BackupEvery time.Duration
 	// Withdrawals are those of the process's earlier Servers, or nil.
 	Withdrawals *Withdrawals
 }
@@ -92,6 +96,9 @@ type Server struct {
 	refounded sync.Map
 	// listedUntil has the next era's first generation, for each group that listed this node's replica when its era ended.
 	listedUntil sync.Map
+	// backups is nil if none are made. restoring has the groups that are being read back from one, and whether an attempt has ended.
+	backups   *backup.Source
+	restoring sync.Map
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	ctx     context.Context // it ends with Close
@@ -115,6 +122,7 @@ func Open(c Config) (*Server, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.ctx, s.stop = ctx, stop
 	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
+	s.backups = newBackups(c)
 	host, err := consensus.Open(consensus.Config{
 		Outage: s.stopClock,
 		FS:     c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
@@ -133,6 +141,7 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.countRest(ctx, cmp.Or(c.NameRest, defaultNameRest)) })
 	s.running.Go(func() { s.lead(ctx) })
+	s.running.Go(func() { s.backups.Run(ctx, host) })
 	s.running.Go(s.room.keepWatch)
 	s.running.Go(func() { s.keepWord(ctx) })
 	for range queryWorkers {
@@ -214,6 +223,10 @@ func (s *Server) handle(kind transport.Kind, serve func(call)) {
 }
 
 func (c call) answer(result route.Encodable, leader consensus.ReplicaID) {
+	if answer, _ := result.(*pb.Answer); answer.GetProvedAt() != 0 {
+		c.answerOnceBackedUp(answer, leader)
+		return
+	}
 	c.sendBorrowed(route.EncodeBorrowing(result), leader)
 }
 
@@ -264,6 +277,8 @@ func (s *Server) propose(c call) {
 			c.refuse(err)
 			return
 		}
+	} else if namespace.MayTellOfSnapshot(c.Body) {
+		done = s.onceSnapshotsAreBackedUp(r, done)
 	}
 	if s.log.Enabled(context.Background(), slog.LevelDebug) {
 		done = s.logRequests(c, done)

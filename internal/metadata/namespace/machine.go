@@ -44,6 +44,8 @@ type Machine struct {
 	owedBytes uint64
 	// leftWeak is what that function says of the rows.
 	leftWeak bool
+	// snapshotsIndex is that of Progress.
+	snapshotsIndex uint64
 }
 
 // Seed writes the rows that a namespace starts with. Its founders may do so under different builds, so these never change:
@@ -63,6 +65,9 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	}
 	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
 	m.leftWeak = leftWeak(rows, m.header)
+	if m.header.HadSnapshot {
+		m.snapshotsIndex = m.header.Applied
+	}
 	return m, rows.Err()
 }
 
@@ -108,6 +113,8 @@ type Progress struct {
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
+	// No snapshot has been made or removed after the entry SnapshotsIndex.
+	SnapshotsIndex uint64
 }
 
 // TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
@@ -125,7 +132,7 @@ func (m *Machine) Progress() Progress {
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex,
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, SnapshotsIndex: m.snapshotsIndex,
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()

@@ -138,6 +138,9 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Lost = listLost(q.rows, q.header, op.ListLost.GetFrom(), asked.Unmarked, op.ListLost.GetUneven())
 	case *pb.Query_Judge:
 		q.answer.Verdicts, err = judge(q.rows, q.header, op.Judge.GetNames())
+		if op.Judge.GetFinal() && slices.Contains(q.answer.Verdicts, pb.Verdict_VERDICT_ERASE) {
+			q.answer.ProvedAt = q.header.Applied
+		}
 	case *pb.Query_Survey:
 		survey(q.rows, q.header, op.Survey, q.scratch)
 	default:

@@ -54,7 +54,7 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	pin := s.pin(version, false)
 	s.batch.Put(key, &pb.Snapshot{Version: version, UnixMs: s.unixMs, CommittedUnixMs: pin.Version.GetUnixMs()})
 	s.header.Snapshots++
-	s.header.HadSnapshot = true
+	s.header.HadSnapshot, s.snapshotsIndex = true, s.index
 	return succeeded(version)
 }
 
@@ -71,7 +71,7 @@ func (s step) removeSnapshot(name string) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
-	snapshot.Deleted = true
+	snapshot.Deleted, s.snapshotsIndex = true, s.index
 	s.batch.Put(textKey(tableSnapshots, name), snapshot)
 	s.header.Snapshots--
 	if s.header.SnapshotEpoch > 0 {

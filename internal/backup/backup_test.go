@@ -1,0 +1,235 @@
+package backup
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/backuppb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+func TestABackupGivesBackEveryCommandOnceAndStaysSmall(t *testing.T) {
+	r := newRig(t)
+	const batches, commands, stateBytes = 40, 100, 257 << 10
+	for range batches {
+		r.awaitHeld(r.commit(commands), r.ranked[:2]...)
+	}
+	for _, node := range r.ranked[:2] {
+		r.await("old files have gone", func() bool { _, bytes := r.files(node); return bytes < 4*stateBytes })
+	}
+	r.awaitQuiet()
+	r.expectRestored(r.ranked[0])
+	r.expectRestored(r.ranked[1])
+	if sent, once := r.leader.Figures().SentBytes, uint64(batches*commands<<10); sent > 2*(stateBytes+once+once/entriesPerBase) || r.held(r.ranked[2]) != 0 {
+		t.Errorf("%d bytes were sent for %d, and a third store has entry %d", sent, once, r.held(r.ranked[2]))
+	}
+}
+
+// awaitQuiet returns once the leader looks at the namespace no more.
+func (r *rig) awaitQuiet() {
+	r.await("the leader has nothing to do", func() bool {
+		quiet := make(chan bool)
+		r.leader.post(func() { quiet <- len(r.leader.unsettled) == 0 && r.leader.bases == 0 })
+		return <-quiet
+	})
+}
+
+func TestAFollowerHearsHowFarTheBackupIsAndAsksIfItHasMissedThat(t *testing.T) {
+	r := newRig(t)
+	index := r.commit(1)
+	r.await("the follower hears", func() bool { return r.follower.Covers(tiles, index) })
+	r.awaitQuiet()
+	if r.follower.Covers(tiles, index+1) || !r.backedUpWithin(patience, r.startSource(3), index) {
+		t.Error("a follower knows too much, or too little")
+	}
+	if r.follower.marks.raise(tiles, era.Start(1)); r.follower.Covers(tiles, index+1) {
+		t.Error("a later era's backup covers an entry that it may lack")
+	}
+}
+
+func TestWhatIsBackedUpOutlastsALossOfPower(t *testing.T) {
+	r := newRig(t)
+	for range 4 {
+		r.awaitHeld(r.commit(2), r.ranked[0])
+		index := r.commit(3)
+		r.awaitHeld(index, r.ranked[0])
+		r.awaitQuiet()
+		if r.losePower(r.ranked[0]); r.held(r.ranked[0]) != index {
+			t.Fatalf("the keeper had entry %d, and has %d", index, r.held(r.ranked[0]))
+		}
+		r.expectRestored(r.ranked[0])
+	}
+}
+
+func (r *rig) offer(node uint32, h header) *backuppb.Holding {
+	return deliverEach(r.t.Context(), r.mesh.Net(3), peer(node), &backuppb.Parcel{Items: []*backuppb.Item{{Group: tiles, Record: h.seal(nil)}}})[0]
+}
+
+func TestEntriesAfterAGapAndABaseThatIsNotWholeCountForNothing(t *testing.T) {
+	r := newRig(t)
+	for _, step := range []struct {
+		header
+		want uint64
+	}{
+		{header{someEntries, tiles, 10, 12, 1}, 0},
+		{header{lastRows, tiles, 0, 5, 1}, 5},
+		{header{someRows, tiles, 0, 11, 1}, 5},
+		{header{lastRows, tiles, 1, 11, 1}, 12},
+	} {
+		if got := r.offer(r.ranked[0], step.header); got.Index != step.want || got.Failure != "" {
+			t.Fatalf("after %+v the keeper says %v", step.header, got)
+		}
+	}
+}
+
+func TestAKeeperThatTheLogHasOutrunGetsABase(t *testing.T) {
+	r := newRig(t)
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	r.mesh.Stop(r.ranked[0])
+	index := r.commit(300)
+	if !r.backedUpWithin(patience, r.leader, index) {
+		t.Fatal("one keeper that is away holds the backup up")
+	}
+	r.mu.Lock()
+	r.compacted = index
+	r.mu.Unlock()
+	for range keptRuns {
+		r.awaitHeld(r.commit(1), r.ranked[1])
+	}
+	r.losePower(r.ranked[0])
+	r.awaitHeld(r.commit(1), r.ranked[0])
+	r.awaitQuiet()
+	r.expectRestored(r.ranked[0])
+}
+
+func TestAStandInKeepsItsCopyUntilThePreferredKeepersHaveAsMuch(t *testing.T) {
+	r := newRig(t)
+	index, standIn := r.commit(1), r.ranked[2]
+	r.awaitHeld(index, r.ranked[:2]...)
+	r.mesh.Stop(r.ranked[0])
+	r.mesh.Stop(r.ranked[1])
+	if index = r.commit(1); !r.backedUpWithin(patience, r.leader, index) || r.held(standIn) != index {
+		t.Fatal("the next store does not stand in")
+	}
+	r.losePower(r.ranked[0])
+	r.losePower(r.ranked[1])
+	r.awaitHeld(index, r.ranked[:2]...)
+	r.awaitQuiet()
+
+	r.offer(standIn, header{someEntries, tiles, index, index + 1, 1})
+	if r.keepers[standIn].tidy(t.Context()); r.held(standIn) != index+1 {
+		t.Fatal("the stand-in has given up the newest copy")
+	}
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	r.keepers[standIn].tidy(t.Context())
+	if paths, _ := r.files(standIn); len(paths) > 0 {
+		t.Errorf("the stand-in still has %v", paths)
+	}
+}
+
+func TestKeepersWhoseMapsDifferDoNotGiveUpTheirCopiesForEachOther(t *testing.T) {
+	r := newRig(t)
+	for _, node := range r.ranked {
+		r.offer(node, header{lastRows, tiles, 0, 5, 1})
+	}
+	drain := func(nodes []uint32) *cluster.Map {
+		r.changeMap(func(m *clusterpb.Delta) {
+			for _, node := range m.Nodes {
+				node.Draining = slices.Contains(nodes, node.Id)
+			}
+		})
+		return r.maps.Map()
+	}
+	stale := cluster.NewCache()
+	stale.Merge(drain(r.ranked[:2]).Since(0))
+	before := drain(nil)
+	config := r.keepers[r.ranked[0]].KeeperConfig
+	config.Maps = stale
+	behind := Keep(config)
+	must(t, behind.open())
+	if behind.tidy(t.Context()); r.held(r.ranked[0]) != 5 {
+		t.Error("a keeper has given its copy up for those of stores that are about to do the same")
+	}
+
+	drain(nil)
+	slow := r.keepers[r.ranked[2]]
+	if slow.handOver(t.Context(), before, slow.allChains()); r.held(r.ranked[2]) != 5 {
+		t.Error("a keeper has given its copy up, although it may have been preferred meanwhile")
+	}
+}
+
+func TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent(t *testing.T) {
+	r := newRig(t)
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	for _, node := range r.ranked {
+		r.mesh.Stop(node)
+	}
+	index := r.commit(1)
+	r.await("the lag shows", func() bool { return slices.Contains(r.leader.Figures().Behind, tiles) })
+	if r.backedUpWithin(10*round, r.leader, index) {
+		t.Fatal("an entry that no store has counts as backed up")
+	}
+	r.changeMap(func(m *clusterpb.Delta) {
+		for _, node := range m.Nodes {
+			node.Down = node.Id > 3
+		}
+	})
+	if !r.backedUpWithin(patience, r.follower, index) || r.leader.Figures().Lag < behindRounds*round {
+		t.Errorf("with every store marked down, something still waits, or the figures are %+v", r.leader.Figures())
+	}
+}
+
+func TestFullStoresHoldNothingUpAndCatchUpOnceTheyHaveRoom(t *testing.T) {
+	r := newRig(t)
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	for _, d := range r.disks {
+		d.full.Store(true)
+	}
+	index := r.commit(1)
+	if !r.backedUpWithin(patience, r.leader, index) {
+		t.Fatal("a full cluster could not collect")
+	}
+	r.await("the lag shows", func() bool { return r.leader.Figures().Lag > 0 })
+	r.disks[r.ranked[3]].full.Store(false)
+	r.awaitHeld(index, r.ranked[3])
+	r.await("the lag ends", func() bool { return r.leader.Figures().Lag == 0 })
+}
+
+func TestAKeeperTakesNothingFromAnEraThatHasEnded(t *testing.T) {
+	r := newRig(t)
+	r.offer(r.ranked[0], header{lastRows, tiles, 0, 5, 1})
+	r.changeMap(func(m *clusterpb.Delta) { m.Namespaces[0].Era = 1 })
+	if got := r.offer(r.ranked[0], header{someEntries, tiles, 5, 6, 1}); got.Failure == "" || got.Full || r.held(r.ranked[0]) != 5 {
+		t.Errorf("an entry of the old era gives %v", got)
+	}
+	if got := r.offer(r.ranked[0], header{lastRows, tiles, 0, era.Start(1), 1}); got.Index != era.Start(1) {
+		t.Errorf("a base of the new era gives %v", got)
+	}
+}
+
+func TestRotInAnIdleBackupIsFoundAndMended(t *testing.T) {
+	r := newRig(t)
+	node := r.ranked[0]
+	for file := range 2 {
+		r.awaitHeld(r.commit(1), node)
+		index := r.commit(1)
+		r.awaitHeld(index, node)
+		r.awaitQuiet()
+		paths, _ := r.files(node)
+		rotten, err := r.disks[node].OpenReadWrite(paths[file], "")
+		must(t, err)
+		_, err = rotten.WriteAt([]byte("rot"), headerBytes+9)
+		must(t, err)
+		must(t, rotten.Close())
+		r.keepers[node].scrub(t.Context())
+		if got := r.offer(node, header{someEntries, tiles, 0, 0, 1}); got.Index >= index {
+			t.Fatalf("after the scrub the keeper says %v", got)
+		}
+		r.leader.post(r.leader.recheck)
+		r.awaitHeld(index, node)
+		r.awaitQuiet()
+		r.expectRestored(node)
+	}
+}

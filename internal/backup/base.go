@@ -1,0 +1,153 @@
+package backup
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/backuppb"
+)
+
+const (
+	// A new base is due once the entries take so many times its bytes, and a little. So bases add at most a half to what is sent.
+	entriesPerBase  = 2
+	leastEntryBytes = 256 << 10
+	rowsBytes       = 256 << 10
+
+	// A node sends so many bases at once: of those that only save room, of those without which a keeper has nothing,
+	// and of those for which a snapshot waits.
+	maxRoutineBases = 1
+	maxNeededBases  = 4
+	maxAwaitedBases = 12
+	// restFactor is how many times as long as it has worked a job rests that nobody waits for, or a base that has failed.
+	restFactor = 3
+	// laggingRecords is how far one keeper of a base may fall behind before it holds up the other.
+	laggingRecords = 16
+)
+
+// outgrown reports whether a new base is due, or would be with so many times the entries.
+func (c *remoteCopy) outgrown(times int64) bool {
+	return times*c.held.GetEntryBytes() > entriesPerBase*c.held.GetBaseBytes()+leastEntryBytes
+}
+
+// considerBase sends one if it is due. A keeper for which one soon will be gets it too, so that the rows are read once.
+func (s *Source) considerBase(g *group) {
+	var takers []*remoteCopy
+	for _, c := range g.copies {
+		if c.sure && !c.basing && c.failed == nil && (c.needsBase() || c.outgrown(2)) && !time.Now().Before(c.baseAfter) {
+			takers = append(takers, c)
+		}
+	}
+	needed, limit := slices.ContainsFunc(takers, (*remoteCopy).needsBase), maxRoutineBases
+	if !needed && !slices.ContainsFunc(takers, func(c *remoteCopy) bool { return c.outgrown(1) }) {
+		return
+	}
+	if _, awaited := s.marks.of(g.id); needed && awaited {
+		limit = maxAwaitedBases
+	} else if needed {
+		limit = maxNeededBases
+	}
+	if s.bases < limit {
+		s.beginBase(g, takers, needed)
+	} else if needed && !g.inLine {
+		g.inLine, s.needBases = true, append(s.needBases, g)
+	}
+}
+
+func (s *Source) beginBase(g *group, takers []*remoteCopy, needed bool) {
+	rows, err := s.replicas.Export(g.id)
+	if err != nil {
+		s.Log.Debug("a namespace's rows cannot be backed up yet", "group", g.id, "error", err)
+		return
+	}
+	s.bases++
+	var sendings sync.WaitGroup
+	outlets := make([]outlet, len(takers))
+	for i, c := range takers {
+		if c.basing = true; c.needsBase() {
+			c.after = rows.Index // Entries go on beside it, or the log could outrun a large base.
+		}
+		outlets[i] = outlet{make(chan []byte, laggingRecords), make(chan struct{})}
+		sendings.Go(func() { s.sendBase(g, c, outlets[i]) })
+	}
+	s.helpers.Go(func() {
+		if err := s.readBase(g.id, rows, outlets, needed); err != nil {
+			s.Log.Debug("a base of a namespace's backup has failed", "group", g.id, "error", err)
+		}
+		rows.Close()
+		for _, o := range outlets {
+			close(o.records)
+		}
+		sendings.Wait()
+		s.post(func() { s.bases-- })
+	})
+}
+
+// outlet takes a base's records to one keeper, until that is gone.
+type outlet struct {
+	records chan []byte
+	gone    chan struct{}
+}
+
+func (o outlet) refuses(record []byte) bool {
+	select {
+	case o.records <- record:
+		return false
+	case <-o.gone:
+		return true
+	}
+}
+
+func (s *Source) readBase(id uint64, rows consensus.Export, outlets []outlet, needed bool) error {
+	h, began, outlets := header{someRows, id, 0, rows.Index, rows.Term}, time.Now(), slices.Clone(outlets)
+	var contents pairs
+	var slice background.Slice
+	flush := func() error {
+		record := h.seal(contents)
+		if slice.GiveWay(); !needed {
+			background.Sleep(s.ctx, restFactor*min(time.Since(began), 20*time.Millisecond)) // More was a pause, and no work.
+		}
+		if outlets = slices.DeleteFunc(outlets, func(o outlet) bool { return o.refuses(record) }); len(outlets) == 0 {
+			return errors.New("no keeper takes it")
+		}
+		h.after, contents, began = h.after+1, contents[:0], time.Now()
+		return nil
+	}
+	err := rows.Each(func(key, value []byte) error {
+		if contents = contents.with(key, value); len(contents) < rowsBytes {
+			return nil
+		}
+		return flush()
+	})
+	if h.kind = lastRows; err != nil {
+		return err
+	}
+	return flush()
+}
+
+func (s *Source) sendBase(g *group, c *remoteCopy, o outlet) {
+	defer close(o.gone)
+	began, attempt, failure := time.Now(), rand.Uint64(), &backuppb.Holding{Failure: "the rows could not be read"}
+	for record := range o.records {
+		s.sentBytes.Add(uint64(len(record)))
+		answer := deliverEach(s.ctx, s.Net, c.peer, &backuppb.Parcel{Items: []*backuppb.Item{{Group: g.id, Record: record, Attempt: attempt}}})[0]
+		if answer.Failure != "" {
+			failure = answer
+			break
+		}
+		if kindOf(record) == lastRows {
+			failure = nil
+		}
+	}
+	s.post(func() {
+		if c.basing, c.baseFailed = false, failure; failure != nil {
+			c.baseAfter = time.Now().Add(min(restFactor*time.Since(began), callTimeout) + s.Every/2)
+		}
+		c.doubt()
+		s.schedule(g)
+	})
+}

@@ -1,0 +1,232 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/backuppb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+const (
+	maxRequests = 256
+	// itemsAtOnce lets the syncs of a parcel's files share the file system's commits.
+	itemsAtOnce = 16
+	fetchBytes  = 512 << 10
+	// maxVerifiedBytes is what a recovery's question may have read. Damage in a larger backup is found as that is fetched.
+	maxVerifiedBytes = 256 << 20
+	// A backup may take one part in reserveParts of the disk's reserve, so that it goes on while a full cluster deletes.
+	reserveParts = 16
+)
+
+// KeeperConfig says where a store keeps backups.
+type KeeperConfig struct {
+	FS vfs.FS
+	// Dir is made if its parent is there.
+	Dir          string
+	ReserveBytes int64
+	// Every is that of SourceConfig. Every file is read once in ScrubEvery.
+	Every, ScrubEvery time.Duration
+	Net               *transport.Net
+	Maps              *cluster.Cache
+	Log               *slog.Logger
+}
+
+// Keeper is a store's part.
+type Keeper struct {
+	KeeperConfig
+	// requests has a place for each that is under way. Close takes them all.
+	requests chan struct{}
+	opening  sync.Mutex
+	opened   bool
+
+	mu         sync.Mutex
+	chains     map[uint64]*chain
+	placements placements
+}
+
+// Keep answers other nodes from now on. It touches no disk until it is asked something.
+func Keep(config KeeperConfig) *Keeper {
+	k := &Keeper{KeeperConfig: config, requests: make(chan struct{}, maxRequests), chains: map[uint64]*chain{}}
+	k.handle(kindParcel, k.answerParcel)
+	k.handle(kindFetch, k.answerFetch)
+	return k
+}
+
+// Close returns once no request is at work, or ever will be.
+func (k *Keeper) Close() error {
+	for range maxRequests {
+		k.requests <- struct{}{}
+	}
+	return nil
+}
+
+func (k *Keeper) handle(kind transport.Kind, answer func([]byte) (transport.Message, error)) {
+	k.Net.Handle(kind, func(_ transport.Peer, request []byte, reply transport.Reply) {
+		if reply == nil {
+			return
+		}
+		select {
+		case k.requests <- struct{}{}:
+			go func() {
+				defer func() { <-k.requests }()
+				reply(answer(request))
+			}()
+		default:
+			reply(nil, errs.New(errs.Overloaded, "too many backups wait for the store's disk"))
+		}
+	})
+}
+
+// open finds the files of earlier runs. It is tried until it works.
+func (k *Keeper) open() error {
+	k.opening.Lock()
+	defer k.opening.Unlock()
+	if k.opened {
+		return nil
+	}
+	parent := folder{k.FS, k.FS.PathDir(k.Dir)}
+	if _, err := k.FS.Stat(parent.dir); err != nil {
+		return err // The store's volume may be unmounted.
+	}
+	if err := cmp.Or(k.FS.MkdirAll(k.Dir, 0o700), parent.sync()); err != nil {
+		return err
+	}
+	names, err := k.FS.List(k.Dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		var group, serial uint64
+		if _, err := fmt.Sscanf(name, fileNameFormat, &group, &serial); err == nil {
+			c := k.chain(group)
+			c.parts, c.lastSerial = append(c.parts, &part{serial: serial, trusted: inherited}), max(c.lastSerial, serial)
+		}
+	}
+	k.opened = true
+	return nil
+}
+
+func (k *Keeper) chain(group uint64) *chain {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.chains[group] == nil {
+		k.chains[group] = &chain{folder: folder{k.FS, k.Dir}, group: group}
+	}
+	return k.chains[group]
+}
+
+func (k *Keeper) allChains() []*chain {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.Collect(maps.Values(k.chains))
+}
+
+// preferred returns the stores that should keep a namespace's backup, and whether this is one.
+func (k *Keeper) preferred(m *cluster.Map, group uint64) (stores []*clusterpb.Node, self bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	stores = k.placements.preferred(m, group)
+	return stores, slices.ContainsFunc(stores, func(node *clusterpb.Node) bool { return cluster.Peer(node) == k.Net.Self() })
+}
+
+// Bytes returns the size of the backups that this store has been asked about since it started.
+func (k *Keeper) Bytes() (bytes int64) {
+	for _, c := range k.allChains() {
+		bytes += c.size.Load()
+	}
+	return bytes
+}
+
+func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
+	parcel := &backuppb.Parcel{}
+	if err := parcel.UnmarshalVT(request); err != nil {
+		return nil, errs.New(errs.Invalid, "malformed request: %v", err)
+	}
+	answer, noRoom := &backuppb.Holdings{Holdings: make([]*backuppb.Holding, len(parcel.Items))}, k.checkRoom(len(request))
+	var work errgroup.Group
+	work.SetLimit(itemsAtOnce)
+	for i, item := range parcel.Items {
+		work.Go(func() (err error) {
+			if answer.Holdings[i], err = k.take(item, parcel.Verify, noRoom); err != nil {
+				answer.Holdings[i] = &backuppb.Holding{Failure: err.Error(), Full: errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)}
+			}
+			return nil
+		})
+	}
+	return answer, work.Wait()
+}
+
+// checkRoom lets a disk that cannot tell be tried.
+func (k *Keeper) checkRoom(bytes int) error {
+	usage, err := k.FS.GetDiskUsage(k.FS.PathDir(k.Dir))
+	if err == nil && int64(usage.AvailBytes)-int64(bytes) < k.ReserveBytes-k.ReserveBytes/reserveParts {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (k *Keeper) take(item *backuppb.Item, verify bool, noRoom error) (*backuppb.Holding, error) {
+	if err := k.open(); err != nil {
+		return nil, err
+	}
+	c := k.chain(item.Group)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.read || verify && (c.size.Load() <= maxVerifiedBytes || c.unread != nil) {
+		if err := c.verify(); err != nil {
+			return nil, err
+		}
+	}
+	// The map is read under the lock. So once a recovery has fenced this node and asked, the old era adds nothing.
+	m := k.Maps.Map()
+	if len(item.Record) > 0 {
+		if err := add(c, item, m.NamespaceByID(item.Group), noRoom); err != nil {
+			return nil, err
+		}
+	}
+	holding := c.holding(verify)
+	_, holding.Preferred = k.preferred(m, item.Group)
+	return holding, nil
+}
+
+func add(c *chain, item *backuppb.Item, ns *clusterpb.Namespace, noRoom error) error {
+	switch h, record, err := firstRecord(item.Record, item.Group); {
+	case err != nil:
+		return err
+	case era.Of(h.index) < ns.GetEra() || ns.GetTombstone() != nil:
+		return errors.New("the namespace has been recovered or deleted since that entry")
+	case noRoom != nil:
+		return noRoom
+	case h.kind == someEntries:
+		return c.addEntries(h, record)
+	default:
+		return c.addRows(h, record, item.Attempt)
+	}
+}
+
+func (k *Keeper) answerFetch(request []byte) (transport.Message, error) {
+	fetch := &backuppb.Fetch{}
+	if err := cmp.Or(fetch.UnmarshalVT(request), k.open()); err != nil {
+		return nil, err
+	}
+	c := k.chain(fetch.Group)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	records, err := c.fetch(fetch.File, fetch.Offset, fetchBytes)
+	return transport.Raw(records), err
+}

@@ -1,0 +1,124 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/backup"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+)
+
+// backups is what the stores have of a namespace.
+type backups struct {
+	// keeper has the newest, which reaches `end`. Both are nil if there is none.
+	keeper *clusterpb.Node
+	end    *clusterpb.BackupEnd
+	// unheard may have a newer one.
+	unheard findings
+}
+
+// findBackups asks those of some nodes that are stores.
+func (s *Salvage) findBackups(ctx context.Context, m *cluster.Map, group uint64, nodes []*clusterpb.Node) (found backups) {
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	heard := map[uint32]bool{}
+	for _, node := range nodes {
+		if !node.Store {
+			continue
+		}
+		calls.Go(func() {
+			holding, err := backup.Ask(ctx, s.Net, cluster.Peer(node), group)
+			mu.Lock()
+			defer mu.Unlock()
+			if heard[node.Id] = err == nil; holding.GetIndex() > found.end.GetIndex() {
+				found.keeper, found.end = node, &clusterpb.BackupEnd{Index: holding.Index, Term: holding.Term}
+			}
+		})
+	}
+	calls.Wait()
+	for _, node := range backup.Candidates(m, group) {
+		if !heard[node.Id] {
+			found.unheard = append(found.unheard, finding{node: node})
+		}
+	}
+	// An earlier attempt has settled how far the backup must reach. The map no longer says where the replicas were.
+	if heir := m.Replica(group, m.Heir(group)); heir.GetBackup() != nil && heir.Backup.Index <= found.end.GetIndex() {
+		found.unheard = nil
+	}
+	return found
+}
+
+// check refuses to go on from a backup alone if there is none, or a newer one may be out of reach.
+func (b backups) check(name string, force bool) error {
+	switch {
+	case b.keeper == nil:
+		var silent string
+		if len(b.unheard) > 0 {
+			silent = fmt.Sprintf(" (%v may have a backup)", b.unheard)
+		}
+		return errs.New(errs.Damaged, "no node that answers has a replica of %[1]s, or its backup; bring one back, with its disk%[2]s. "+
+			"If its node says that the disk is old, start it without the file `ledger`. If all are gone for good, "+
+			"remove their nodes with `varve node rm --force`, and then the namespace with `varve ns rm %[1]s --yes`", name, silent)
+	case len(b.unheard) > 0 && !force:
+		return errs.New(errs.Conflict, "%s has a backup of %s, but there is no answer from %v, which may have a newer one; "+
+			"start them, or give --force if they are gone for good too", b.keeper.Name, name, b.unheard)
+	}
+	return nil
+}
+
+// choice is where a namespace goes on, and from what.
+type choice struct {
+	heir finding
+	backups
+	// fromBackup says that no survivor has all that the backup has.
+	fromBackup bool
+}
+
+// choose takes the newest of what the fenced nodes have.
+func (s *Salvage) choose(ctx context.Context, m *cluster.Map, group uint64, fenced findings, force bool) (choice, error) {
+	c := choice{backups: s.findBackups(ctx, m, group, fenced.nodes())}
+	survivors := fenced.where(survives)
+	if len(survivors) == 0 {
+		if err := c.check(m.NamespaceByID(group).Name, force); err != nil {
+			return c, err
+		}
+	} else {
+		if c.heir = survivors.newest(); c.keeper == nil {
+			return c, nil
+		}
+		asked := s.survey(ctx, []*clusterpb.Node{c.heir.node}, &fleetpb.Survey{Group: group, Backup: c.end}, nil)[0]
+		if asked.err != nil || asked.HoldsBackup {
+			return c, asked.err
+		}
+	}
+	hosts := fenced.where(func(f finding) bool { return f.node.Meta })
+	if len(hosts) == 0 {
+		return c, errors.New("no node with the meta role answers")
+	}
+	c.heir, c.fromBackup, c.end.Keeper = bestHost(hosts), true, uint64(cluster.Replica(c.keeper, 0))
+	return c, nil
+}
+
+// bestHost draws a sound node with no survivor, which would have to make way. So many namespaces spread, and a second attempt goes elsewhere.
+func bestHost(hosts findings) finding {
+	flaws := func(f finding) (count int) {
+		for _, flaw := range []bool{f.NoHost, f.node.MetaFull, f.node.Down, survives(f), f.node.Draining} {
+			if count *= 2; flaw {
+				count++
+			}
+		}
+		return count
+	}
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return slices.MinFunc(hosts, func(a, b finding) int { return cmp.Compare(flaws(a), flaws(b)) })
+}

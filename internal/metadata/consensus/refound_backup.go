@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// A group's backup is its rows at some entry, and the commands that follow. This file reads both out, and makes an heir of them.
+
+// maxUnheardBytes of commands are applied by one machine. It is never told that they are Applied, and so may pile up what it has to tell.
+const maxUnheardBytes = 32 << 20
+
+// Position names an entry.
+type Position struct{ Index, Term uint64 }
+
+// Command is an entry that is for the Machine.
+type Command struct {
+	Index uint64
+	Data  []byte
+}
+
+// Export is a machine's rows at one entry. Each visits them in order, once, and what it gives is good only for the call.
+type Export struct {
+	Position
+	Each  func(visit func(key, value []byte) error) error
+	Close func()
+}
+
+// Backup gives back an Export, and then the commands after it, and the last entry that they cover.
+type Backup interface {
+	Rows(ctx context.Context, put func(key, value []byte) error) error
+	Commands(ctx context.Context, apply func([]Command) error) (last uint64, err error)
+}
+
+// Export is refused while the rows are in dispute.
+func (h *Host) Export(group uint64) (Export, error) {
+	r, err := h.running(group)
+	if err == nil {
+		err = r.mayBeSource()
+	}
+	if err != nil {
+		return Export{}, err
+	}
+	rows, err := h.View(group)
+	if err != nil {
+		return Export{}, err
+	}
+	applied := &consensuspb.Applied{}
+	if !rows.Get([]byte(appliedKey), applied) {
+		rows.Fail(errors.New("the rows name no entry"))
+	}
+	each := func(visit func(key, value []byte) error) error {
+		cursor := rows.Scan([]byte{1}, []byte{0xff})
+		defer cursor.Close()
+		for ; cursor.Valid(); cursor.Next() {
+			if err := visit(cursor.Key(), cursor.Raw()); err != nil {
+				return err
+			}
+		}
+		return rows.Err()
+	}
+	return Export{Position{applied.Index, applied.Term}, each, rows.Close}, nil
+}
+
+// ReadApplied visits the commands after one entry and up to another, or the first maxBytes or so of them, and returns the last entry
+// that it has passed. It fails if the log no longer has them, or they are not applied.
+func (h *Host) ReadApplied(group, after, upTo uint64, maxBytes int, visit func(Command)) (last Position, err error) {
+	r, err := h.running(group)
+	if err != nil || upTo > r.applied.Load() {
+		return last, errors.Join(err, fmt.Errorf("entry %d is not applied", upTo))
+	}
+	for last.Index = after; last.Index < upTo && maxBytes > 0; {
+		// The log is locked meanwhile, so each read is short.
+		entries, err := r.entries.Entries(last.Index+1, upTo+1, maxApplyBytes)
+		if err != nil {
+			return last, err
+		}
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+				visit(Command{e.GetIndex(), e.GetData()})
+			}
+			last, maxBytes = Position{e.GetIndex(), e.GetTerm()}, maxBytes-len(e.GetData())
+		}
+	}
+	return last, r.stopped() // Only then can the log have become another replica's.
+}
+
+// Holds reports whether the node's replica has an entry that is known to be committed, and so all before it, or has gone further.
+func (h *Host) Holds(group uint64, committed Position) bool {
+	r := h.replica(group)
+	if r == nil || h.log.State(group) == nil {
+		return false
+	}
+	term, err := h.log.Reader(group).Term(committed.Index)
+	return r.applied.Load() >= committed.Index || err == nil && term == committed.Term
+}
+
+// restore makes the heir's rows from a backup. Until they are whole, a start takes them for those of a replica that was dropped.
+func (h *Host) restore(ctx context.Context, group uint64, next Refounding) error {
+	rows := h.db.Import(group)
+	defer rows.Close()
+	if err := rows.Put([]byte(appliedKey), &consensuspb.Applied{Replica: uint64(next.Heir - 1), Index: seedIndex}); err != nil {
+		return err
+	}
+	if err := next.Backup.Rows(ctx, rows.PutRaw); err != nil {
+		return err
+	}
+	if err := h.reset(group, next.Heir-1, func(s *raftlog.State) { s.Dropped, s.Heir = true, uint64(next.Heir) }); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	delete(h.replicas, group)
+	h.mu.Unlock()
+	err := rows.Commit(ctx)
+	if err == nil {
+		err = h.applyBackup(ctx, group, next)
+	}
+	if err != nil {
+		return errors.Join(err, h.db.Erase(group))
+	}
+	machine, err := h.openMachine(group)
+	if err != nil {
+		return err
+	}
+	return h.beginEra(group, machine, next, Loss{})
+}
+
+func (h *Host) applyBackup(ctx context.Context, group uint64, next Refounding) error {
+	var machine Machine
+	unheardBytes := maxUnheardBytes
+	last, err := next.Backup.Commands(ctx, func(commands []Command) (err error) {
+		if unheardBytes >= maxUnheardBytes {
+			unheardBytes = 0
+			machine, err = h.openMachine(group)
+		}
+		for len(commands) > 0 && err == nil {
+			err = h.inBatch(group, func(batch *tables.Batch) {
+				for ; len(commands) > 0 && batch.Err() == nil && batch.Bytes() < maxWrittenBytes; commands = commands[1:] {
+					machine.Apply(batch, commands[0].Index, commands[0].Data)
+					unheardBytes += len(commands[0].Data)
+				}
+				machine.Finish(batch)
+			})
+		}
+		return err
+	})
+	if err == nil && last < next.Committed.Index {
+		return fmt.Errorf("the backup ends at entry %d, and had reached %d", last, next.Committed.Index)
+	}
+	return err
+}

@@ -1,0 +1,9 @@
+package namespace
+
+// These are the numbers of Command.Settle, CreateSnapshot and DeleteSnapshot.
+const settleField, createSnapshotField, deleteSnapshotField = 3, 4, 5
+
+// MayTellOfSnapshot reports whether an encoded command's result may say that a snapshot has been made or removed.
+func MayTellOfSnapshot(encoded []byte) bool {
+	return hasField(encoded, createSnapshotField) || hasField(encoded, deleteSnapshotField) || hasField(encoded, settleField)
+}
