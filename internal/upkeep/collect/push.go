@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -36,6 +35,7 @@ func gatherTime(leaseLife time.Duration) time.Duration {
 type pusher struct {
 	Config
 	outbox *outbox
+	proofs []*proof // oldest first
 	due    backlog
 
 	// early has, by lease, the shards that wait for it to end.
@@ -66,6 +66,7 @@ func (p *pusher) run(ctx context.Context) {
 		}
 		p.due.clear()
 		p.forgetEarly()
+		p.releaseProofs()
 		p.outbox.send(ctx)
 	}
 }
@@ -106,17 +107,20 @@ func (p *pusher) push(group uint64, parts []namespace.Garbage) {
 		return
 	}
 	defer rows.Close()
+	applied, _ := consensus.AppliedIn(rows)
+	shown := &proof{group: group, index: applied, since: time.Now()}
+	p.proofs = append(p.proofs, shown)
 	erased := map[uint64][]namespace.Shard{}
-	for _, shard := range p.order(rows, garbage.Dropped) {
+	for _, shard := range p.order(rows, shown, garbage.Dropped) {
 		if slices.Contains(garbage.Ended, shard.Name.Lease) {
 			erased[shard.Name.Lease] = append(erased[shard.Name.Lease], shard)
 		}
 	}
 	for _, id := range garbage.Ended {
 		lease := block.ShardName{Namespace: group, Lease: id}
-		early := p.order(rows, p.takeEarly(lease))
+		early := p.order(rows, shown, p.takeEarly(lease))
 		if speakers[id%uint64(len(speakers))] == self {
-			p.tally(rows, lease, append(early, erased[id]...))
+			p.tally(rows, shown, lease, append(early, erased[id]...))
 		}
 	}
 }
@@ -141,7 +145,7 @@ func (p *pusher) gather(group uint64, parts []namespace.Garbage) *namespace.Garb
 }
 
 // order has those shards erased that the rows prove to be garbage, and returns them in the same memory.
-func (p *pusher) order(rows *tables.Reader, shards []namespace.Shard) (erased []namespace.Shard) {
+func (p *pusher) order(rows *tables.Reader, shown *proof, shards []namespace.Shard) (erased []namespace.Shard) {
 	erased, judge := shards[:0], &p.judge
 	for some := range slices.Chunk(shards, namesPerQuestion) {
 		p.slice.GiveWay()
@@ -160,13 +164,12 @@ func (p *pusher) order(rows *tables.Reader, shards []namespace.Shard) (erased []
 			}
 		}
 	}
-	applied, _ := consensus.AppliedIn(rows)
-	p.outbox.addShards(erased, era.Of(applied))
+	shown.garbage = append(shown.garbage, erased...)
 	return erased
 }
 
 // tally tells each store how many shards of an ended lease are accounted for.
-func (p *pusher) tally(rows *tables.Reader, lease block.ShardName, erased []namespace.Shard) {
+func (p *pusher) tally(rows *tables.Reader, shown *proof, lease block.ShardName, erased []namespace.Shard) {
 	counts := map[transport.Peer]uint32{}
 	for _, shard := range erased {
 		counts[holderOf(shard)]++
@@ -179,7 +182,7 @@ func (p *pusher) tally(rows *tables.Reader, lease block.ShardName, erased []name
 		counts[holderOf(shard)]++
 	}
 	for store, count := range counts {
-		p.outbox.addTally(store, &upkeeppb.Tally{Namespace: lease.Namespace, Lease: lease.Lease, Shards: count})
+		shown.tallies = append(shown.tallies, storeTally{store, &upkeeppb.Tally{Namespace: lease.Namespace, Lease: lease.Lease, Shards: count}})
 	}
 }
 

@@ -68,7 +68,7 @@ func (j *judges) firstWord(ctx context.Context, names []block.ShardName) []pb.Ve
 	if ns.GetTombstone() != nil || ns == nil && j.archived(ctx, names[0].Namespace) {
 		return slices.Repeat([]pb.Verdict{verdictErase}, len(names))
 	}
-	for _, verdicts := range j.canvass(ctx, ns, 1, &names) {
+	for _, verdicts := range j.canvass(ctx, ns, 1, &names, false) {
 		return verdicts
 	}
 	return nil
@@ -105,7 +105,7 @@ func (j *judges) secondWord(ctx context.Context, names []block.ShardName) (r rul
 	}
 	needed, words := min(2, len(ns.GetReplicas())), map[block.ShardName]int{}
 	r.undecided = names
-	for replica, verdicts := range j.canvass(ctx, ns, needed, &r.undecided) {
+	for replica, verdicts := range j.canvass(ctx, ns, needed, &r.undecided, true) {
 		asked := r.undecided
 		r.undecided = nil
 		for i, name := range asked {
@@ -140,12 +140,15 @@ func (j *judges) archived(ctx context.Context, id uint64) bool {
 
 // canvass yields the verdicts of each replica that gives any, once, on the names as they then are. The store's other work waits
 // meanwhile. So replicas that are slow get the longer wait that they have turned out to need only if too few others have answered.
-func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed int, names *[]block.ShardName) iter.Seq2[consensus.ReplicaID, []pb.Verdict] {
+// Verdicts are final if shards are to be erased on them.
+func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed int, names *[]block.ShardName, final bool,
+) iter.Seq2[consensus.ReplicaID, []pb.Verdict] {
 	return func(yield func(consensus.ReplicaID, []pb.Verdict) bool) {
 		var slow []consensus.ReplicaID
+		question := func() *pb.Judge { return &pb.Judge{Names: encodeNames(*names), Final: final} }
 		heard := map[uint64]bool{}
 		for _, replica := range j.inOrder(ns) {
-			if verdicts, late := j.ask(ctx, ns, replica, *names, verdictPatience, heard); late {
+			if verdicts, late := j.ask(ctx, ns, replica, question(), verdictPatience, heard); late {
 				slow = append(slow, replica)
 			} else if verdicts != nil {
 				if needed--; !yield(replica, verdicts) {
@@ -158,7 +161,7 @@ func (j *judges) canvass(ctx context.Context, ns *clusterpb.Namespace, needed in
 			if needed <= 0 || wait == verdictPatience || j.Net.Suspect(replica.Peer().Node) {
 				continue
 			}
-			if verdicts, _ := j.ask(ctx, ns, replica, *names, wait, heard); verdicts != nil {
+			if verdicts, _ := j.ask(ctx, ns, replica, question(), wait, heard); verdicts != nil {
 				j.pardon(slow)
 				if needed--; !yield(replica, verdicts) {
 					return
@@ -180,13 +183,13 @@ func (j *judges) pardon(replicas []consensus.ReplicaID) {
 
 // ask returns nil for no answer, and says whether that was for want of time. heard has the origins of the rows that have answered,
 // and whether those are in dispute. Such rows and their copy have one word between them.
-func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, names []block.ShardName, wait time.Duration,
+func (j *judges) ask(ctx context.Context, ns *clusterpb.Namespace, replica consensus.ReplicaID, judge *pb.Judge, wait time.Duration,
 	heard map[uint64]bool,
 ) (_ []pb.Verdict, late bool) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), &pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: encodeNames(names)}}})
-	if err == nil && len(answer.Verdicts) == len(names) {
+	answer, err := j.Meta.QueryReplica(ctx, ns, uint64(replica), &pb.Query{Op: &pb.Query_Judge{Judge: judge}})
+	if err == nil && len(answer.Verdicts)*block.ShardNameBytes == len(judge.Names) {
 		if disputed, again := heard[answer.Origin]; again && (disputed || answer.Disputed) {
 			return nil, false
 		}
