@@ -59,8 +59,9 @@ func New(conn net.Conn) *Conn {
 	if err != nil {
 		return nil
 	}
+	_ = raw.Control(limitUnsent) // Only speed depends on these.
 	if withinMachine(conn) {
-		_ = raw.Control(stopPacing) // Only speed depends on it.
+		_ = raw.Control(stopPacing)
 	}
 	c := &Conn{file: system, raw: raw, local: conn.LocalAddr(), remote: conn.RemoteAddr()}
 	c.turn.L = &c.mu

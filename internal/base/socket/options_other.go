@@ -1,0 +1,6 @@
+//go:build !linux
+
+package socket
+
+func stopPacing(uintptr)  {}
+func limitUnsent(uintptr) {}
