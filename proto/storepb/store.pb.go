@@ -39,8 +39,8 @@ type Put struct {
 	More []*Put `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
 	// The shards are written so that larger ones can be erased, and may use a part of the disk's reserve.
 	MakesRoom bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
-	// The shards are not about to be re-coded, so they should not share a segment with those that are.
-	Lasting       bool `protobuf:"varint,7,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	// A store.Life: how long the shards are likely to stay. Only those of one life share a segment.
+	Life          uint32 `protobuf:"varint,7,opt,name=life,proto3" json:"life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,11 +124,11 @@ func (x *Put) GetMakesRoom() bool {
 	return false
 }
 
-func (x *Put) GetLasting() bool {
+func (x *Put) GetLife() uint32 {
 	if x != nil {
-		return x.Lasting
+		return x.Life
 	}
-	return false
+	return 0
 }
 
 // Receipt says that the shard is synced.
@@ -788,7 +788,7 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\vvarve.store\"\xcc\x01\n" +
+	"\x13storepb/store.proto\x12\vvarve.store\"\xc6\x01\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -797,8 +797,8 @@ const file_storepb_store_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
 	"\x04more\x18\x06 \x03(\v2\x10.varve.store.PutR\x04more\x12\x1d\n" +
 	"\n" +
-	"makes_room\x18U \x01(\bR\tmakesRoom\x12\x18\n" +
-	"\alasting\x18\a \x01(\bR\alasting\"!\n" +
+	"makes_room\x18U \x01(\bR\tmakesRoom\x12\x12\n" +
+	"\x04life\x18\a \x01(\rR\x04life\"!\n" +
 	"\aReceipt\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\"u\n" +
 	"\x03Get\x12\x16\n" +

@@ -27,7 +27,7 @@ func (m *Put) CloneVT() *Put {
 	r.Format = m.Format
 	r.Size = m.Size
 	r.MakesRoom = m.MakesRoom
-	r.Lasting = m.Lasting
+	r.Life = m.Life
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -359,13 +359,8 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.Lasting {
-		i--
-		if m.Lasting {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Life != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Life))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -1029,8 +1024,8 @@ func (m *Put) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Lasting {
-		n += 2
+	if m.Life != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Life))
 	}
 	if m.MakesRoom {
 		n += 3
@@ -1464,9 +1459,9 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lasting", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
 			}
-			var v int
+			m.Life = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1476,12 +1471,11 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Life |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Lasting = bool(v != 0)
 		case 85:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MakesRoom", wireType)
@@ -3061,9 +3055,9 @@ func (m *Put) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lasting", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
 			}
-			var v int
+			m.Life = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3073,12 +3067,11 @@ func (m *Put) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Life |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Lasting = bool(v != 0)
 		case 85:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MakesRoom", wireType)

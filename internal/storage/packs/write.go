@@ -70,7 +70,7 @@ type write struct {
 	tolerance tolerance
 	placement *cluster.Placement
 
-	sums     [][]byte  // of a large pack's first sends, which are numbered as its shards
+	sums     [][]byte  // of a large pack's first sends, which leave in order
 	sends    [][]*send // by shard, oldest first
 	winners  []*send   // by shard; nil while it has no receipt
 	outcomes chan outcome
@@ -87,6 +87,8 @@ type Unwritten struct {
 	Data      []byte
 	// MakesRoom says that the pack takes the place of ones that are no smaller, so that full stores take it too.
 	MakesRoom bool
+	// Enduring says that upkeep expects the pack to outlive most of those that it writes.
+	Enduring bool
 	// Stripe, unless nil, is what re-coding would make of these copies. The pack may be written so at once, which changes its
 	// Scheme. Data needs the capacity for that.
 	Stripe *block.Scheme
@@ -127,7 +129,8 @@ func (p *Packs) writeTogether(ctx context.Context, all []*Unwritten) {
 		shardBytes := block.ShardBytes(u.Pack.Scheme, len(u.Data))
 		cells := m.CellsOf(u.Namespace)
 		i := slices.IndexFunc(writes, func(w *write) bool {
-			return slices.Equal(w.cells, cells) && w.packs[0].MakesRoom == u.MakesRoom && w.tentative() == (u.copies != nil) && w.hasRoom(u.Pack.Scheme, shardBytes)
+			return slices.Equal(w.cells, cells) && w.packs[0].MakesRoom == u.MakesRoom && w.packs[0].Enduring == u.Enduring &&
+				w.tentative() == (u.copies != nil) && w.hasRoom(u.Pack.Scheme, shardBytes)
 		})
 		if i < 0 {
 			i, writes = len(writes), append(writes, &write{Packs: p, cells: cells})
@@ -189,7 +192,7 @@ func (w *write) encode() error {
 		w.sums = make([][]byte, w.width)
 		return w.coder.EncodeInSteps(w.scheme(), u.Data, store.SumsStepBytes, func(parts [][]byte) {
 			for i, part := range parts {
-				w.sums[i] = store.ExtendSums(w.sums[i], block.NameShard(u.Namespace, u.Pack.Id, uint32(i)), part)
+				w.sums[i] = store.ExtendSums(w.sums[i], block.NameShard(u.Namespace, u.Pack.Id, uint32(w.sent+i)), part)
 			}
 		})
 	}
@@ -313,22 +316,31 @@ func (w *write) start(ctx context.Context, i int) {
 	for n, u := range w.packs {
 		shards[n] = store.Put{Name: u.shardName(s), Data: block.ShardOf(u.Pack.Scheme, u.Data, i)}
 	}
-	stores := w.stores
+	stores := w.stores.For(w.life())
 	if w.packs[0].MakesRoom {
 		stores = stores.MakingRoom()
 	}
-	if w.unhurried || w.tentative() || w.busy && w.scheme().Data > 1 {
-		stores = stores.Lasting()
-	}
 	if len(shards) == 1 {
 		var sums []byte
-		if int(s.receipt.Send) < len(w.sums) {
+		if w.sums != nil && len(w.sends[i]) == 1 {
 			sums = w.sums[i]
 		}
 		stores.StartSummed(ctx, holder(s.receipt), shards[0], sums, timeout, done)
 	} else {
 		stores.StartAll(holder(s.receipt), shards, timeout, done)
 	}
+}
+
+func (w *write) life() store.Life {
+	switch {
+	case w.packs[0].MakesRoom || w.packs[0].Enduring:
+		return store.Enduring
+	case w.unhurried:
+		return store.Recoded
+	case w.tentative() || w.busy && w.scheme().Data > 1:
+		return store.Lasting
+	}
+	return store.Young
 }
 
 func (u *Unwritten) shardName(s *send) block.ShardName {

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +16,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxBatchBytes keeps the first record of a batch from waiting long for the last.
 	maxBatchBytes = 2 << 20
+	// On a busy store upkeep's shards gather for this many times as long as their last sync took, which leaves the disk to commits.
+	upkeepRestFactor, maxUpkeepRest = 4, 25 * time.Millisecond
 	// No disk takes pressedBytes in roomyFor.
 	roomyFor = 50 * time.Millisecond
 )
@@ -24,22 +25,13 @@ const (
 // pending is a record on its way into the log. done gets nil once it is synced and in the index.
 type pending struct {
 	header
-	sums, data         []byte
-	from               position // of the original, if this is a copy
-	makesRoom, lasting bool
-	refusal            error // for its name
-	stored             bool  // by the time of done
-	done               func(error)
-}
-
-func (p *pending) tail() int {
-	switch {
-	case p.from != position{}:
-		return movedTail
-	case p.lasting || p.kind == kindFile:
-		return lastingTail
-	}
-	return youngTail
+	sums, data []byte
+	from       position // of the original, if this is a copy
+	life       Life
+	makesRoom  bool
+	refusal    error // for its name
+	stored     bool  // by the time of done
+	done       func(error)
 }
 
 // appender takes records to the ends of the log.
@@ -62,6 +54,7 @@ type writer struct {
 	// roomyAt is when the disk was last found far from full.
 	roomyAt time.Time
 	batch   []*pending
+	mayRest bool // after the last batch
 	entries []entry
 }
 
@@ -84,7 +77,7 @@ func (a *appender) add(records ...*pending) {
 	}
 	if a.queuedBytes.Add(int64(bytes)) <= maxQueuedBytes {
 		select {
-		case a.queues[records[0].tail()] <- records:
+		case a.queues[records[0].life] <- records:
 			return
 		default:
 		}
@@ -111,8 +104,11 @@ func (a *appender) stop() {
 func (w *writer) run(t *tail) {
 	for first := range w.queue {
 		w.batch = append(w.batch[:0], first...)
+		began := time.Now()
 		t.inTurn(w.writeBatch)
-		clear(w.batch)
+		if clear(w.batch); w.mayRest && w.disk.busy.Load() {
+			time.Sleep(min(upkeepRestFactor*time.Since(began), maxUpkeepRest))
+		}
 	}
 }
 
@@ -125,15 +121,15 @@ func (w *writer) writeBatch(t *tail) {
 			w.batch = append(w.batch, <-w.queue...)
 		}
 	}
-	if t.which != movedTail {
-		w.writeAll(t, w.sift(bytes))
-		return
+	var newest segmentID
+	for _, p := range w.batch {
+		newest = max(newest, p.from.segment)
 	}
-	// A copy may use the disk's reserve, since it is how room is made. A start must meet it after its original.
-	if slices.ContainsFunc(w.batch, func(p *pending) bool { return p.from.segment > t.end.segment }) {
-		t.closeSegment()
+	if newest > t.end.segment {
+		t.closeSegment() // A start must meet a record before its copy.
 	}
-	w.writeAll(t, w.batch)
+	w.mayRest = t.life >= Recoded && newest == 0 && bytes < maxBatchBytes
+	w.writeAll(t, w.sift(bytes))
 }
 
 func (w *writer) writeAll(t *tail, records []*pending) {
@@ -163,7 +159,8 @@ func (w *writer) admit(bytes int) error {
 	return w.disk.writable()
 }
 
-// sift finishes the new records that are not to be written, and returns the others.
+// sift finishes the records that are not to be written, and returns the others. A copy may use the disk's
+// reserve, since it is how room is made.
 func (w *writer) sift(batchBytes int) []*pending {
 	err := w.index.edit(func(e *edit) error {
 		for _, p := range w.batch {
@@ -180,7 +177,7 @@ func (w *writer) sift(batchBytes int) []*pending {
 		if p.makesRoom && noRoom != nil {
 			refusal = w.disk.admitShards(batchBytes, true)
 		}
-		if refusal = cmp.Or(p.refusal, refusal, err); refusal != nil {
+		if refusal = cmp.Or(p.refusal, refusal, err); refusal != nil && p.from == (position{}) {
 			w.finish(p, refusal)
 		} else {
 			wanted = append(wanted, p)
@@ -200,7 +197,7 @@ func (w *writer) write(t *tail, batch []*pending) (int, error) {
 		}
 	}
 	records := w.encode(t, batch)
-	if t.which != movedTail {
+	if t.life != Enduring {
 		w.disk.churnBytes.Add(int64(len(records)))
 	}
 	err := t.write(records)

@@ -124,7 +124,8 @@ func TestABadSectorThatACopyMeetsHasTheIndexRebuiltAndLeavesTheStoreAlive(t *tes
 	must(t, errors.Join(err, r.store.index.flushAndForget()))
 	done, body := make(chan error, 1), content(0, small)
 	r.store.appender.add(&pending{
-		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, done: func(err error) { done <- err },
+		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, life: Enduring,
+		done: func(err error) { done <- err },
 	})
 	if <-done == nil || r.store.Dead() || !r.store.disk.failedByIndex() {
 		t.Fatalf("the store is dead: %v; its error is %v", r.store.Dead(), r.store.Err())

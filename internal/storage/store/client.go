@@ -27,20 +27,19 @@ var edges = sync.Pool{New: func() any { return new([pieceBytes]byte) }}
 // Client puts shards into stores and gets them back. It computes the checksums and it checks them, so
 // nothing in between has to be trusted. It is safe for concurrent use.
 type Client struct {
-	net                *transport.Net
-	makesRoom, lasting bool
+	net       *transport.Net
+	makesRoom bool
+	life      Life
 }
 
 // NewClient returns a client that reaches stores through net.
 func NewClient(net *transport.Net) *Client { return &Client{net: net} }
 
 // MakingRoom returns a client for shards that let larger ones be erased. A store that is full takes those into its reserve.
-func (c *Client) MakingRoom() *Client {
-	return &Client{net: c.net, makesRoom: true, lasting: c.lasting}
-}
+func (c *Client) MakingRoom() *Client { return &Client{c.net, true, c.life} }
 
-// Lasting returns a client for shards that are not about to be re-coded. A store keeps those apart, and syncs them a little slower.
-func (c *Client) Lasting() *Client { return &Client{net: c.net, makesRoom: c.makesRoom, lasting: true} }
+// For returns a client for shards of a life other than Young.
+func (c *Client) For(life Life) *Client { return &Client{c.net, c.makesRoom, life} }
 
 // Start sends a shard and never blocks. done is called exactly once and must not block. It gets nil only after
 // that incarnation has synced the shard: that is the receipt. A name that was sent before gets errs.Conflict,
@@ -94,7 +93,7 @@ func (c *Client) StartAll(to transport.Peer, shards []Put, timeout time.Duration
 		fronts = seedOf(s.Name).appendSums(fronts, 0, s.Data)
 		puts[i], put.Size, put.Sums, put.Data = put, uint32(len(s.Data)), fronts[start+block.ShardNameBytes:], s.Data
 	}
-	puts[0].Format, puts[0].More, puts[0].MakesRoom, puts[0].Lasting = wireFormat, puts[1:], c.makesRoom, c.lasting
+	puts[0].Format, puts[0].More, puts[0].MakesRoom, puts[0].Life = wireFormat, puts[1:], c.makesRoom, uint32(c.life)
 	c.net.Go(to, transport.Calls, kindPut, puts[0], timeout, func(response []byte, err error) {
 		if err == nil {
 			err = parseAnswer(response, &storepb.Receipt{})

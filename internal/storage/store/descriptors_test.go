@@ -32,14 +32,15 @@ func TestACopyWhoseRowCannotBeLookedUpForLackOfAFileDescriptorWaitsForOne(t *tes
 	disk := &disktest.FewFiles{FS: newFaultFS()}
 	r := newRig(t, disk)
 	must(t, r.put(0, small))
-	r.store.appender.tails.ends[movedTail].inTurn(func(end *tail) { must(t, end.advance()) }) // The copy then needs no new segment.
+	r.store.appender.tails.ends[Enduring].inTurn(func(end *tail) { must(t, end.advance()) }) // The copy then needs no new segment.
 	p, _, err := r.store.lookUp(nameOf(0))
 	must(t, errors.Join(err, r.store.index.flushAndForget())) // Its row is now in a table that has not been opened.
 	disk.Out.Store(true)
 	done := make(chan error, 1)
 	body := content(0, small)
 	r.store.appender.add(&pending{
-		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, done: func(err error) { done <- err },
+		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, life: Enduring,
+		done: func(err error) { done <- err },
 	})
 	eventually(t, "the lookup is refused a file", func() bool { return disk.Refused.Load() > 2 || len(done) > 0 })
 	disk.Out.Store(false)

@@ -22,10 +22,10 @@ import (
 
 const (
 	// A key begins with one of these.
-	checkpointKeys = "cde" // one for each tail; format 4.10 had only the first
-	liveKeys       = "l"   // then a segment; its row is the bytes of the records that shards' rows point to
-	runKeys        = "r"   // then a run's first name, so that the shards of a lease lie together
-	trashKeys      = "t"   // then a stamp; its row is a lot
+	checkpointKeys = "cdef" // one for each tail; format 4.10 had only the first
+	liveKeys       = "l"    // then a segment; its row is the bytes of the records that shards' rows point to
+	runKeys        = "r"    // then a run's first name, so that the shards of a lease lie together
+	trashKeys      = "t"    // then a stamp; its row is a lot
 
 	// An index of another format is rebuilt.
 	rowFormat       = 3

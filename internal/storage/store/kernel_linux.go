@@ -36,3 +36,9 @@ func sameFile(a, b os.FileInfo) bool {
 	y, _ := b.Sys().(*syscall.Stat_t)
 	return x != nil && y != nil && x.Dev == y.Dev && x.Ino == y.Ino
 }
+
+// linkedElsewhere is true of a file that has another name, as in an operator's copy of the folder by hard links.
+func linkedElsewhere(info os.FileInfo) bool {
+	system, _ := info.Sys().(*syscall.Stat_t)
+	return system != nil && system.Nlink > 1
+}

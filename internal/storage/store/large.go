@@ -39,7 +39,7 @@ func (s *Store) putLarge(ctx context.Context, name block.ShardName, size int, ma
 	if err != nil {
 		return err
 	}
-	if u.file, err = s.disk.createTemp(); err != nil {
+	if u.file, err = s.disk.fileFor(size); err != nil {
 		return err
 	}
 	defer s.disk.discard(u.file)
@@ -164,7 +164,7 @@ func (u *upload) place() error {
 	}
 	defer s.leave()
 	logged := make(chan error, 1)
-	s.appender.add(&pending{header: header{kindFile, u.size, u.name}, makesRoom: u.makesRoom, done: func(err error) { logged <- err }})
+	s.appender.add(&pending{header: header{kindFile, u.size, u.name}, life: Lasting, makesRoom: u.makesRoom, done: func(err error) { logged <- err }})
 	if err := <-logged; err != nil {
 		return err
 	}

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tidewater-imaging/varve/internal/base/block"
 )
 
 const (
@@ -67,9 +65,9 @@ func (p *pacing) restAfter(bytes int, took time.Duration) time.Duration {
 }
 
 // remove unlinks a large shard. A file system may have the disk discard its blocks there and then, so beside small shards it rests too.
-func (p *pacing) remove(d *disk, name block.ShardName) error {
+func (p *pacing) remove(d *disk, path string) error {
 	began := time.Now()
-	err := d.fs.Remove(d.largePath(name))
+	err := d.fs.Remove(path)
 	if p.shared() && !d.pressed() {
 		time.Sleep(min(sharedRestFactor*time.Since(began), maxRest))
 	}

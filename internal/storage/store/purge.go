@@ -27,7 +27,7 @@ func (s *Store) PurgeConfirmed(atLeast time.Duration, limit int) (bytes int64, m
 }
 
 // Purge erases those of the shards that are in the trash, and returns their size. The space of a large one
-// returns at once, and that of a small one when its segment is removed. It needs no room on the disk.
+// returns at once unless another is about to take it, and that of a small one when its segment is removed. It needs no room on the disk.
 func (s *Store) Purge(names []block.ShardName) (bytes int64, err error) {
 	err = s.changeTrash(func() (err error) {
 		lots := map[stamp]bool{}
@@ -87,6 +87,7 @@ func (s *Store) erase(names []block.ShardName, doomed func(block.ShardName, plac
 
 // unlink returns the doomed large shards of which nothing is left but a row and a record.
 func (s *Store) unlink(names []block.ShardName, doomed func(block.ShardName, place) bool, kept *bool) (gone []block.ShardName, failure error) {
+	var spent []spentFile
 	for _, name := range names {
 		// A put that has its row may yet link its file. One that begins later finds the row, and is refused.
 		if s.claimed(name) {
@@ -100,7 +101,8 @@ func (s *Store) unlink(names []block.ShardName, doomed func(block.ShardName, pla
 		if !found || !doomed(name, p) {
 			continue
 		}
-		if err := s.pacing.remove(s.disk, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		file, err := s.retire(name, p.size, len(spent))
+		if spent = append(spent, file...); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			failure = err
 			continue
 		}
@@ -111,5 +113,6 @@ func (s *Store) unlink(names []block.ShardName, doomed func(block.ShardName, pla
 			return nil, err
 		}
 	}
+	s.disk.keepSpent(spent)
 	return gone, failure
 }

@@ -82,12 +82,14 @@ type openSegments struct {
 func (o *openSegments) open(name block.ShardName, p place) (sh shard, err error) {
 	switch {
 	case p.kind == kindFile:
-		p.at, err = position{}, o.openPath(o.disk.largePath(name))
+		o.close()
+		p.at = position{}
+		o.last, err = o.disk.openOwn(name, p.size)
 	case o.last.file == nil || o.id != p.at.segment:
 		err = o.openSegment(p.at.segment)
 	}
 	o.id = p.at.segment
-	return shard{o.last.file, name, int64(p.at.offset), p.size, o.disk, nil}, err
+	return shard{file: o.last.file, name: name, offset: int64(p.at.offset), size: p.size, disk: o.disk}, o.disk.suspect(err)
 }
 
 func (o *openSegments) openSegment(id segmentID) error {
@@ -97,16 +99,12 @@ func (o *openSegments) openSegment(id segmentID) error {
 			return nil
 		}
 	}
-	return o.openPath(o.disk.segmentPath(id))
-}
-
-func (o *openSegments) openPath(path string) error {
 	o.close()
-	file, err := o.disk.fs.Open(path)
+	file, err := o.disk.fs.Open(o.disk.segmentPath(id))
 	if err == nil {
 		o.last.file = file
 	}
-	return o.disk.suspect(err)
+	return err
 }
 
 func (o *openSegments) close() {

@@ -27,6 +27,7 @@ type shard struct {
 	disk   *disk
 	// segment is nil if the file is the shard's own to close.
 	segment *openSegment
+	own     bool // it is from openOwn
 }
 
 // openShard follows a record that moves. A segment is removed only after its rows have changed, so one that
@@ -58,8 +59,8 @@ func (s *Store) openShard(name block.ShardName) (*shard, error) {
 // openAt opens the record that a row points to.
 func (d *disk) openAt(name block.ShardName, p place) (shard, error) {
 	if p.kind == kindFile {
-		file, err := d.fs.Open(d.largePath(name))
-		return shard{file: file, name: name, size: p.size, disk: d}, d.suspect(err)
+		sh, err := d.openOwn(name, p.size)
+		return sh, d.suspect(err)
 	}
 	segment, err := d.openSegment(p.at.segment)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -67,7 +68,7 @@ func (d *disk) openAt(name block.ShardName, p place) (shard, error) {
 	} else if err != nil {
 		return shard{}, d.suspect(err)
 	}
-	return shard{segment.file, name, int64(p.at.offset), p.size, d, segment}, nil
+	return shard{segment.file, name, int64(p.at.offset), p.size, d, segment, false}, nil
 }
 
 func errNoShard(name block.ShardName) error {
@@ -78,20 +79,19 @@ func errNoShard(name block.ShardName) error {
 const unknownSize = -1
 
 func (d *disk) openLarge(name block.ShardName, size int) (*shard, error) {
-	file, err := d.fs.Open(d.largePath(name))
+	sh, err := d.openOwn(name, size)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errNoShard(name)
 	} else if err != nil {
 		return nil, d.suspect(err)
 	}
-	sh := &shard{file: file, name: name, size: size, disk: d}
 	if size == unknownSize {
 		if err := sh.readSize(); err != nil {
 			sh.close()
 			return nil, err
 		}
 	}
-	return sh, nil
+	return &sh, nil
 }
 
 func (sh *shard) close() {
@@ -99,6 +99,9 @@ func (sh *shard) close() {
 		sh.disk.closeSegment(sh.segment)
 	} else {
 		_ = sh.file.Close() // it was only read
+	}
+	if sh.own {
+		sh.disk.spent.countReader(sh.name, -1)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -89,4 +90,30 @@ func TestNoNameIsTakenForNewTwiceHoweverManyWritersThereAre(t *testing.T) {
 	if certain < len(seen)/2 {
 		t.Fatalf("only %d of %d names were spared the lookup", certain, len(seen))
 	}
+}
+
+func TestALargeShardIsWrittenOverAPurgedOneThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r := newRig(t, fs)
+	r.putAll([]int{0, 1}, large)
+	sh, err := r.store.openShard(nameOf(0))
+	must(t, err)
+	defer sh.close()
+	r.erase(0, 1)
+	fs.before(failing("create", tempDir, syscall.EMFILE))
+	must(t, r.put(2, large))
+	if r.put(3, large) == nil {
+		t.Fatal("it has found a second file to write over")
+	}
+	got := make([]byte, large)
+	if must(t, sh.readData(got, 0)); !slices.Equal(got, content(0, large)) {
+		t.Fatal("the file was taken from under its reader")
+	}
+	for _, r := range []*rig{r, newRig(t, fs.afterPowerLoss(0, nil))} {
+		must(t, r.read(2, large))
+		wantCode(t, r.read(1, large), errs.NotFound)
+	}
+	r.erase(2)
+	eventually(t, "the spent file goes", func() bool { return r.tidy() == nil && len(r.list(tempDir)) == 1 })
 }

@@ -161,7 +161,7 @@ func (t *tidier) copyBatch(file vfs.File, entries []entry, bytes int) (err error
 	done, copies, memory := make(chan error, len(entries)), make([]*pending, len(entries)), make([]pending, len(entries))
 	finish := func(err error) { done <- err }
 	for i, e := range entries {
-		memory[i] = pending{header: e.header, data: records[headerBytes:e.recordBytes()], from: e.at, done: finish}
+		memory[i] = pending{header: e.header, data: records[headerBytes:e.recordBytes()], from: e.at, life: Enduring, done: finish}
 		if err := t.noteDamage(e, memory[i].data); err != nil {
 			return err
 		}

@@ -66,7 +66,7 @@ func (d *disk) writeBlank(size int) blank {
 			err = d.writeBack(file, written)
 		}
 	}
-	if err == nil {
+	if err == nil && size > 0 {
 		err = d.sync(file.Sync)
 	}
 	if err != nil {

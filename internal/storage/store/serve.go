@@ -116,7 +116,7 @@ func (s *Store) acceptPuts(request []byte) ([]*pending, error) {
 		if !sound(name, put.Sums, put.Data) {
 			return nil, errUnsound(name)
 		}
-		memory[i] = pending{header: header{kindBytes, len(put.Data), name}, sums: put.Sums, data: put.Data, makesRoom: first.MakesRoom, lasting: first.Lasting}
+		memory[i] = pending{header: header{kindBytes, len(put.Data), name}, sums: put.Sums, data: put.Data, makesRoom: first.MakesRoom, life: min(Life(first.Life), Enduring)}
 		records[i] = &memory[i]
 	}
 	if err := s.enter(); err != nil {

@@ -14,7 +14,7 @@
 //
 // On the disk:
 //
-//	segments/  the log, which has three ends: a record for every shard, which holds the bytes too if the shard is small; and the mark MADE
+//	segments/  the log, which has four ends: a record for every shard, which holds the bytes too if the shard is small; and the mark MADE
 //	large/     a file for each large shard
 //	index/     name → place, the trash, and each segment's live bytes; derived from the log, and rebuilt from it if damaged
 //	temp/      files that are not in place yet, and ballast; emptied at each start

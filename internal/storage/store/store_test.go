@@ -106,7 +106,7 @@ func TestShardsThatWaitTogetherShareOneSync(t *testing.T) {
 	for serial := 1; serial <= 200; serial++ {
 		results = append(results, r.start(serial, content(serial, 2048)))
 	}
-	eventually(t, "all are queued", func() bool { return len(r.store.appender.queues[youngTail]) == 200 })
+	eventually(t, "all are queued", func() bool { return len(r.store.appender.queues[Young]) == 200 })
 	if len(results[0]) > 0 {
 		t.Fatal("a receipt came before its sync")
 	}

@@ -12,7 +12,7 @@ const bulkyBytes = 64 << 10
 // error, so no record is ever written where a torn one may lie.
 type tail struct {
 	*tails
-	which int
+	life Life
 	// turn is held by whoever uses the rest.
 	turn chan struct{}
 
@@ -21,6 +21,7 @@ type tail struct {
 	size  int
 	grows bool       // it began empty
 	next  chan blank // nil unless a blank is ready or on its way
+	named chan error // nil once the segment's name is synced
 	// typicalBytes is a moving average of the writes.
 	typicalBytes int
 }
@@ -32,12 +33,12 @@ func (t *tail) inTurn(work func(*tail)) {
 }
 
 // checkpoint is true once the index has every record that this end has written.
-func (t *tail) checkpoint() checkpoint { return t.reach(t.which, t.end) }
+func (t *tail) checkpoint() checkpoint { return t.reach(t.life, t.end) }
 
 // wantsZeros is false where they would cost the disk more than they save each sync. Few wait for the syncs of the other
 // ends, and an unused part of their segments would be the very waste that records are moved to be rid of.
 func (t *tail) wantsZeros() bool {
-	return t.which == youngTail && t.typicalBytes < bulkyBytes && !t.disk.busy.Load()
+	return t.life == Young && t.typicalBytes < bulkyBytes && !t.disk.busy.Load()
 }
 
 // room returns how many bytes write can take.
@@ -64,6 +65,10 @@ func (t *tail) write(ended []byte) error {
 		return err
 	}
 	if err := t.disk.sync(t.file.SyncData); err != nil {
+		return err
+	}
+	if err := t.awaitName(); err != nil {
+		t.closeSegment()
 		return err
 	}
 	t.end.offset += uint32(len(records))
@@ -94,9 +99,9 @@ func (t *tail) prepared() (blank, bool) {
 		}
 	}
 	switch {
-	case t.which == youngTail: // Commits wait for its syncs, so it has the first claim.
+	case t.life == Young || t.life == Lasting: // Commits wait for their many syncs, so they have the first claim.
 		return t.takeRecycled(0)
-	case t.which == lastingTail || t.typicalBytes >= bulkyBytes:
+	case t.life == Recoded || t.typicalBytes >= bulkyBytes:
 		return t.takeRecycled(maxRecycled)
 	}
 	return blank{}, false
@@ -115,22 +120,30 @@ func (t *tail) advance() error {
 			return b.err
 		}
 	}
-	t.end = t.begin(t.which)
+	t.end = t.begin(t.life)
 	if err := t.disk.fs.Rename(b.file.path, t.disk.segmentPath(t.end.segment)); err != nil {
 		t.disk.discard(b.file)
 		return err
 	}
 	t.file, t.size, t.grows = b.file.File, cmp.Or(b.size, maxSegmentBytes), b.size == 0
 	t.disk.accounts.change(t.end.segment, func(a *account) { a.fileBytes, a.open = int64(b.size), true })
-	err := t.disk.syncDir(t.disk.path(segmentsDir))
-	if err != nil {
-		t.closeSegment()
+	named := make(chan error, 1)
+	t.named = named
+	go func() { named <- t.disk.syncDir(t.disk.path(segmentsDir)) }()
+	return nil
+}
+
+// awaitName waits for the sync of a new segment's name, which runs beside that of its first records.
+func (t *tail) awaitName() (err error) {
+	if t.named != nil {
+		err, t.named = <-t.named, nil
 	}
 	return err
 }
 
 func (t *tail) closeSegment() {
 	if t.file != nil {
+		_ = t.awaitName()  // nothing has a receipt then
 		_ = t.file.Close() // whatever has a receipt is synced
 		t.file = nil
 		t.disk.accounts.change(t.end.segment, func(a *account) { a.open = false })

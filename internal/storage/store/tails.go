@@ -9,15 +9,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The log has three ends, so that the records of a segment die at about the same time, and few have to be moved.
+// Life says how long a small shard is likely to stay. The log has an end for each, so that the records of a segment die at about
+// the same time, and few have to be moved.
+type Life uint32
+
 const (
-	// youngTail has copies, most of which die when they are re-coded.
-	youngTail = iota
-	// lastingTail has stripes, and the records of large shards.
-	lastingTail
-	// movedTail has the records that have outlived a segment.
-	movedTail
-	tailCount
+	// Young shards are copies, most of which die when they are re-coded.
+	Young Life = iota
+	// Lasting shards are the stripes that clients write. The records of large shards lie among them.
+	Lasting
+	// Recoded shards are what upkeep writes. No client waits for these, or for the next.
+	Recoded
+	// Enduring shards have outlived a pack or a segment.
+	Enduring
+
+	tailCount = iota
 )
 
 // maxRecycled bounds the dead segments that wait to be used again. In a busy store several die each second.
@@ -38,25 +44,25 @@ type tails struct {
 func newTails(d *disk, newest segmentID) *tails {
 	t := &tails{disk: d, newest: newest}
 	for i := range t.ends {
-		t.ends[i] = tail{tails: t, which: i, turn: make(chan struct{}, 1)}
+		t.ends[i] = tail{tails: t, life: Life(i), turn: make(chan struct{}, 1)}
 	}
 	return t
 }
 
 // begin names an end's next segment. The checkpoint has it at once, or else that of another end could pass it by.
-func (t *tails) begin(which int) position {
+func (t *tails) begin(life Life) position {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.newest = t.newest.next()
-	t.indexed[which] = position{segment: t.newest}
+	t.indexed[life] = position{segment: t.newest}
 	return position{segment: t.newest}
 }
 
 // reach returns the checkpoint for an edit that gives the index all of an end's records.
-func (t *tails) reach(which int, end position) checkpoint {
+func (t *tails) reach(life Life, end position) checkpoint {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.indexed[which] = end
+	t.indexed[life] = end
 	c := t.indexed
 	slices.SortFunc(c[:], func(a, b position) int { return cmp.Compare(b.segment, a.segment) })
 	return c
@@ -89,7 +95,7 @@ func (t *tails) recycle(a account) bool {
 func (t *tails) wants(fileBytes int64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	most, youngBytes := maxRecycled, t.disk.accounts.account(t.indexed[youngTail].segment).fileBytes
+	most, youngBytes := maxRecycled, t.disk.accounts.account(t.indexed[Young].segment).fileBytes
 	if t.disk.busy.Load() {
 		most = maxBusyRecycled
 	}
@@ -133,7 +139,7 @@ func (t *tails) leave(id segmentID) {
 }
 
 func (t *tails) dropBlanks() {
-	t.ends[youngTail].inTurn(func(young *tail) {
+	t.ends[Young].inTurn(func(young *tail) {
 		for b, ready := young.prepared(); ready; b, ready = young.prepared() {
 			t.disk.discard(b.file)
 		}

@@ -10,8 +10,14 @@ import (
 
 func (r *rig) putLasting(serial, size int) error {
 	lasting := *r
-	lasting.client = r.client.Lasting()
+	lasting.client = r.client.For(Lasting)
 	return lasting.put(serial, size)
+}
+
+func (r *rig) putUnhurried(serial, size int) error {
+	unhurried := *r
+	unhurried.client = r.client.For(Recoded + Life(serial%2))
+	return unhurried.put(serial, size)
 }
 
 func (r *rig) segmentOf(serial int) segmentID {
@@ -46,7 +52,7 @@ func TestACopyLiesInALaterSegmentThanItsOriginal(t *testing.T) {
 	}
 }
 
-func TestPowerLossKeepsWhatBothEndsOfTheLogHaveTakenSinceAnyCheckpoint(t *testing.T) {
+func TestPowerLossKeepsWhatAllEndsOfTheLogHaveTakenSinceAnyCheckpoint(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -68,7 +74,7 @@ func TestPowerLossKeepsWhatBothEndsOfTheLogHaveTakenSinceAnyCheckpoint(t *testin
 					live = slices.Delete(live, dead, dead+1)
 					must(t, r.tidy())
 				default:
-					must(t, []func(int, int) error{r.put, r.putLasting}[n%2](serial, small))
+					must(t, []func(int, int) error{r.put, r.putLasting, r.putUnhurried}[n%3](serial, small))
 					live = append(live, serial)
 				}
 			}

@@ -98,6 +98,7 @@ func (t *tidier) noticeQuiet() bool {
 // step rewrites at most one segment, and reports whether there may be more to do.
 func (t *tidier) step(ctx context.Context, quiet bool) (more bool, err error) {
 	pressed := t.disk.pressed()
+	t.disk.dropSpent(pressed)
 	if err := t.removeDead(!quiet && !pressed); err != nil {
 		return false, err
 	}
