@@ -15,8 +15,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
-// maxPooledBody fits a socket's buffer, so it is written whether or not the gateway reads it before it refuses.
-const maxPooledBody = 64 << 10
+// maxPooledBody is less than a gateway reads of a body that it refuses, so the refusal is not lost.
+const maxPooledBody = 192 << 10
 
 // idleTimeout is shorter than a gateway's own limit: a write into a connection that is being closed is in doubt.
 const idleTimeout = 50 * time.Second

@@ -10,12 +10,16 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // smallBytes is the most that a publish holds in memory, so that it can simply be sent again.
 const smallBytes = 1 << 20
+
+// prefetchedBytes of its buffer are asked for at once. Beyond those the processor sees the pattern.
+const prefetchedBytes = 4 << 10
 
 // A commit within these is cheap enough to be sent to a second gateway if the first is slow.
 const briefChanges, briefBytes = 16, 256 << 10
@@ -127,6 +131,7 @@ func (c *Client) publish(ctx context.Context, to Address, changes []Change, opti
 	optionBytes := len(options.Message) + len(options.Key) + len(options.Author) + commitPartBytes
 	buffer := recycle.Get(int(bodyBytes) + optionBytes)
 	defer recycle.Put(buffer)
+	prefetch.Bytes(buffer[:min(len(buffer), prefetchedBytes)])
 	body, err := appendChanges(buffer[:0], changes)
 	if err != nil {
 		return Outcome{}, err

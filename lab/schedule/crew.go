@@ -10,9 +10,13 @@ const (
 	waitingPerJob = 4
 	// A job takes the oldest of those that wait within this many places of its own.
 	neighbours = 4
+	// A job stands in for others within this many places, or for any once as many arrivals wait as there are jobs.
+	reach = 32
+	// So many arrivals that are due together are begun one after another, by the same thread unless that takes long.
+	chainLength = 8
 )
 
-// crew gives arrivals to jobs. No arrival waits while a job is idle.
+// crew gives arrivals to jobs. No arrival waits while a job within its reach is idle.
 //
 // Behind a backlog each job still keeps to its place. If it took the oldest arrival of all, it would meet every namespace and
 // connect to every gateway, which no real job does, and just when the store has no time for it (journal 148).
@@ -21,7 +25,9 @@ type crew struct {
 	// open ends when no more arrivals may be started.
 	open    context.Context
 	workers sync.WaitGroup
-	inboxes []chan task
+	hired   []*worker
+	// chain has the workers that have been given an arrival, and are yet to be woken.
+	chain []*worker
 	// shrunk is ready once an arrival has stopped waiting.
 	shrunk chan struct{}
 
@@ -31,20 +37,24 @@ type crew struct {
 	// waiting has the arrivals that found no idle job, by their place and oldest first.
 	waiting [][]Arrival
 	backlog int
-	// resting has the inboxes of the goroutines that have nothing to do. The last one's stack is still in the processor's cache.
-	resting []chan task
+	// resting has the workers that have nothing to do. The last one's stack is still in the processor's cache.
+	resting []*worker
 }
 
-type task struct {
+// worker is a goroutine, and what it is to do when it is woken.
+type worker struct {
+	woken   chan struct{}
 	job     int
 	arrival Arrival
+	// next is woken by this one.
+	next *worker
 }
 
 func newCrew(open context.Context, s *Schedule) *crew {
 	return &crew{Schedule: s, open: open, shrunk: make(chan struct{}, 1), busy: make([]bool, s.Jobs), idle: s.Jobs, waiting: make([][]Arrival, s.Jobs)}
 }
 
-// offer takes an arrival that is due. It blocks while too many are waiting.
+// offer takes an arrival that is due. It blocks while too many are waiting. A release must follow the last that is due.
 func (c *crew) offer(a Arrival) {
 	if c.awaitBacklog(waitingPerJob * c.Jobs); c.open.Err() != nil {
 		c.LeftOver(a)
@@ -52,14 +62,36 @@ func (c *crew) offer(a Arrival) {
 	}
 	place := min(int(a.Point*float64(c.Jobs)), c.Jobs-1)
 	c.mu.Lock()
-	if c.idle == 0 {
+	job := c.takeIdle(place)
+	if job < 0 {
 		c.waiting[place], c.backlog = append(c.waiting[place], a), c.backlog+1
 		c.mu.Unlock()
 		return
 	}
-	job, inbox := c.takeIdle(place), c.takeWorker()
+	w := c.takeWorker()
 	c.mu.Unlock()
-	inbox <- task{job, a}
+	if w.job, w.arrival, w.next = job, a, nil; len(c.chain) > 0 {
+		c.chain[len(c.chain)-1].next = w
+	}
+	if c.chain = append(c.chain, w); len(c.chain) == chainLength {
+		c.release()
+	}
+}
+
+// release begins the arrivals that have found a job.
+func (c *crew) release() {
+	if len(c.chain) > 0 {
+		c.chain[0].woken <- struct{}{}
+		c.chain = c.chain[:0]
+	}
+}
+
+// reach is short behind a brief stall, or the few idle jobs would all connect to other homes, and prolong it (journal 202).
+func (c *crew) reach() int {
+	if c.backlog >= c.Jobs {
+		return c.Jobs
+	}
+	return reach
 }
 
 func (c *crew) awaitBacklog(most int) {
@@ -67,6 +99,7 @@ func (c *crew) awaitBacklog(most int) {
 	defer c.mu.Unlock()
 	for c.backlog > most && c.open.Err() == nil {
 		c.mu.Unlock()
+		c.release()
 		select {
 		case <-c.shrunk:
 		case <-c.open.Done():
@@ -75,8 +108,9 @@ func (c *crew) awaitBacklog(most int) {
 	}
 }
 
+// takeIdle returns -1 if there is none within reach.
 func (c *crew) takeIdle(place int) int {
-	for distance := 0; ; distance++ {
+	for distance := 0; c.idle > 0 && distance <= c.reach(); distance++ {
 		for _, job := range [2]int{place - distance, place + distance} {
 			if job >= 0 && job < c.Jobs && !c.busy[job] {
 				c.busy[job], c.idle = true, c.idle-1
@@ -84,41 +118,47 @@ func (c *crew) takeIdle(place int) int {
 			}
 		}
 	}
+	return -1
 }
 
-func (c *crew) takeWorker() chan task {
+func (c *crew) takeWorker() *worker {
 	if last := len(c.resting) - 1; last >= 0 {
-		inbox := c.resting[last]
+		w := c.resting[last]
 		c.resting = c.resting[:last]
-		return inbox
+		return w
 	}
-	inbox := make(chan task, 1)
-	c.inboxes = append(c.inboxes, inbox)
-	c.workers.Go(func() {
-		for t := range inbox {
-			for more := true; more; t.arrival, more = c.next(t.job, inbox) {
-				c.Perform(t.job, t.arrival)
-			}
-		}
-	})
-	return inbox
+	w := &worker{woken: make(chan struct{}, 1)}
+	c.hired = append(c.hired, w)
+	c.workers.Go(func() { c.work(w) })
+	return w
 }
 
-// next returns a waiting arrival for a job that has ended one, or else lets it and its goroutine rest.
-func (c *crew) next(job int, inbox chan task) (a Arrival, found bool) {
+func (c *crew) work(w *worker) {
+	for range w.woken {
+		if w.next != nil {
+			w.next.woken <- struct{}{}
+		}
+		for job, a, more := w.job, w.arrival, true; more; a, more = c.next(job, w) {
+			c.Perform(job, a)
+		}
+	}
+}
+
+// next returns a waiting arrival for a job that has ended one, or else lets it and its worker rest.
+func (c *crew) next(job int, w *worker) (a Arrival, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.backlog == 0 || c.open.Err() != nil {
-		c.busy[job], c.idle, c.resting = false, c.idle+1, append(c.resting, inbox)
-		return a, false
-	}
-	oldest := -1
-	for distance := 0; distance <= neighbours || oldest < 0; distance++ {
+	oldest, open := -1, c.backlog > 0 && c.open.Err() == nil
+	for distance := 0; open && (distance <= neighbours || oldest < 0 && distance <= c.reach()); distance++ {
 		for _, place := range [2]int{job - distance, job + distance} {
 			if place >= 0 && place < c.Jobs && len(c.waiting[place]) > 0 && (oldest < 0 || c.waiting[place][0].Due.Before(a.Due)) {
 				oldest, a = place, c.waiting[place][0]
 			}
 		}
+	}
+	if oldest < 0 {
+		c.busy[job], c.idle, c.resting = false, c.idle+1, append(c.resting, w)
+		return a, false
 	}
 	c.waiting[oldest], c.backlog = c.waiting[oldest][1:], c.backlog-1
 	select {
@@ -130,6 +170,7 @@ func (c *crew) next(job int, inbox chan task) (a Arrival, found bool) {
 
 // finish follows the last offer, and returns once every operation that was started has ended.
 func (c *crew) finish() {
+	c.release()
 	c.awaitBacklog(0)
 	c.mu.Lock()
 	waiting := c.waiting
@@ -140,8 +181,8 @@ func (c *crew) finish() {
 			c.LeftOver(a)
 		}
 	}
-	for _, inbox := range c.inboxes {
-		close(inbox)
+	for _, w := range c.hired {
+		close(w.woken)
 	}
 	c.workers.Wait()
 }

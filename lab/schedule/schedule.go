@@ -18,7 +18,7 @@ type Arrival struct {
 	Due time.Time
 	// Point is uniform in [0, 1). Jobs stand evenly along that line and the nearest idle one takes the arrival,
 	// so a caller that derives the namespace from Point keeps each job with a few namespaces, yet no
-	// arrival waits while any job is idle.
+	// arrival waits while a job near it is idle.
 	Point float64
 }
 
@@ -71,6 +71,7 @@ func (s *Schedule) dispatch(ctx context.Context) {
 	for process.advance(random.ExpFloat64(), endS) && ctx.Err() == nil {
 		a := Arrival{Due: s.Start.Add(time.Duration(process.nowS() * float64(time.Second))), Point: random.Float64()}
 		if wait := time.Until(a.Due); wait > 0 {
+			jobs.release()
 			timer.Reset(wait)
 			select {
 			case <-timer.C:

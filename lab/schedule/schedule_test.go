@@ -131,3 +131,19 @@ func TestBehindABacklogJobsStillKeepToTheirPlaceAndEveryPlaceIsServedAlike(t *te
 		t.Errorf("%v of %d arrivals went to a far job", far, len(events))
 	}
 }
+
+func TestABriefStallSendsNoJobFarFromItsPlace(t *testing.T) {
+	s := Schedule{Jobs: 1000, Rate: 12_000}
+	smooth, _ := play(t, s, time.Second, after(20*time.Millisecond))
+	events, _ := play(t, s, time.Second, func(now time.Duration) time.Duration {
+		if now > 400*time.Millisecond {
+			now = max(now, 500*time.Millisecond)
+		}
+		return now + rand.N(40*time.Millisecond)
+	})
+	far := count(events, func(e event) bool { return math.Abs(float64(e.job)-math.Floor(e.point*1000)) > reach })
+	waited := count(events, func(e event) bool { return e.started > e.due && e.due > 700*time.Millisecond })
+	if len(events) != len(smooth) || far > 0 || waited > 0 {
+		t.Errorf("%d of %d were performed, %v by a far job, and %v waited long after the stall", len(events), len(smooth), far, waited)
+	}
+}
