@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -35,26 +36,22 @@ type Commit struct {
 	// version is 0 until the commit is known to have been applied.
 	version uint64
 
+	// settled is set once nothing else refers to it or to its request.
+	settled bool
 	request target.Commit
+	// A commit of few files needs no memory but this.
+	writeRoom  [3]Write
+	changeRoom [3]target.Change
 }
 
-// usualFiles is how many a commit may have, and take one allocation.
-const usualFiles = 3
-
-// newCommit copies the writes, and makes room for as many changes.
-func newCommit(writes []Write) *Commit {
-	if len(writes) > usualFiles {
-		return &Commit{writes: append([]Write(nil), writes...), request: target.Commit{Changes: make([]target.Change, len(writes))}}
+// renew copies the writes, and makes room for as many changes. It uses the memory of a commit that is settled.
+func (c *Commit) renew(writes []Write) *Commit {
+	if c == nil || !c.settled {
+		c = new(Commit)
 	}
-	c := new(usualCommit)
-	c.writes, c.request.Changes = append(c.writeRoom[:0], writes...), c.changeRoom[:len(writes)]
-	return &c.Commit
-}
-
-type usualCommit struct {
-	Commit
-	writeRoom  [usualFiles]Write
-	changeRoom [usualFiles]target.Change
+	c.version, c.settled, c.writes = 0, false, append(c.writeRoom[:0], writes...)
+	c.request = target.Commit{Changes: slices.Grow(c.changeRoom[:0], len(writes))[:len(writes)]}
+	return c
 }
 
 func (c *Commit) write(w *Write, version uint64) write {
@@ -65,10 +62,10 @@ func (c *Commit) write(w *Write, version uint64) write {
 }
 
 // Begin records that a commit is about to be sent, and returns the request to send. Its conditions name
-// the versions last learned. Every Begin is followed by an End.
-func (n *Namespace) Begin(writes []Write, condition string) (*Commit, *target.Commit) {
+// the versions last learned. Every Begin is followed by an End. `last` is nil, or a commit that the caller is done with.
+func (n *Namespace) Begin(last *Commit, writes []Write, condition string) (*Commit, *target.Commit) {
 	prefetch.Object(&n.state)
-	c := newCommit(writes)
+	c := last.renew(writes)
 	c.Serial, c.condition, c.beganAt, c.request.Namespace = n.ledger.commitSerial.Add(1), condition, time.Now(), n.Name
 	if condition == workload.OnHead {
 		c.request.IfHead = &c.ifHead
@@ -133,12 +130,14 @@ func (n *Namespace) End(c *Commit, outcome target.Outcome, err error) {
 	switch {
 	case err == nil:
 		n.acknowledge(c, outcome.Version)
+		c.settled = c.version != 0
 	case code == errs.Unknown || (code == "" && !errors.Is(err, target.ErrCannot)):
 	case c.version != 0:
 		n.Wrongf("commit %d was read as version %d, yet its writer was told: %v", c.Serial, c.version, err)
 	default:
 		n.close(c)
 		n.learnFromFailure(c, errs.From(err, errs.Invalid))
+		c.settled = code == errs.Conflict // An upload that has failed before its end may still be reading.
 	}
 }
 

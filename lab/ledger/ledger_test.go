@@ -40,7 +40,7 @@ type sent struct {
 }
 
 func (s story) send(condition string, writes ...Write) sent {
-	c, request := s.Begin(writes, condition)
+	c, request := s.Begin(nil, writes, condition)
 	return sent{c, request.Changes}
 }
 

@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/tidewater-imaging/varve/lab/content"
+	"github.com/tidewater-imaging/varve/lab/ledger"
 	"github.com/tidewater-imaging/varve/lab/report"
 	"github.com/tidewater-imaging/varve/lab/target"
 	"github.com/tidewater-imaging/varve/lab/workload"
@@ -47,6 +48,7 @@ type job struct {
 	// local is its number in this generator's share of the group, and global that in the whole group.
 	local, global int
 	conn          target.Conn
+	last          *ledger.Commit
 	// All that an operation needs lies side by side, to be fetched at once.
 	random   *rand.Rand
 	draws    rand.Rand

@@ -29,6 +29,7 @@ type operation struct {
 // perform does one operation, and records it whatever happens.
 func (j *job) perform(ctx context.Context, a schedule.Arrival) {
 	prefetch.Object(j)
+	prefetch.Object(j.last)
 	g := j.group
 	index := g.namespaces.At(a.Point, j.global)
 	o := &operation{job: j, due: a.Due, namespace: j.ledger.Namespaces[index], index: index}

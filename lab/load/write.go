@@ -25,7 +25,7 @@ func (o *operation) publish(ctx context.Context) {
 		condition = workload.NoCondition
 	}
 	writes := o.drawFiles(make([]ledger.Write, 0, usualFiles))
-	commit, request := n.Begin(writes, condition)
+	commit, request := n.Begin(o.last, writes, condition)
 	request.Protection = o.protection()
 	if o.happens(g.Resend) {
 		request.Key = fmt.Sprintf("%s%d-%d", o.tag, o.Part, commit.Serial)
@@ -100,12 +100,13 @@ func (o *operation) copyOrDelete(ctx context.Context) {
 			writes = append(writes, ledger.Write{Key: workload.Key{Slot: slot}, Delete: true})
 		}
 	}
-	commit, request := o.namespace.Begin(writes, workload.NoCondition)
+	commit, request := o.namespace.Begin(o.last, writes, workload.NoCondition)
 	_, _ = o.commit(ctx, commit, request) // it has been recorded, and nothing follows
 }
 
 // commit sends a commit, and tells the ledger and the report how it ended.
 func (o *operation) commit(ctx context.Context, commit *ledger.Commit, request *target.Commit) (target.Outcome, error) {
+	o.last = commit
 	outcome, err := o.send(ctx, request)
 	ended := time.Now()
 	o.namespace.End(commit, outcome, err)
