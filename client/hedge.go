@@ -119,7 +119,7 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 	case r.final(f) && !h.won:
 		took := time.Since(r.started)
 		c.pace.note(took)
-		c.gateways.noteAnswer(r.gateway, took, took > slowAnswer && c.pace.busySince(r.started))
+		c.gateways.noteAnswer(r.gateway, took, c.pace.busySince(r.started))
 		if hedging && h.ofSilence {
 			c.pace.hearBusy() // It was alive, and too far behind to say so.
 		}

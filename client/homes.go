@@ -74,6 +74,10 @@ func (g *gateways) pickFor(namespace string, tried []int) int {
 	defer g.mu.Unlock()
 	h := g.homes.get(namespace)
 	if h == nil {
+		// Any gateway can name the home, and the last one's spares a connection.
+		if last := g.homes.last.named; len(last) > 0 && g.usable(last[0], tried) {
+			return last[0]
+		}
 		return g.pickListed(g.salt, 0, tried)
 	}
 	g.probeMute()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -249,6 +250,20 @@ func (r *Reader) get(w *watchdog, options ReadOptions) (*incoming, Info, *failur
 	return a, info, nil
 }
 
+// parseContentRange reads "bytes FIRST-LAST/SIZE".
+func parseContentRange(text string) (first, size int64, err error) {
+	unit, text, _ := strings.Cut(text, " ")
+	firstText, text, _ := strings.Cut(text, "-")
+	lastText, sizeText, _ := strings.Cut(text, "/")
+	if unit != "bytes" {
+		return 0, 0, strconv.ErrSyntax
+	}
+	first, firstErr := strconv.ParseInt(firstText, 10, 64)
+	_, lastErr := strconv.ParseInt(lastText, 10, 64)
+	size, err = strconv.ParseInt(sizeText, 10, 64)
+	return first, size, cmp.Or(firstErr, lastErr, err)
+}
+
 // parseInfo reads the headers of a file, and checks that they announce the very bytes that were asked for.
 func parseInfo(h *head, asked ReadOptions) (Info, error) {
 	info := Info{Length: h.length}
@@ -257,9 +272,7 @@ func parseInfo(h *head, asked ReadOptions) (Info, error) {
 	info.At, atErr = strconv.ParseUint(h.at, 10, 64)
 	info.Version, versionErr = strconv.ParseUint(h.version, 10, 64)
 	if h.code == http.StatusPartialContent {
-		var offset, size int64
-		_, rangeErr = fmt.Sscanf(h.contentRange, "bytes %d-%d/%d", &offset, new(int64), &size)
-		info.Offset, info.Size = offset, size
+		info.Offset, info.Size, rangeErr = parseContentRange(h.contentRange)
 	}
 	if atErr != nil || versionErr != nil || rangeErr != nil || info.Length < 0 {
 		return Info{}, errors.New("its reply lacks the headers of a Varve file")

@@ -181,7 +181,7 @@ func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, 
 	if err := checkHeaders(r, "a method's conditions and its key go in its body"); err != nil {
 		return err
 	}
-	body, err := io.ReadAll(io.LimitReader(patient.Body(w, r), maxBytes+1))
+	body, err := readBody(w, r, maxBytes+1)
 	binary := r.Header.Get("Content-Type") == varvepb.ContentType
 	switch {
 	case err != nil:
@@ -198,6 +198,15 @@ func readRequest(w http.ResponseWriter, r *http.Request, request proto.Message, 
 		return errs.From(patient.ReadFailure(err), errs.Invalid)
 	}
 	return nil
+}
+
+func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, error) {
+	if !patient.InMemory(r.Body) || r.ContentLength < 0 {
+		return io.ReadAll(io.LimitReader(patient.Body(w, r), maxBytes))
+	}
+	body := make([]byte, min(r.ContentLength, maxBytes))
+	_, err := io.ReadFull(r.Body, body)
+	return body, err
 }
 
 // admitCommit bounds the memory of the Commit bodies that are being read. Only its body says where a commit goes,
@@ -274,6 +283,9 @@ func encode(binary bool, m proto.Message) (contentType string, body []byte) {
 	contentType, marshal := varvepb.ContentType, proto.Marshal
 	if !binary {
 		contentType, marshal = "application/json", protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal
+	} else if outcome, is := m.(*varvepb.Outcome); is {
+		body, _ = outcome.MarshalVT() // It cannot fail, and spares every commit the library's tables.
+		return contentType, body
 	}
 	body, err := marshal(m)
 	if err != nil {

@@ -176,7 +176,7 @@ func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if err := p.Add(change, upload.Whole{Reader: content}); err != nil {
 		return err
 	}
-	outcome, err := commitIfAllowed(r, caller, where, p, options)
+	outcome, err := d.commitIfAllowed(w, r, caller, where, p, options)
 	if err == nil {
 		writeMessage(w, wantsBinary(r), http.StatusOK, outcome)
 	}

@@ -40,7 +40,7 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	arrived()
-	outcome, err := commitIfAllowed(r, caller, where, p, options)
+	outcome, err := d.commitIfAllowed(w, r, caller, where, p, options)
 	if err == nil {
 		writeMessage(w, true, http.StatusOK, outcome)
 	}
@@ -68,20 +68,24 @@ func (d *door) begin(w http.ResponseWriter, r *http.Request, caller access.Calle
 	if err := caller.May(r.Context(), access.Write, namespace); err != nil {
 		return nil, err
 	}
-	d.nameGateways(w, namespace)
 	to := commit.Destination{Namespace: namespace, Transaction: ref, Protection: query.Get("protection"), Hold: query.Has("hold")}
 	if to.Hold && (ref == "" || query.Get("hold") != "true") {
 		return nil, errs.New(errs.Invalid, "hold can only be true, and only in a transaction")
 	}
-	return d.gateway.Commits.Begin(r.Context(), to, mostBytes)
+	p, err := d.gateway.Commits.Begin(r.Context(), to, mostBytes)
+	if err != nil {
+		d.nameGateways(w, namespace)
+	}
+	return p, err
 }
 
 // commitIfAllowed asks again, since an upload can outlast its key.
-func commitIfAllowed(r *http.Request, caller access.Caller, where string, p *commit.Publish, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
+func (d *door) commitIfAllowed(w http.ResponseWriter, r *http.Request, caller access.Caller, where string, p *commit.Publish, options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
 	namespace, _, _ := strings.Cut(where, "@")
 	if err := caller.May(r.Context(), access.Write, namespace); err != nil {
 		return nil, err
 	}
+	defer d.nameGateways(w, namespace) // The reply takes no memory until it is due.
 	return p.Commit(options)
 }
 

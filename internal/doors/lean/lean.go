@@ -32,6 +32,7 @@ type Server struct {
 	returns     *returns
 	started     time.Time
 	exchanges   sync.Pool // of *exchange
+	headers     sync.Pool // of replies
 	lateness    lateness
 	date        atomic.Pointer[date]
 	poller      socket.Poller
@@ -48,6 +49,7 @@ type Server struct {
 func New(full *http.Server, prefix string) *Server {
 	s := &Server{full: full, handler: full.Handler, connContext: full.ConnContext, prefix: prefix, returns: newReturns(), conns: map[*conn]struct{}{}}
 	s.started, s.exchanges.New = time.Now(), func() any { return newExchange() }
+	s.headers.New = func() any { return http.Header{} }
 	full.Handler = http.HandlerFunc(s.serveFully)
 	full.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		c, _ = unwrap(c)

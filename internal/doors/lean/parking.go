@@ -1,6 +1,10 @@
 package lean
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+)
 
 const (
 	// A connection whose requests come at least leisurelyGap apart loses little by waiting for the poller's beat. One that
@@ -40,6 +44,7 @@ func (c *conn) settle() {
 
 // prefetch is for a connection whose handler has waited, and is about to answer.
 func (c *conn) prefetch() {
+	prefetch.Callers()
 	if c.socket != nil {
 		c.socket.Prefetch()
 	}

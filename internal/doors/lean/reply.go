@@ -74,7 +74,13 @@ func appendStatus(to []byte, status int) []byte {
 	return append(append(append(to, ' '), http.StatusText(status)...), "\r\n"...)
 }
 
-func (w *reply) Header() http.Header { return w.header }
+// Header is borrowed at its first use. A handler that waits first then gets one that is still in the processor's cache.
+func (w *reply) Header() http.Header {
+	if w.header == nil {
+		w.header = w.conn.server.headers.Get().(http.Header)
+	}
+	return w.header
+}
 
 func (w *reply) WriteHeader(status int) {
 	switch {
@@ -87,7 +93,7 @@ func (w *reply) WriteHeader(status int) {
 	w.conn.prefetch()
 	var err error
 	w.status = status
-	if w.leftBytes, err = strconv.ParseInt(w.header.Get("Content-Length"), 10, 64); err != nil {
+	if w.leftBytes, err = strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err != nil {
 		w.leftBytes = -1
 		w.header.Set("Connection", "close")
 	}
@@ -123,9 +129,12 @@ func (w *reply) send(data []byte) {
 // finish reports whether the reply is whole, and another may follow it.
 func (w *reply) finish() bool {
 	w.WriteHeader(http.StatusOK)
+	last := endsConnection(w.header)
+	clear(w.header)
+	w.conn.server.headers.Put(w.header)
 	w.send(w.held)
 	recycle.Put(w.held)
-	return w.err == nil && w.leftBytes == 0 && !endsConnection(w.header)
+	return w.err == nil && w.leftBytes == 0 && !last
 }
 
 // SetReadDeadline has nothing to do, since the body has been read.

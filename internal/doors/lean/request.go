@@ -37,13 +37,12 @@ type exchange struct {
 }
 
 func newExchange() *exchange {
-	return &exchange{header: http.Header{}, reply: reply{header: http.Header{}}}
+	return &exchange{header: http.Header{}}
 }
 
 func (e *exchange) reset() {
 	clear(e.header)
-	clear(e.reply.header)
-	e.values, e.reply = e.values[:0], reply{header: e.reply.header}
+	e.values, e.reply = e.values[:0], reply{}
 }
 
 // parseHead reads a request's lines, each with its CRLF. It takes only what every reader of HTTP/1.1 reads alike.
