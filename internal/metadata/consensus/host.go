@@ -157,6 +157,9 @@ func (h *Host) Stop() {
 		if h.cancel(errs.New(errs.Unavailable, "this node is shutting down")); h.log != nil {
 			h.log.StopWaiting()
 		}
+		if h.db != nil {
+			h.db.StopWaiting()
+		}
 	})
 }
 

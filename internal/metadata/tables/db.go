@@ -322,6 +322,9 @@ func (db *DB) Flush(ctx context.Context) error {
 // Full reports whether a write has lately found no room on the disk. The tables keep trying by themselves.
 func (db *DB) Full() bool { return db.disk.full() }
 
+// StopWaiting has a commit that waits for a flush fail, as it does at Close.
+func (db *DB) StopWaiting() { db.writer.hasty.Store(true) }
+
 // Close closes the tables without flushing them, once every view and batch is closed. It gives up on
 // one that stays open, such as a read that the disk never answers.
 func (db *DB) Close() error {

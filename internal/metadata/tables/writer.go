@@ -34,6 +34,8 @@ type writer struct {
 	wanted bool          // somebody waits for that
 	// wantsAll has the next flush write back every change.
 	wantsAll atomic.Bool
+	// hasty has commits fail where they would wait for a flush.
+	hasty atomic.Bool
 
 	// The token guards these. Pebble's rows have the changes up to written, and the redo log has the later flushes.
 	written   generation
@@ -115,6 +117,9 @@ func (w *writer) flush(ctx context.Context) error {
 // awaitRoom holds commits back while flushing is far behind, as on a full disk.
 func (w *writer) awaitRoom() error {
 	for w.unsavedBytes.Load() >= maxUnsavedGenerations*w.generationBytes {
+		if w.hasty.Load() {
+			return errClosed()
+		}
 		select {
 		case <-time.After(time.Millisecond):
 		case <-w.db.disk.failed:
