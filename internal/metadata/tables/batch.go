@@ -133,6 +133,8 @@ func (b *Batch) apply() {
 	g.unpinLocked(b.pin)
 	e := g.editLocked()
 	defer e.done()
+	g.lastWritten = b.own.written
+	g.forest.prefetch(&g.lastWritten)
 	waiting.count = 0 // Those were only expected.
 	for _, s := range b.own.cleared {
 		e.deleteRange(&waiting.lookups, s)

@@ -231,7 +231,6 @@ func (db *DB) Batch(group uint64) *Batch {
 	db.readers.Add(1)
 	b := &Batch{Reader{db: db, group: group, rows: db.groupOf(group), own: db.scratch.Get().(*scratch)}}
 	b.expected = &b.own.waiting.lookups
-	b.rows.batches.Add(1)
 	b.rows.open(&b.Reader)
 	return b
 }

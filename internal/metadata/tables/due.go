@@ -34,12 +34,9 @@ func (d *dueRecords) drain(yield func(record) bool) {
 	defer func() { d.records, d.heads = slices.Delete(d.records, 0, len(d.records)), d.heads[:0] }()
 	d.sort(d.heads, 0)
 	for some := range slices.Chunk(d.heads, fetchKeys) {
-		var sum byte
 		for _, h := range some {
-			r := d.records[h.record]
-			sum += r[0] + r[r.roomBytes()-alignBytes]
+			prefetchRow(d.records[h.record], false)
 		}
-		keepLoads(uint64(sum))
 		for _, h := range some {
 			if !yield(d.records[h.record]) {
 				return
@@ -67,6 +64,7 @@ func (d *dueRecords) sort(heads []head, from int) {
 func (d *dueRecords) sortEqual(heads []head, from int) {
 	longest := 0
 	for i, h := range heads {
+		prefetchRow(d.records[heads[min(i+fetchKeys/2, len(heads)-1)].record], false)
 		key := d.records[h.record].key()
 		heads[i].bytes, longest = headOf(key, from), max(longest, len(key))
 	}

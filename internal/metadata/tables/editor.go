@@ -2,15 +2,14 @@ package tables
 
 import (
 	"bytes"
-	"math/bits"
 	"time"
 )
 
 // editor changes a group's forest while its lock is held.
 type editor struct {
 	*group
-	// isChanging has a bit for each table that it has asked for. grownBytes leaves out their present sizes.
-	isChanging             [tableCount / 64]uint64
+	// changing are the tables that it has asked for. grownBytes leaves out their present sizes.
+	changing               tableSet
 	grownBytes, wasUnsaved int
 }
 
@@ -27,32 +26,34 @@ func (g *group) editLocked() editor {
 
 // table returns one that may be changed until done.
 func (e *editor) table(id int) *table {
-	if e.isChanging[id/64]>>(id%64)&1 == 0 {
+	if !e.changing.has(id) {
 		e.begin(id)
 	}
 	return e.forest.tables[id]
 }
 
 func (e *editor) begin(id int) {
-	e.isChanging[id/64] |= 1 << (id % 64)
+	e.changing.add(id)
 	if t := e.forest.tables[id]; t == nil {
 		e.forest.plant(id, e.present.epoch, bytes.IndexByte(e.db.unordered, byte(id)) >= 0)
 	} else {
 		e.notePast(t)
 		e.grownBytes -= t.sizeBytes()
-		keepLoads(uint64(t.touchEnds()))
+		if len(t.pages.inUse) > 0 {
+			prefetchOne(&t.pages.numbered[t.pages.last], true)
+			prefetchRow(t.pages.room, true)
+		}
 	}
 }
 
 // tidy ends the changes to tables.
 func (e *editor) tidy() {
-	for i := range e.isChanging {
-		for word := &e.isChanging[i]; *word != 0; *word &= *word - 1 {
-			t := e.forest.tables[64*i+bits.TrailingZeros64(*word)]
-			t.tidy()
-			e.grownBytes += t.sizeBytes()
-		}
+	for id := range e.changing.all {
+		t := e.forest.tables[id]
+		t.tidy()
+		e.grownBytes += t.sizeBytes()
 	}
+	e.changing = tableSet{}
 }
 
 func (e *editor) done() {
@@ -108,7 +109,7 @@ func (e *editor) apply(c *changes) {
 	for _, id := range c.tables[:count] {
 		e.table(int(id))
 	}
-	c.fetch(e.forest, e.filter)
+	c.fetch(e.forest, e.filter, true)
 	for i := range count {
 		e.set(e.forest.tables[c.tables[i]], c.pairs[i].key, c.hashes[i], c.pairs[i].value)
 	}

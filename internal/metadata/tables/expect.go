@@ -1,10 +1,7 @@
 package tables
 
-// The processor can wait for about fetchKeys misses of its cache at once.
-const fetchKeys, cacheLineBytes = 32, 64
-
-// lookups are keys that are about to be looked up. That is mostly two waits for the processor's cache, one for the slot and one for
-// the record, so those are read for all the keys together, and the waits overlap.
+// lookups are keys that are about to be looked up. That is mostly waiting for the processor's cache, for the slot and then for
+// the record, so those are fetched for all the keys together, and the waits overlap.
 type lookups struct {
 	count  int
 	tables [fetchKeys]uint8
@@ -19,23 +16,31 @@ func (x *lookups) add(key []byte) {
 	x.count++
 }
 
-// fetch needs the lock, which may be shared. It empties the list, but leaves the hashes.
-func (x *lookups) fetch(f *forest, absent *filter) {
-	var sum uint64
+// fetch needs the lock, which may be shared. It empties the list, but leaves the hashes. It does not wait for the records.
+func (x *lookups) fetch(f *forest, absent *filter, toWrite bool) {
 	for i, id := range x.tables[:x.count] {
 		if t := f.tables[id]; t != nil {
-			if sum += uint64(t.touchSlot(tagOf(x.hashes[i]))) + uint64(t.pages.end); !t.whole {
+			if t.prefetchSlot(tagOf(x.hashes[i]), toWrite); !t.whole {
 				absent.prefetch(x.hashes[i])
 			}
 		}
 	}
+	var pages [fetchKeys]*page
+	var offsets [fetchKeys]int
+	found := 0
 	for i, id := range x.tables[:x.count] {
 		if t := f.tables[id]; t != nil {
-			sum += uint64(t.touchRecord(tagOf(x.hashes[i])))
+			if s := t.likelySlot(tagOf(x.hashes[i])); s != 0 {
+				pages[found], offsets[found] = &t.pages.numbered[s.place().page()], s.place().offset()
+				prefetchOne(pages[found], toWrite)
+				found++
+			}
 		}
 	}
+	for i, p := range pages[:found] {
+		prefetchRow(p.records[offsets[i]:], toWrite)
+	}
 	x.count = 0
-	keepLoads(sum)
 }
 
 // fetchListed fetches the keys that a scan has listed.
@@ -44,46 +49,20 @@ func (x *lookups) fetchListed(f *forest) {
 	for i := range x.keys.len() {
 		x.add(x.keys.at(i))
 	}
-	x.fetch(f, nil)
+	x.fetch(f, nil, false)
 }
 
-// keepLoads has the compiler keep those whose only use is to fill the cache.
-//
-//go:noinline
-func keepLoads(uint64) {}
-
-func (t *table) touchSlot(of tag) slot {
+// prefetchSlot fetches the next line too if a search may well run into it.
+func (t *table) prefetchSlot(of tag, toWrite bool) {
+	const usualSlots = 4
 	s := t.index.shardOf(of)
-	home := s.home(of)
-	return s.slots[home] + s.slots[min(home+3, len(s.slots)-1)]
+	prefetchOne((*[usualSlots]slot)(s.slots[min(s.home(of), len(s.slots)-usualSlots):]), toWrite)
 }
 
-func (t *table) touchRecord(of tag) byte {
+// likelySlot returns the first that has a tag, or 0.
+func (t *table) likelySlot(of tag) slot {
 	s := t.index.shardOf(of)
-	found := s.slots[s.seek(s.home(of), of)]
-	if found == 0 {
-		return 0
-	}
-	r := t.pages.record(found.place())
-	return r[0] + r[min(cacheLineBytes, len(r)-1)]
-}
-
-// touchEnds reads what adding a key will write to.
-func (t *table) touchEnds() (sum byte) {
-	if len(t.pages.inUse) > 0 {
-		records := t.pages.numbered[t.pages.last].records
-		room := records[:cap(records)]
-		sum += room[min(len(records), len(room)-1)] + room[min(len(records)+cacheLineBytes, len(room)-1)]
-	}
-	return sum + byte(t.order.unlisted)
-}
-
-// touchAll spares a search or a walk its waits, of which none could begin before the last had ended.
-func touchAll(bytes []byte) (sum int) {
-	for i := 0; i < len(bytes); i += cacheLineBytes {
-		sum += int(bytes[i])
-	}
-	return sum
+	return s.slots[s.seek(s.home(of), of)]
 }
 
 // lookups returns the reader's, which it borrows until it is closed.
@@ -111,6 +90,6 @@ func (r *Reader) Expect(key []byte) {
 
 func (r *Reader) fetch() {
 	r.rows.mu.RLock()
-	r.expected.fetch(r.forest, r.filter)
+	r.expected.fetch(r.forest, r.filter, r.own != nil) // A batch nearly always goes on to change what it reads.
 	r.rows.mu.RUnlock()
 }

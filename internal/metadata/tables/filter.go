@@ -66,7 +66,7 @@ func (a *additions) flush() {
 func (f *filter) prefetch(hash uint64) {
 	if f != nil {
 		word, _ := f.bits(hash)
-		word.Load()
+		prefetchOne(word, false)
 	}
 }
 

@@ -159,7 +159,7 @@ func (part *groupFlush) dropDeletions() {
 				for i := next; i < min(next+fetchKeys, end); i++ {
 					x.add(keys.at(i))
 				}
-				x.fetch(e.forest, nil)
+				x.fetch(e.forest, nil, true)
 			}
 			t := e.table(tableOf(keys.at(next)))
 			if old := t.find(keys.at(next), tagOf(x.hashes[next%fetchKeys])); old.record != nil && !old.record.isRow() && e.isWritten(old.record) {

@@ -1,5 +1,7 @@
 package tables
 
+import "math/bits"
+
 // tableCount is how many values a key's first byte, which names its table, can have.
 const tableCount = 256
 
@@ -12,6 +14,22 @@ func tableOf(key []byte) int {
 
 func tableSpan(table int) span {
 	return span{lower: []byte{byte(table)}[:min(table, 1)], upper: []byte{byte(table + 1)}}
+}
+
+// tableSet has a bit for each table.
+type tableSet [tableCount / 64]uint64
+
+func (s *tableSet) has(id int) bool { return s[id/64]>>(id%64)&1 != 0 }
+func (s *tableSet) add(id int)      { s[id/64] |= 1 << (id % 64) }
+
+func (s *tableSet) all(yield func(id int) bool) {
+	for i, word := range s {
+		for ; word != 0; word &= word - 1 {
+			if !yield(64*i + bits.TrailingZeros64(word)) {
+				return
+			}
+		}
+	}
 }
 
 // forest has a group's tables. The rows of one table live about as long as each other, so its pages empty evenly. And a small table
@@ -50,6 +68,15 @@ func (f *forest) isWhole(id int) bool {
 		return t.whole
 	}
 	return f.restWhole
+}
+
+// prefetch fetches what the tables themselves take, as a change to each will need that.
+func (f *forest) prefetch(ids *tableSet) {
+	for id := range ids.all {
+		if t := f.tables[id]; t != nil {
+			prefetchOne(t, true)
+		}
+	}
 }
 
 // planted yields the tables that are not nil, in order.

@@ -3,6 +3,7 @@ package tables
 import (
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -20,6 +21,8 @@ type group struct {
 	// mu guards the fields below. It is held for each change to the forest, and shared for each lookup. Nobody waits for the disk with it.
 	mu     sync.RWMutex
 	forest *forest
+	// lastWritten are the tables that the last batch changed.
+	lastWritten tableSet
 	// present is for the next reader. passed are the earlier moments that are still read, in order.
 	present *pin
 	passed  []*pin
@@ -55,13 +58,20 @@ func (db *DB) groupOf(id uint64) *group {
 
 // open shows the present moment to a new reader.
 func (g *group) open(r *Reader) {
+	prefetchBytes(unsafe.Pointer(g), unsafe.Offsetof(g.replaced), r.own != nil)
+	if r.own != nil {
+		g.batches.Add(1)
+	}
 	if !g.used.Load() {
 		g.used.Store(true)
 	}
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	// With the lock held nothing is committed, so Pebble can have no change that is later than the forest.
-	if g.show(r); r.own != nil || !r.partial {
+	if g.show(r); r.own != nil {
+		g.forest.prefetch(&g.lastWritten)
+	}
+	if r.own != nil || !r.partial {
 		return
 	}
 	if g.replaced == nil {

@@ -44,36 +44,30 @@ func (s *keySet) fetch(keys [][]byte) {
 		nodes[i] = &s.root
 	}
 	for len(keys) > 0 {
-		sum := 0
 		for i, n := range nodes[:len(keys)] {
 			if i == 0 || n != nodes[i-1] {
-				sum += n.touch()
+				n.prefetch()
 			}
 		}
-		if keepLoads(uint64(sum)); nodes[0].branch == nil { // All leaves lie equally deep.
+		if nodes[0].branch == nil { // All leaves lie equally deep.
 			return
 		}
 		for i, key := range keys {
 			b := nodes[i].branch
 			nodes[i] = &b.children[b.bounds.countUpTo(key)]
+			prefetchOne(nodes[i], false)
 		}
-		for _, n := range nodes[:len(keys)] {
-			sum += n.keys
-		}
-		keepLoads(uint64(sum))
 	}
 }
 
-// touch reads the lines that a search of the node may need, unless its keys are long.
-func (n *keyNode) touch() (sum int) {
+// prefetch fetches all that a search of the node may need, unless its keys are long.
+func (n *keyNode) prefetch() {
 	keys := []byte(n.run)
 	if b := n.branch; b != nil {
 		keys = b.bounds.bytes
-		for i := 0; i < b.bounds.len(); i += cacheLineBytes / 4 {
-			sum += int(b.bounds.ends[i])
-		}
+		prefetch(b.bounds.ends)
 	}
-	return sum + touchAll(keys[:min(len(keys), 16*cacheLineBytes)])
+	prefetch(keys[:min(len(keys), 16*cacheLineBytes)])
 }
 
 // add does nothing if the key is there.
@@ -165,7 +159,7 @@ func (s *keySet) removeBelow(n *keyNode, key []byte) {
 
 // list adds the keys of a span to a list, until that has so many. It reports whether later nodes may have more to add.
 func (n *keyNode) list(to *keyList, within span, most int) bool {
-	if n.branch == nil {
+	if n.prefetch(); n.branch == nil {
 		return n.run.list(to, within, most)
 	}
 	for i := n.branch.bounds.countUpTo(within.lower); i < len(n.branch.children); i++ {
@@ -178,7 +172,7 @@ func (n *keyNode) list(to *keyList, within span, most int) bool {
 
 // before returns the last key that is less than a given one, or nil.
 func (n *keyNode) before(key []byte) []byte {
-	if n.branch == nil {
+	if n.prefetch(); n.branch == nil {
 		if end := n.run.search(key).at; end > 0 {
 			return n.run.appendKeyBefore(make([]byte, 0, len(key)), end)
 		}

@@ -68,7 +68,10 @@ func (t *table) sortSome() {
 		if o.from < p.start {
 			p = &t.pages.numbered[t.pages.inUse[t.pages.firstFrom(o.from)]]
 		}
-		for o.from = max(o.from, p.start); o.from < p.end() && len(keys) < min(fetchKeys, o.unlisted); {
+		o.from = max(o.from, p.start)
+		rest := p.records[o.from-p.start:]
+		prefetch(rest[:min(len(rest), 2*cacheLineBytes*fetchKeys)])
+		for o.from < p.end() && len(keys) < min(fetchKeys, o.unlisted) {
 			r := record(p.records[o.from-p.start:])
 			if o.from += position(r.roomBytes()); r.state() == stateNew && r.isRow() {
 				r.setState(stateListed)

@@ -45,8 +45,10 @@ func (p *page) deadBytes() int { return len(p.records) - int(p.liveBytes) }
 // pages hold a table's records in the order in which they came. A page goes when all of its records are dead.
 type pages struct {
 	numbered []page
-	last     uint32
 	end      position
+	// room is what the page last has left.
+	room []byte
+	last uint32
 	// liveBytes and deadBytes are those of the records, and sizeBytes is all that the pages take.
 	liveBytes, deadBytes, sizeBytes int
 	// inUse are numbers, the oldest page's first. Cleaning goes round them, and has got to hand.
@@ -62,15 +64,15 @@ func (p *pages) position(at place) position {
 
 func (p *pages) add(s stamp, key, value []byte) place {
 	room := roomFor(len(key), len(value))
-	if len(p.inUse) == 0 || len(p.numbered[p.last].records)+room > min(cap(p.numbered[p.last].records), maxPageBytes) {
+	if room > len(p.room) {
 		p.begin(room)
 	}
 	last := &p.numbered[p.last]
 	offset := len(last.records)
 	last.records = last.records[:offset+room]
-	appendRecord(last.records[:offset], s, key, value)
+	appendRecord(p.room[:0], s, key, value)
 	last.liveBytes, last.newest = last.liveBytes+uint32(room), max(last.newest, s.changed())
-	p.end, p.liveBytes = p.end+position(room), p.liveBytes+room
+	p.room, p.end, p.liveBytes = p.room[room:], p.end+position(room), p.liveBytes+room
 	return placeOf(p.last, offset)
 }
 
@@ -85,7 +87,7 @@ func (p *pages) begin(room int) {
 	p.last, p.unused = p.unused[len(p.unused)-1], p.unused[:len(p.unused)-1]
 	records := slices.Grow([]byte(nil), max(room, min(max(p.liveBytes/pageShare, 2*room, leastPageBytes), maxPageBytes)))
 	p.numbered[p.last], p.inUse = page{records: records, start: p.end}, append(p.inUse, p.last)
-	p.sizeBytes += pageEntryBytes + cap(records)
+	p.room, p.sizeBytes = records[:max(room, min(cap(records), maxPageBytes))], p.sizeBytes+pageEntryBytes+cap(records)
 }
 
 func (p *pages) kill(at place) {

@@ -22,8 +22,8 @@ type scratch struct {
 	// slots find each key's last record. One that is used has half of the key's hash, and then the offset plus 1.
 	slots []uint64
 	keys  int
-	// written has a bit for each table that has a record.
-	written [tableCount / 64]uint64
+	// written are the tables that have a record.
+	written tableSet
 	// sorted has the tables among those that a cursor has needed.
 	sorted []sortedTable
 
@@ -39,7 +39,7 @@ type sortedTable struct {
 
 func newScratch() *scratch { return &scratch{slots: make([]uint64, leastSlots)} }
 
-func (s *scratch) has(table int) bool { return s.written[table/64]>>(table%64)&1 != 0 }
+func (s *scratch) has(table int) bool { return s.written.has(table) }
 
 // slot returns the one that a key has, or else the one that it would get.
 func (s *scratch) slot(key []byte, half uint32) *uint64 {
@@ -82,7 +82,7 @@ func (s *scratch) add(key []byte, valueBytes int) (value []byte) {
 	*slot = uint64(half)<<32 | uint64(offset+1)
 	var added record
 	s.records, added = appendBlankRecord(s.records, stamp(earlier), key, valueBytes)
-	s.written[table/64] |= 1 << (table % 64)
+	s.written.add(table)
 	s.bytes += rowOverheadBytes + len(key) + valueBytes
 	return added.value()
 }

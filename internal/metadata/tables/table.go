@@ -107,18 +107,17 @@ func (t *table) kill(old *entry) {
 // visit shows change those living records of a page that are wanted. It may move or remove each, but add to that page nothing.
 func (t *table) visit(number uint32, wanted func(record) bool, change func(entry)) {
 	var slots [fetchKeys]slot
-	for records, offset := t.pages.numbered[number].records, 0; offset < len(records); {
+	records := t.pages.numbered[number].records
+	prefetch(records[:min(len(records), maxPageBytes)])
+	for offset := 0; offset < len(records); {
 		count := 0
 		for ; offset < len(records) && count < fetchKeys; offset += record(records[offset:]).roomBytes() {
 			if r := record(records[offset:]); !r.dead() && wanted(r) {
-				slots[count], count = tagOf(hashOf(r.key())).at(placeOf(number, offset)), count+1
+				slots[count] = tagOf(hashOf(r.key())).at(placeOf(number, offset))
+				t.prefetchSlot(slots[count].tag(), true)
+				count++
 			}
 		}
-		var sum slot
-		for _, each := range slots[:count] {
-			sum += t.touchSlot(each.tag())
-		}
-		keepLoads(uint64(sum))
 		for _, each := range slots[:count] {
 			s := t.index.shardOf(each.tag())
 			change(entry{records[each.place().offset():], each.tag(), s, s.seekSlot(each.tag(), each)})
