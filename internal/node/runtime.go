@@ -1,19 +1,28 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/base/heap"
 )
 
 const (
 	// ballastBytes are never touched, so they take no memory. They make a small heap's collections rare.
 	ballastBytes = 96 << 20
+	// Garbage may take one part in garbageShare of the memory that the node may have.
+	garbageShare = 12
 	// leastProcessors lets the kernel interrupt background work for a request. Go would let it run for 10 ms.
 	leastProcessors = 2
 )
 
-// tuneRuntime suits Go's runtime to a server on a small machine (journals 63 and 82). The usual variables of the environment win.
+// collecting is for the process, in which a node may live several lives.
+var collecting sync.Once
+
+// tuneRuntime suits Go's runtime to a server on a small machine (journals 63, 82 and 192). The usual variables of the environment win.
 func (n *node) tuneRuntime() {
 	if n.SharesProcess {
 		return
@@ -26,5 +35,8 @@ func (n *node) tuneRuntime() {
 	tuneKernel(n.memoryLimitBytes())
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(n.memoryLimitBytes() + ballastBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		collecting.Do(func() { go heap.Collect(context.Background(), n.memoryLimitBytes()/garbageShare) })
 	}
 }

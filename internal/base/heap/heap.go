@@ -1,0 +1,65 @@
+// Package heap starts Go's collections itself, well before the runtime would.
+//
+// The runtime lets the heap double, though most of a node's is rows that never become garbage. And it starts so late that every
+// goroutine which allocates must help with the marking, or wait for it, which holds commits up for 100 ms and more (journal 192).
+package heap
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// Garbage may take one part in liveShare of what lives. A collection's cost follows the memory that has pointers, so garbage
+	// may also take scannedTimes that.
+	liveShare, scannedTimes = 5, 3
+	// With less garbage than leastGarbageBytes, the heap is at its limit and left to the runtime.
+	leastGarbageBytes = 32 << 20
+	// gcPercent puts the runtime's goal so far off that no goroutine need help to reach it.
+	gcPercent = 200
+	// The heap is looked at after a quarter of the time in which it should fill, within these bounds.
+	leastPause, maxPause = 20 * time.Millisecond, 100 * time.Millisecond
+)
+
+// sizes are in bytes. The runtime would end its next collection when used reaches goal.
+type sizes struct{ used, live, scanned, goal int64 }
+
+func readSizes() sizes {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	metrics.Read(samples)
+	size := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	return sizes{size(0), size(1), size(2), size(3)}
+}
+
+// roomBytes is how much more may be allocated before a collection is due. A third of the way to the goal is always left for it to run in.
+func (s sizes) roomBytes(spareBytes int64) int64 {
+	return s.live + min(max(spareBytes, s.live/liveShare, scannedTimes*s.scanned), s.live, (s.goal-s.live)/3*2) - s.used
+}
+
+// Collect does so whenever it is due, until the context ends. The runtime's own rules stay in force, for garbage that comes faster.
+// Garbage may take spareBytes, if as much lives.
+func Collect(ctx context.Context, spareBytes int64) {
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
+	timer, last := time.NewTimer(maxPause), readSizes()
+	defer timer.Stop()
+	for pause := maxPause; ; timer.Reset(pause) {
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+			return
+		}
+		now := readSizes()
+		if now.roomBytes(spareBytes) <= 0 && now.used-now.live >= leastGarbageBytes/8 {
+			runtime.GC()
+			last = readSizes()
+			continue
+		}
+		fills := float64(pause) * float64(now.roomBytes(spareBytes)) / float64(max(now.used-last.used, 1))
+		pause, last = time.Duration(min(max(fills/4, float64(leastPause)), float64(maxPause))), now
+	}
+}

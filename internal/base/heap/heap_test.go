@@ -1,0 +1,39 @@
+package heap
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+)
+
+const mib, spareBytes = 1 << 20, 256 << 20
+
+func TestGarbageMayTakeLittleBesideRowsAndNeverReachesTheGoal(t *testing.T) {
+	for _, c := range []struct{ live, scanned, goal, want int64 }{
+		{120, 10, 360, 120}, {1000, 40, 2000, 256}, {5000, 100, 10000, 1000}, {1000, 200, 2000, 600}, {1000, 40, 1090, 60},
+	} {
+		if got := (sizes{c.live * mib, c.live * mib, c.scanned * mib, c.goal * mib}).roomBytes(spareBytes) / mib; got != c.want {
+			t.Errorf("%+v: there is room for %d MiB", c, got)
+		}
+	}
+}
+
+func TestGarbageIsCollectedBeforeTheRuntimeWould(t *testing.T) {
+	rows := make([]byte, 1000*mib)
+	runtime.GC()
+	ctx, cancel := context.WithCancel(t.Context())
+	var collecting sync.WaitGroup
+	collecting.Go(func() { Collect(ctx, spareBytes) })
+	defer collecting.Wait()
+	defer cancel()
+	before := readSizes()
+	runtime.KeepAlive(make([]byte, spareBytes+10*mib))
+	for deadline := time.Now().Add(time.Minute); readSizes().used > before.used+spareBytes/2; time.Sleep(leastPause) {
+		if time.Now().After(deadline) {
+			t.Fatal("the garbage is still there")
+		}
+	}
+	runtime.KeepAlive(rows)
+}
