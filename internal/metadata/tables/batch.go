@@ -130,7 +130,9 @@ func (b *Batch) Commit() error {
 func (b *Batch) apply() {
 	g, waiting := b.rows, &b.own.waiting
 	g.mu.Lock()
-	g.unpinLocked(b.pin)
+	if g.unpinLocked(b.pin) {
+		defer b.pin.close()
+	}
 	e := g.editLocked()
 	defer e.done()
 	g.lastWritten = b.own.written

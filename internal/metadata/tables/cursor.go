@@ -98,7 +98,7 @@ func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
 	}
 	if !whole {
 		bounds := pebble.IterOptions{LowerBound: appendKey(nil, r.group, lower), UpperBound: appendKey(nil, r.group, upper)}
-		iter, err := r.newIter(&bounds, reuse)
+		iter, err := r.cursorIter(&bounds, reuse)
 		if r.Fail(err); err == nil {
 			c.cold = &cold{iter: iter, reuse: reuse}
 		}

@@ -64,7 +64,6 @@ func (w *writer) save(upTo generation) error {
 func (f *flush) write(g *group) *groupFlush {
 	r := &Reader{db: f.db, group: g.id, rows: g, expected: &f.lookups}
 	g.mu.Lock()
-	g.show(r)
 	part := &groupFlush{group: g, upTo: min(f.upTo, g.generation), ended: g.generation, saved: g.saved, written: g.written, unsavedBytes: g.unsavedBytes}
 	deletions := g.redo.deletions[len(g.redo.upTo(part.upTo)):]
 	g.generation = f.ended + 1
@@ -72,6 +71,7 @@ func (f *flush) write(g *group) *groupFlush {
 	if part.upTo > part.written {
 		out = f.beginWriteBack(g, part.upTo)
 	}
+	g.show(r)
 	g.mu.Unlock()
 	defer g.unpin(r.pin)
 

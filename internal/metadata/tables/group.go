@@ -38,7 +38,7 @@ type group struct {
 	// filter has every key that Pebble has, or is nil. nextFilter is being built to take its place.
 	filter, nextFilter *filter
 	redo               redo
-	// replaced has Pebble's old rows while an import gives it others. Views take turns at cloning it.
+	// replaced has Pebble's old rows while an import gives it others. Views take turns at cloning it, or a pin's.
 	replaced *pebble.Iterator
 	cloning  sync.Mutex
 	// loading is set while a table is copied from Pebble, until something is dropped from memory.
@@ -67,20 +67,15 @@ func (g *group) open(r *Reader) {
 	}
 	g.mu.RLock()
 	defer g.mu.RUnlock()
-	// With the lock held nothing is committed, so Pebble can have no change that is later than the forest.
 	if g.show(r); r.own != nil {
 		g.forest.prefetch(&g.lastWritten)
 	}
 	if r.own != nil || !r.partial {
 		return
 	}
-	if g.replaced == nil {
-		r.openStored()
-		return
+	if g.present.asksPebble.Store(true); g.replaced != nil {
+		r.stored, r.err = g.iterLike(g.replaced, lookupOptions())
 	}
-	g.cloning.Lock()
-	defer g.cloning.Unlock()
-	r.stored, r.err = g.replaced.Clone(pebble.CloneOptions{})
 }
 
 // erase deletes every row, without a visit to each.

@@ -65,7 +65,7 @@ func (im *Import) Commit(ctx context.Context) error {
 // replace gives Pebble the new rows, and drops what memory and the redo log have of the old. It needs the writer's token.
 func (im *Import) replace() error {
 	g, w := im.db.groupOf(im.group), im.db.writer
-	old, err := im.db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	old, err := im.db.pebble.NewIter(nil)
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,9 @@ func (im *Import) replace() error {
 func (g *group) setReplaced(old *pebble.Iterator) generation {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.replaced = old
+	if g.replaced = old; old != nil {
+		g.holdStored()
+	}
 	return g.redo.saved
 }
 

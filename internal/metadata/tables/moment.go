@@ -3,6 +3,8 @@ package tables
 import (
 	"slices"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // A reader sees its group as it was at one moment. Nothing is copied for that. While a moment is read, no record that it has is
@@ -15,8 +17,14 @@ type epoch uint64
 type pin struct {
 	epoch   epoch
 	readers atomic.Int32
+	// asksPebble says that a view among them may.
+	asksPebble atomic.Bool
 	// changed are the tables that have a past for it.
 	changed []*table
+	// stored has Pebble's rows as they were, once they may have later changes. It is an iterator, not one of Pebble's snapshots:
+	// an import takes rows from under those, and closing one waits for the manifest. err is why there is none.
+	stored *pebble.Iterator
+	err    error
 }
 
 // moment is a group as it was at one time.
@@ -59,16 +67,18 @@ func (g *group) unpin(p *pin) {
 	last := p.readers.Add(-1) == 0 && p != g.present
 	if g.mu.RUnlock(); last {
 		g.mu.Lock()
-		defer g.mu.Unlock()
 		g.forgetPast(p)
+		g.mu.Unlock()
+		p.close()
 	}
 }
 
-// unpinLocked needs the lock.
-func (g *group) unpinLocked(p *pin) {
-	if p.readers.Add(-1) == 0 && p != g.present {
+// unpinLocked needs the lock. It reports whether the pin must be closed.
+func (g *group) unpinLocked(p *pin) (last bool) {
+	if last = p.readers.Add(-1) == 0 && p != g.present; last {
 		g.forgetPast(p)
 	}
+	return last
 }
 
 func (g *group) forgetPast(p *pin) {
@@ -78,11 +88,52 @@ func (g *group) forgetPast(p *pin) {
 	}
 }
 
+// close may wait for Pebble's lock, so it comes after the group's.
+func (p *pin) close() {
+	if p.stored != nil {
+		_ = p.stored.Close() // It has read nothing.
+	}
+}
+
 // moveOn comes before any change, and leaves the present moment to its readers. It needs the lock.
 func (g *group) moveOn() {
 	if g.present.readers.Load() > 0 {
 		g.passed, g.present = append(g.passed, g.present), &pin{epoch: g.present.epoch + 1}
 	}
+}
+
+// holdStored comes before Pebble gets changes that the present readers must not see. It needs the lock.
+func (g *group) holdStored() {
+	g.moveOn()
+	for _, p := range g.passed {
+		if p.stored == nil && p.err == nil && p.asksPebble.Load() {
+			p.stored, p.err = g.db.pebble.NewIter(nil)
+		}
+	}
+}
+
+// newIter returns one of Pebble's rows as they were at the reader's moment.
+func (r *Reader) newIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	if r.stored != nil {
+		return r.stored.Clone(pebble.CloneOptions{IterOptions: options})
+	}
+	g := r.rows
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if r.pin.err != nil {
+		return nil, r.pin.err
+	}
+	return g.iterLike(r.pin.stored, options)
+}
+
+// iterLike returns one of the rows that a shared iterator has, or else of the latest.
+func (g *group) iterLike(shared *pebble.Iterator, options *pebble.IterOptions) (*pebble.Iterator, error) {
+	if shared == nil {
+		return g.db.pebble.NewIter(options)
+	}
+	g.cloning.Lock()
+	defer g.cloning.Unlock()
+	return shared.Clone(pebble.CloneOptions{IterOptions: options})
 }
 
 // notePast comes before a change to a table. It needs the lock.

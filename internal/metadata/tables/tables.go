@@ -44,9 +44,7 @@ type Reader struct {
 	// gone finds the records that have died since then, by table.
 	gone     map[int]*goneIndex
 	expected *lookups // nil until a view needs it
-	// stored is Pebble's rows. It is an iterator, not one of Pebble's snapshots: an import takes rows from under those, and
-	// closing one waits for the manifest. A batch needs none, and reads Pebble as it is, since no later change can have got there.
-	// Nor does a view whose tables are all whole.
+	// stored serves a view's lookups in Pebble, from the first on. A batch needs none, and reads Pebble as it is, since no later change can have got there.
 	stored *pebble.Iterator
 	// spare is the iterator of the last cursor from Last. It keeps its files open for the next: a commit's check has one for each path.
 	spare *pebble.Iterator
@@ -278,22 +276,21 @@ func (r *Reader) keepCopy(key, value []byte) {
 	}
 }
 
+func lookupOptions() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: true} }
+
 func (r *Reader) openStored() {
 	var err error
-	r.stored, err = r.db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	r.stored, err = r.newIter(lookupOptions())
 	r.Fail(err)
 }
 
-func (r *Reader) newIter(bounds *pebble.IterOptions, reuse bool) (*pebble.Iterator, error) {
+func (r *Reader) cursorIter(bounds *pebble.IterOptions, reuse bool) (*pebble.Iterator, error) {
 	if iter := r.spare; reuse && iter != nil {
 		r.spare = nil
 		iter.SetBounds(bounds.LowerBound, bounds.UpperBound)
 		return iter, nil
 	}
-	if r.stored == nil {
-		return r.db.pebble.NewIter(bounds)
-	}
-	return r.stored.Clone(pebble.CloneOptions{IterOptions: bounds})
+	return r.newIter(bounds)
 }
 
 // unwrap takes the format off a stored value, and counts the work of reading it.

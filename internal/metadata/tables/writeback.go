@@ -17,6 +17,7 @@ const (
 
 // beginWriteBack covers all of a group's cleared spans, and the records up to a generation. It needs the lock.
 func (f *flush) beginWriteBack(g *group, upTo generation) *sortedChanges {
+	g.holdStored()
 	g.writing, g.clearedSince = max(g.writing, upTo), nil
 	g.rewrites++
 	return &sortedChanges{
