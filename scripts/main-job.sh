@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Runs a workload on a new cluster of twelve nodes, and prints its figures in a few lines. It uses ./bin of the checkout that you stand in.
 # Usage: main-job.sh FOLDER WORKLOAD [FLAGS of varve-lab load]. The data lies under FOLDER: /dev/shm keeps it in memory.
-# GENERATOR names another varve-lab, and PORT the first port. Needs jq.
+# GENERATOR names another varve-lab, PORT the first port, and TABLE_MEMORY each node's --table-memory. Needs jq.
 set -euo pipefail
 
 work=$(mktemp -d "$1/varve-main-job.XXXX")
 config=$work/cluster/cluster.json
-bin/varve dev --dir "$work/cluster" --port "${PORT:-9400}" >/dev/null &
+bin/varve dev --dir "$work/cluster" --port "${PORT:-9400}" -- ${TABLE_MEMORY:+--table-memory "$TABLE_MEMORY"} >/dev/null &
 cluster=$!
 trap 'kill $cluster; wait; rm -rf "$work"' EXIT
 until [ -f "$config" ]; do kill -0 $cluster; sleep 0.2; done

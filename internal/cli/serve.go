@@ -74,7 +74,7 @@ func (a *app) serveCommand() *cobra.Command {
 	flags.DurationVar(&config.Tick, "tick", 0, "Raft's tick; an election starts after 10 to 20 (default 50ms)")
 	flags.Var(valueFlag("SIZE", &config.ReserveBytes, parseSize), "reserve-bytes", "refuse shards when the disk has less free than this (default 1GiB)")
 	flags.Var(valueFlag("SIZE", &config.GatewayMemoryBytes, parseSize), "gateway-memory", "memory for blocks in flight (default 576MiB)")
-	flags.Var(valueFlag("SIZE", &config.TableMemoryBytes, parseSize), "table-memory", "memory for the namespaces' rows (default: by the machine; 1.25GiB of 4GiB, 3.3GiB of 128GiB)")
+	flags.Var(valueFlag("SIZE", &config.TableMemoryBytes, parseSize), "table-memory", "memory for the namespaces' rows (default: by the machine; 1.75GiB of 4GiB, 3.3GiB of 128GiB)")
 	flags.Var(valueFlag("SIZE", &config.MaxLogBytes, parseSize), "max-log-bytes", "bound on the shared Raft log (default 256MiB)")
 	// With twelve nodes on 32 cores, 4 each cut the p99 of commits from 905 to 172 ms and their CPU from 1,969 to 1,768 µs,
 	// in single runs (journal 66). It is off because a node that has its machine to itself should use all of it. Set it

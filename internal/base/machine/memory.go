@@ -4,8 +4,10 @@ package machine
 const (
 	// A small machine has smallBytes, and is taken to run one node. That is also assumed where the system does not say.
 	smallBytes = 4 << 30
-	// A node's tables take tableSixteenths of its memory. Its buffers, Go's garbage and the kernel's cache of files need the rest.
+	// A node's tables take at least tableSixteenths of its memory. Its buffers, Go's garbage and the kernel's cache of files need the rest.
 	tableSixteenths, leastTableBytes = 5, 64 << 20
+	// Beside otherBytes for those buffers and the kernel, all of a small machine is for the tables and a quarter as much garbage.
+	otherBytes = 1856 << 20
 	// A large machine may run a node for each of its disks, so a node that is told nothing counts on one part in usualNodes.
 	usualNodes = 12
 )
@@ -15,5 +17,5 @@ func TableMemoryBytes(nodes int) int64 { return tableMemoryBytes(memoryBytes(), 
 
 func tableMemoryBytes(machineBytes int64, nodes int) int64 {
 	nodeBytes := min(machineBytes/int64(nodes), max(machineBytes/usualNodes, smallBytes))
-	return max(nodeBytes/16*tableSixteenths, leastTableBytes)
+	return max(nodeBytes/16*tableSixteenths, (min(nodeBytes, smallBytes)-otherBytes)/5*4, leastTableBytes)
 }

@@ -6,10 +6,10 @@ import (
 	"testing/fstest"
 )
 
-func TestTheTablesTakeAThirdOfASmallMachineAndLeaveALargeOneToOtherNodes(t *testing.T) {
+func TestTheTablesTakeUnderHalfOfASmallMachineAndLeaveALargeOneToOtherNodes(t *testing.T) {
 	const mib = 1 << 20
 	for _, c := range []struct{ machineMiB, nodes, wantMiB int64 }{
-		{1024, 1, 320}, {4096, 1, 1280}, {16384, 1, 1280}, {16384, 16, 320}, {196608, 1, 5120}, {196608, 12, 5120},
+		{1024, 1, 320}, {3072, 1, 972}, {4096, 1, 1792}, {16384, 1, 1792}, {16384, 16, 320}, {196608, 1, 5120}, {196608, 12, 5120},
 	} {
 		if got := tableMemoryBytes(c.machineMiB*mib, int(c.nodes)) / mib; got != c.wantMiB {
 			t.Errorf("%+v: they take %d MiB", c, got)

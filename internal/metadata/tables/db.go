@@ -28,7 +28,7 @@ const DefaultMemoryBytes = 512 << 20
 
 // A share is one part in so many of Options.MemoryBytes. The records get what these leave.
 const (
-	blockCacheShare, filtersShare = 8, 16
+	blockCacheShare, filtersShare = 16, 16
 	// A smaller cache could not keep one file's index and filter, which each lookup would then read again.
 	leastBlockCacheBytes = 8 << 20
 	// Commits wait while maxUnsavedGenerations are not durable.
@@ -125,7 +125,7 @@ func Open(o Options) (*DB, error) {
 	db.options = pebbleOptions(db.disk)
 	db.options.CacheSize = max(memoryBytes/blockCacheShare, leastBlockCacheBytes)
 	db.memory.writer, db.memory.maxFilterBytes = db.writer, memoryBytes/filtersShare
-	db.memory.maxBytes = memoryBytes - memoryBytes/blockCacheShare - db.memory.maxFilterBytes - 2*db.writer.generationBytes
+	db.memory.maxBytes = memoryBytes - memoryBytes/blockCacheShare - db.memory.maxFilterBytes - db.writer.generationBytes
 	// With less, a table's filter would not fit, and each lookup would read it anew.
 	db.options.CacheSize = max(db.options.CacheSize, 512<<10)
 	err := errors.Join(o.FS.RemoveAll(o.FS.PathJoin(o.Dir, importFolder)), o.FS.RemoveAll(o.FS.PathJoin(o.Dir, writeBackFolder)))

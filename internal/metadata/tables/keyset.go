@@ -3,7 +3,7 @@ package tables
 import "slices"
 
 const (
-	leafKeys, branchKeys = 32, 64
+	leafKeys, branchKeys = 16, 64
 	// keyNodeBytes is the size of a keyNode, and branchBytes that of a branch.
 	keyNodeBytes, branchBytes = 40, 80
 )
@@ -46,7 +46,7 @@ func (s *keySet) fetch(keys [][]byte) {
 	for len(keys) > 0 {
 		for i, n := range nodes[:len(keys)] {
 			if i == 0 || n != nodes[i-1] {
-				n.prefetch()
+				n.prefetch(true)
 			}
 		}
 		if nodes[0].branch == nil { // All leaves lie equally deep.
@@ -55,19 +55,20 @@ func (s *keySet) fetch(keys [][]byte) {
 		for i, key := range keys {
 			b := nodes[i].branch
 			nodes[i] = &b.children[b.bounds.countUpTo(key)]
-			prefetchOne(nodes[i], false)
+			prefetchOne(nodes[i], true)
 		}
 	}
 }
 
 // prefetch fetches all that a search of the node may need, unless its keys are long.
-func (n *keyNode) prefetch() {
-	keys := []byte(n.run)
+func (n *keyNode) prefetch(toWrite bool) {
+	const mostBytes = 16 * cacheLineBytes
 	if b := n.branch; b != nil {
-		keys = b.bounds.bytes
-		prefetch(b.bounds.ends)
+		prefetch(b.bounds.ends, false)
+		prefetch(b.bounds.bytes[:min(len(b.bounds.bytes), mostBytes)], false)
+	} else {
+		prefetch(n.run[:min(len(n.run), mostBytes)], toWrite)
 	}
-	prefetch(keys[:min(len(keys), 16*cacheLineBytes)])
 }
 
 // add does nothing if the key is there.
@@ -159,7 +160,7 @@ func (s *keySet) removeBelow(n *keyNode, key []byte) {
 
 // list adds the keys of a span to a list, until that has so many. It reports whether later nodes may have more to add.
 func (n *keyNode) list(to *keyList, within span, most int) bool {
-	if n.prefetch(); n.branch == nil {
+	if n.prefetch(false); n.branch == nil {
 		return n.run.list(to, within, most)
 	}
 	for i := n.branch.bounds.countUpTo(within.lower); i < len(n.branch.children); i++ {
@@ -172,7 +173,7 @@ func (n *keyNode) list(to *keyList, within span, most int) bool {
 
 // before returns the last key that is less than a given one, or nil.
 func (n *keyNode) before(key []byte) []byte {
-	if n.prefetch(); n.branch == nil {
+	if n.prefetch(false); n.branch == nil {
 		if end := n.run.search(key).at; end > 0 {
 			return n.run.appendKeyBefore(make([]byte, 0, len(key)), end)
 		}

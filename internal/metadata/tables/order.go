@@ -70,7 +70,7 @@ func (t *table) sortSome() {
 		}
 		o.from = max(o.from, p.start)
 		rest := p.records[o.from-p.start:]
-		prefetch(rest[:min(len(rest), 2*cacheLineBytes*fetchKeys)])
+		prefetch(rest[:min(len(rest), 2*cacheLineBytes*fetchKeys)], true)
 		for o.from < p.end() && len(keys) < min(fetchKeys, o.unlisted) {
 			r := record(p.records[o.from-p.start:])
 			if o.from += position(r.roomBytes()); r.state() == stateNew && r.isRow() {

@@ -6,14 +6,14 @@ import "unsafe"
 const fetchKeys, cacheLineBytes = 32, 64
 
 // prefetch has the processor fetch the lines of some memory, and does not wait for them. A plain load would hold up all that
-// follows it, and Go has no other way to ask.
-func prefetch[T any](memory []T) {
+// follows it, and Go has no other way to ask. If they are to be written, other cores give them up at the same time.
+func prefetch[T any](memory []T, toWrite bool) {
 	if len(memory) > 0 {
-		prefetchToRead(unsafe.Pointer(&memory[0]), uintptr(len(memory))*unsafe.Sizeof(memory[0]))
+		prefetchBytes(unsafe.Pointer(&memory[0]), uintptr(len(memory))*unsafe.Sizeof(memory[0]), toWrite)
 	}
 }
 
-// prefetchOne is for one value. If it is to be written, other cores give its lines up at the same time.
+// prefetchOne is for one value.
 func prefetchOne[T any](value *T, toWrite bool) {
 	prefetchBytes(unsafe.Pointer(value), unsafe.Sizeof(*value), toWrite)
 }

@@ -108,7 +108,7 @@ func (t *table) kill(old *entry) {
 func (t *table) visit(number uint32, wanted func(record) bool, change func(entry)) {
 	var slots [fetchKeys]slot
 	records := t.pages.numbered[number].records
-	prefetch(records[:min(len(records), maxPageBytes)])
+	prefetch(records[:min(len(records), maxPageBytes)], true)
 	for offset := 0; offset < len(records); {
 		count := 0
 		for ; offset < len(records) && count < fetchKeys; offset += record(records[offset:]).roomBytes() {
