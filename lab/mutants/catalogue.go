@@ -124,6 +124,7 @@ func eraseOnNoAnswer() mutant {
 func expiryIgnoresPins() mutant {
 	return mutant{"expiry-ignores-snapshots", []sign{{"held", ""}, {"fixed-snapshots", ""}, {"whole-commits", `"Snapshot":`}}, []edit{
 		{"internal/metadata/namespace/expiry.go", "s.pins.covers(dead.Birth, death)", "(&pins{versions: s.pins.bases}).covers(dead.Birth, death)"},
+		{"internal/metadata/namespace/expiry.go", "s.pins.covers(file.Birth, death)", "(&pins{versions: s.pins.bases}).covers(file.Birth, death)"},
 	}}
 }
 

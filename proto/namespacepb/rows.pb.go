@@ -1073,6 +1073,8 @@ type File struct {
 	UnixMs   int64    `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// The version since which the path has always had a file.
 	Created uint64 `protobuf:"varint,7,opt,name=created,proto3" json:"created,omitempty"`
+	// The files before it at its path that lie inline in history, the newest first. Each is a varint: from its birth to its death.
+	Earlier []byte `protobuf:"bytes,8,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// Set if it came through the S3 door, or has that door's headers.
 	Object        *Object `protobuf:"bytes,15,opt,name=object,proto3" json:"object,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1156,6 +1158,13 @@ func (x *File) GetCreated() uint64 {
 		return x.Created
 	}
 	return 0
+}
+
+func (x *File) GetEarlier() []byte {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 func (x *File) GetObject() *Object {
@@ -1784,7 +1793,9 @@ type Changed struct {
 	// Those of its blocks, end to end, if they are few.
 	Hashes []byte `protobuf:"bytes,5,opt,name=hashes,proto3" json:"hashes,omitempty"`
 	// Only for a deletion.
-	Created       uint64 `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
+	Created uint64 `protobuf:"varint,6,opt,name=created,proto3" json:"created,omitempty"`
+	// The dead File, if it lies inline and has no row. `size` and `hashes` are then left out.
+	File          []byte `protobuf:"bytes,7,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,6 +1870,13 @@ func (x *Changed) GetCreated() uint64 {
 		return x.Created
 	}
 	return 0
+}
+
+func (x *Changed) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
 }
 
 type Snapshot struct {
@@ -3728,7 +3746,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\vwhole_index\x18\x84\x04 \x01(\x04R\n" +
 	"wholeIndex\x12\x1e\n" +
 	"\n" +
-	"late_since\x18\x85\x04 \x01(\x04R\tlateSince\"\xff\x01\n" +
+	"late_since\x18\x85\x04 \x01(\x04R\tlateSince\"\x99\x02\n" +
 	"\x04File\x12\x14\n" +
 	"\x05birth\x18\x01 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12*\n" +
@@ -3736,7 +3754,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\fcontent_type\x18\x04 \x01(\tR\vcontentType\x12\x1a\n" +
 	"\bmetadata\x18\x05 \x03(\tR\bmetadata\x12\x17\n" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x18\n" +
-	"\acreated\x18\a \x01(\x04R\acreated\x12/\n" +
+	"\acreated\x18\a \x01(\x04R\acreated\x12\x18\n" +
+	"\aearlier\x18\b \x01(\fR\aearlier\x12/\n" +
 	"\x06object\x18\x0f \x01(\v2\x17.varve.namespace.ObjectR\x06object\"\xc2\x01\n" +
 	"\x05Block\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
@@ -3784,14 +3803,15 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0echanges_before\x18\a \x01(\x04R\rchangesBefore\x120\n" +
 	"\x06listed\x18\b \x03(\v2\x18.varve.namespace.ChangedR\x06listed\x12\x1c\n" +
 	"\tcommitter\x18\f \x01(\tR\tcommitter\x12*\n" +
-	"\x10previous_setback\x18\xd2\x02 \x01(\x04R\x0fpreviousSetbackJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"\x93\x01\n" +
+	"\x10previous_setback\x18\xd2\x02 \x01(\x04R\x0fpreviousSetbackJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"\xa7\x01\n" +
 	"\aChanged\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x14\n" +
 	"\x05birth\x18\x03 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x05 \x01(\fR\x06hashes\x12\x18\n" +
-	"\acreated\x18\x06 \x01(\x04R\acreated\"\x83\x01\n" +
+	"\acreated\x18\x06 \x01(\x04R\acreated\x12\x12\n" +
+	"\x04file\x18\a \x01(\fR\x04file\"\x83\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x18\n" +

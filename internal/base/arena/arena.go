@@ -17,6 +17,9 @@ import (
 // Small encodings are copied into chunks of this size.
 const chunkBytes = 8 << 10
 
+// An arena uses at most so many Bytes again.
+const mostBriefBytes = 256 << 10
+
 // Message is one that has generated code.
 type Message interface {
 	SizeVT() int
@@ -26,6 +29,9 @@ type Message interface {
 
 // Arena is for one goroutine at a time. Its zero value is ready, and a nil one decodes as the generated code does.
 type Arena struct {
+	// BriefRows has the strings and bytes of files end with Reset too.
+	BriefRows bool
+
 	// Its user may make these too.
 	Files    Slab[pb.File]
 	Versions Lists[pb.Version]
@@ -55,6 +61,7 @@ type Arena struct {
 
 	maps  smallMaps
 	chunk []byte
+	brief []byte
 	into  into
 }
 
@@ -84,7 +91,7 @@ func (a *Arena) Reset() {
 	a.loads.Reset()
 	a.movedLoads.Reset()
 	a.parts.reset()
-	a.into = into{}
+	a.into, a.brief = into{}, a.brief[:0]
 }
 
 // Unmarshal is m.UnmarshalVT, with the parts of m in the arena.
@@ -106,11 +113,9 @@ func (a *Arena) Unmarshal(m Message, data []byte) error {
 	case *upkeeppb.Moved:
 		return a.moved(m, data)
 	case *pb.File:
-		return a.file(m, a.keep(data))
-	case *pb.History:
-		return a.history(m, a.keep(data))
+		return a.file(m, a.keepRow(data))
 	case *pb.Changed:
-		return changed(m, a.keep(data))
+		return ChangedInPlace(m, a.keepRow(data))
 	case *pb.HistoryTime:
 		return historyTime(m, data)
 	}
@@ -136,8 +141,25 @@ type into struct {
 
 func (i *into) UnmarshalVT(data []byte) error { return i.arena.Unmarshal(i.Message, data) }
 
-// Text is string(data).
-func (a *Arena) Text(data []byte) string { return (&fields{bytes: a.keep(data)}).text() }
+// Bytes returns so many, of arbitrary content, that live until Reset.
+func (a *Arena) Bytes(n int) []byte {
+	if n > mostBriefBytes {
+		return make([]byte, n)
+	}
+	if n > cap(a.brief)-len(a.brief) {
+		a.brief = make([]byte, 0, min(max(2*cap(a.brief), n, chunkBytes), mostBriefBytes))
+	}
+	used := len(a.brief)
+	a.brief = a.brief[:used+n]
+	return a.brief[used : used+n : used+n]
+}
+
+func (a *Arena) keepRow(data []byte) []byte {
+	if a.BriefRows {
+		return append(a.Bytes(len(data))[:0], data...)
+	}
+	return a.keep(data)
+}
 
 // keep returns a copy that is never written again.
 func (a *Arena) keep(data []byte) []byte {

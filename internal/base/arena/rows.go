@@ -1,6 +1,10 @@
 package arena
 
-import pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+import (
+	"bytes"
+
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
 
 func (a *Arena) file(m *pb.File, data []byte) error {
 	f := fields{rest: data}
@@ -20,21 +24,8 @@ func (a *Arena) file(m *pb.File, data []byte) error {
 			m.UnixMs = int64(f.number)
 		case 7<<3 | number:
 			m.Created = f.number
-		default:
-			f.err = m.UnmarshalVT(f.whole)
-		}
-	}
-	return f.err
-}
-
-func (a *Arena) history(m *pb.History, data []byte) error {
-	f := fields{rest: data}
-	for f.next() {
-		switch f.tag {
-		case 1<<3 | number:
-			m.LoggedMs = f.number
-		case 2<<3 | counted:
-			f.err = a.version(a.Versions.Add(&m.Versions), f.bytes)
+		case 8<<3 | counted:
+			m.Earlier = f.bytes
 		default:
 			f.err = m.UnmarshalVT(f.whole)
 		}
@@ -55,32 +46,8 @@ func historyTime(m *pb.HistoryTime, data []byte) error {
 	return f.err
 }
 
-func (a *Arena) version(m *pb.Version, data []byte) error {
-	f := fields{rest: data}
-	for f.next() {
-		switch f.tag {
-		case 1<<3 | number:
-			m.UnixMs = int64(f.number)
-		case 3<<3 | counted:
-			m.Message = f.text()
-		case 5<<3 | counted:
-			m.Author = f.text()
-		case 6<<3 | number:
-			m.Changes = f.number
-		case 7<<3 | number:
-			m.ChangesBefore = f.number
-		case 8<<3 | counted:
-			f.err = changed(a.Changed.Add(&m.Listed), f.bytes)
-		case 12<<3 | counted:
-			m.Committer = f.text()
-		default:
-			f.err = m.UnmarshalVT(f.whole)
-		}
-	}
-	return f.err
-}
-
-func changed(m *pb.Changed, data []byte) error {
+// ChangedInPlace decodes one whose strings and bytes point into the data.
+func ChangedInPlace(m *pb.Changed, data []byte) error {
 	f := fields{rest: data}
 	for f.next() {
 		switch f.tag {
@@ -92,7 +59,14 @@ func changed(m *pb.Changed, data []byte) error {
 			m.Size = f.number
 		case 5<<3 | counted:
 			m.Hashes = f.bytes
+		case 7<<3 | counted:
+			m.File = f.bytes
+		case 2<<3 | number:
+			m.Deleted = f.number != 0
+		case 6<<3 | number:
+			m.Created = f.number
 		default:
+			m.Hashes, m.File = bytes.Clone(m.Hashes), bytes.Clone(m.File) // The generated decoder may write to them.
 			f.err = m.UnmarshalVT(f.whole)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -97,7 +98,8 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 	if uneven && len(from) == 0 && !anyLost(rows, &stores) {
 		return page
 	}
-	if len(from) == 0 || from[0] != tableFiles && from[0] != tableDeadFiles && from[0] != tableIntents {
+	order := []byte{tableFiles, tableDeadFiles, tableVersions, tableIntents}
+	if len(from) == 0 || !slices.Contains(order, from[0]) {
 		from = tableKey(tableFiles)
 	}
 	fallenBack := map[string]bool{}
@@ -110,45 +112,56 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 	defer cursor.Close()
 	branchOf, listedBlocks := branchNames(rows), 0
 	for ; cursor.Valid(); cursor.Next() {
-		if len(page.Files) == defaultPageFiles || listedBlocks >= MaxFileBlocks || spent(rows) && !bytes.Equal(cursor.Key(), from) {
+		if len(page.Files) >= defaultPageFiles || listedBlocks >= MaxFileBlocks || spent(rows) && !bytes.Equal(cursor.Key(), from) {
 			page.Next = bytes.Clone(cursor.Key())
 			return page
 		}
-		file, lost, gone := &pb.File{}, false, false
-		if from[0] != tableIntents {
-			cursor.Read(file)
-		} else if intent := new(pb.Intent); branchOf(numberOf(cursor.Key())) != "" {
-			if cursor.Read(intent); !intent.Implied {
-				file = intent.File
+		eachFileIn(rows, h, cursor, branchOf, func(file *pb.File, found *varvepb.LostFile) {
+			if uneven && isEven(file.GetBlocks(), h.Settings.GetBlockSize()) {
+				return
 			}
-		}
-		if uneven && isEven(file.GetBlocks(), h.Settings.GetBlockSize()) {
-			continue
-		}
-		for _, b := range file.GetBlocks() {
-			pack := readPack(rows, known.named(rows, b.Sha256).Pack).Pack
-			lost, gone = lost || beyondParity(pack, stores.missing), gone || beyondParity(pack, stores.lost) && !fallenBack[string(b.Sha256)]
-		}
-		if lost {
-			found := &varvepb.LostFile{Path: string(cursor.Key()[1:]), Size: file.Size, FromVersion: file.Birth, MayReturn: !gone}
-			switch from[0] {
-			case tableDeadFiles:
-				found.Path, found.UntilVersion = pathOfDead(cursor.Key()), deathOf(cursor.Key())
-			case tableIntents:
-				found.Path, found.Branch, found.FromVersion = string(cursor.Key()[numberedBytes:]), branchOf(numberOf(cursor.Key())), 0
+			lost, gone := false, false
+			for _, b := range file.GetBlocks() {
+				pack := readPack(rows, known.named(rows, b.Sha256).Pack).Pack
+				lost, gone = lost || beyondParity(pack, stores.missing), gone || beyondParity(pack, stores.lost) && !fallenBack[string(b.Sha256)]
 			}
-			if page.Files = append(page.Files, found); uneven {
+			if !lost {
+				return
+			}
+			if page.Files, found.Size, found.MayReturn = append(page.Files, found), file.Size, !gone; uneven {
 				found.Blocks, listedBlocks = publicBlocks(file), listedBlocks+len(file.Blocks)
 			}
-		}
+		})
 	}
-	switch from[0] {
-	case tableFiles:
-		page.Next = tableKey(tableDeadFiles)
-	case tableDeadFiles:
-		page.Next = tableKey(tableIntents)
+	if next := slices.Index(order, from[0]) + 1; next < len(order) {
+		page.Next = tableKey(order[next])
 	}
 	return page
+}
+
+// eachFileIn visits the files of a row, and says where each is to be found.
+func eachFileIn(rows *tables.Reader, h *pb.Header, row *tables.Cursor, branchOf func(uint64) string, visit func(*pb.File, *varvepb.LostFile)) {
+	switch key, file := row.Key(), (&pb.File{}); {
+	case key[0] == tableFiles:
+		row.Read(file)
+		visit(file, &varvepb.LostFile{Path: string(key[1:]), FromVersion: file.Birth})
+	case key[0] == tableDeadFiles:
+		row.Read(file)
+		visit(file, &varvepb.LostFile{Path: pathOfDead(key), FromVersion: file.Birth, UntilVersion: deathOf(key)})
+	case key[0] == tableVersions && isHistory(key):
+		r := &changeReader{rows: rows, from: firstUndisposed(h), upTo: never}
+		r.yieldHistory(bytes.Clone(row.Value()), numberOf(key), func(death uint64, changed *pb.Changed) bool {
+			file := &pb.File{}
+			rows.Fail(file.UnmarshalVT(changed.File))
+			visit(file, &varvepb.LostFile{Path: strings.Clone(changed.Path), FromVersion: file.Birth, UntilVersion: death})
+			return true
+		})
+	case key[0] == tableIntents && branchOf(numberOf(key)) != "":
+		intent := &pb.Intent{}
+		if row.Read(intent); !intent.Implied {
+			visit(intent.File, &varvepb.LostFile{Path: string(key[numberedBytes:]), Branch: branchOf(numberOf(key))})
+		}
+	}
 }
 
 // anyLost spares an upload the way through all files, while packs are only degraded.

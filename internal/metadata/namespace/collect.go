@@ -73,7 +73,7 @@ func (s step) doCleanups() {
 func (s step) letGo(row *tables.Cursor) {
 	key := bytes.Clone(row.Key())
 	if key[0] == tableKept {
-		s.dispose(numberOf(key), readChanged(&s.arena, row), true)
+		s.dispose(numberOf(key), (&changeReader{rows: s.rows}).readRow(row), true)
 		return
 	}
 	s.batch.Delete(key)

@@ -63,7 +63,14 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		if s.meetStagedCommit(path, e.before, e.after); s.header.StagedCommit.GetVersion() != 0 {
 			e.before = s.head().file(path) // If it was an intent, it has only now learned when its path was created.
 		}
-		s.change(path, e.before, e.after, layer{birth: s.header.Head, unixMs: s.unixMs})
+		by := layer{birth: s.header.Head, unixMs: s.unixMs}
+		if e.before != nil && e.after != nil && s.mayLieInline(e.before) {
+			s.countDeath(path, e.before)
+			s.buryInline(path, e.before, e.after)
+			s.putFile(path, e.before, e.after, by)
+		} else {
+			s.change(path, e.before, e.after, by)
+		}
 	}
 	s.complete(completed, s.header.Head)
 	s.recordCall(call, s.header.Head)
@@ -113,13 +120,22 @@ func (s step) change(path string, before, after *pb.File, by layer) {
 	s.addChange(by.birth, path, s.describeDeath(before, after == nil))
 	if before != nil {
 		s.batch.Put(deadFileKey(path, by.birth), before)
-		s.header.HistoricalBytes += before.Size
-		s.header.DeletionBytes = less(s.header.DeletionBytes, s.deletionBytes(path, before))
+		s.countDeath(path, before)
 	}
 	if after == nil {
 		s.batch.Delete(textKey(tableFiles, path))
 		return
 	}
+	after.Earlier = nil
+	s.putFile(path, before, after, by)
+}
+
+func (s step) countDeath(path string, dead *pb.File) {
+	s.header.HistoricalBytes += dead.Size
+	s.header.DeletionBytes = less(s.header.DeletionBytes, s.deletionBytes(path, dead))
+}
+
+func (s step) putFile(path string, before, after *pb.File, by layer) {
 	after.Birth, after.UnixMs, after.Created = by.birth, by.unixMs, cmp.Or(before.GetCreated(), by.birth)
 	s.batch.Put(textKey(tableFiles, path), after)
 	s.header.DeletionBytes += s.deletionBytes(path, after)

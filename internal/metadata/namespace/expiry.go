@@ -80,25 +80,33 @@ func (s step) raiseOldest() {
 	}
 }
 
+// firstUndisposed returns the key of the change at which expiry goes on.
+func firstUndisposed(h *pb.Header) []byte {
+	if len(h.DisposedTo) == 0 {
+		return numberKey(tableVersions, 0)
+	}
+	return h.DisposedTo
+}
+
 // expireChanges goes on through the changes of the versions up to the oldest, whose dead files no retained version has.
 func (s step) expireChanges() {
 	h, b, first := s.header, s.budget(), true
-	from, end := h.DisposedTo, numberKey(tableVersions, h.Oldest+1)
-	if len(from) == 0 {
-		from = numberKey(tableVersions, 0)
-	}
+	from, end := firstUndisposed(h), numberKey(tableVersions, h.Oldest+1)
 	if bytes.Equal(from, end) {
 		return
 	}
-	for version, changed := range changesFrom(s.rows, &s.arena, from, h.Oldest) {
+	for version, changed := range changesFrom(s.rows, from, h.Oldest) {
 		if !first && b.spent() {
 			h.DisposedTo = numberTextKey(tableVersions, version, changed.Path)
 			return
 		}
-		if first = false; changed.Birth != 0 {
+		switch first = false; {
+		case len(changed.File) > 0:
+			s.disposeInline(version, changed)
+		case changed.Birth != 0:
 			s.dispose(version, changed, false)
-		} else if s.pins.before(version) {
-			s.batch.Put(numberTextKey(tableTraces, version, changed.Path), &pb.Mark{})
+		case s.pins.before(version):
+			s.batch.PutValue(numberTextKey(tableTraces, version, changed.Path), nil)
 		}
 	}
 	h.DisposedTo = end
@@ -135,6 +143,19 @@ func (s step) dispose(death uint64, dead *pb.Changed, kept bool) {
 	if dead.Deleted && s.pins.before(dead.Created) {
 		s.batch.Delete(numberTextKey(tableTraces, dead.Created, path))
 	}
+}
+
+// disposeInline gives the file a row after all, if its version has been pinned since it died.
+func (s step) disposeInline(death uint64, changed *pb.Changed) {
+	file := s.arena.Files.New()
+	s.rows.Fail(s.arena.Unmarshal(file, changed.File))
+	if !s.pins.covers(file.Birth, death) {
+		s.header.HistoricalBytes -= file.Size
+		s.release(file)
+		return
+	}
+	s.batch.Put(deadFileKey(changed.Path, death), file)
+	s.batch.Put(numberTextKey(tableKept, death, changed.Path), s.describeDeath(file, false))
 }
 
 func (s step) releaseDead(death uint64, dead *pb.Changed) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/hugepages"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -133,6 +134,7 @@ func benchmarkLife(t *testing.B, m traffic) {
 }
 
 func warmLife(t *testing.B, m traffic) *life {
+	hugepages.Prefer(2 << 30) // As a node does.
 	db, err := tables.Open(tables.Options{Dir: t.TempDir(), Parts: Parts(), Unordered: Unordered(), MemoryBytes: m.tableBytes})
 	if err != nil {
 		t.Fatal(err)
@@ -147,7 +149,7 @@ func warmLife(t *testing.B, m traffic) *life {
 // BenchmarkLocate is a replica's share of reading a small file, with the view that the query needs.
 func BenchmarkLocate(t *testing.B) {
 	l := warmLife(t, publishTraffic())
-	for name, ref := range map[string]string{"head": "", "snapshot": "preloaded"} {
+	for name, ref := range map[string]string{"head": "", "snapshot": "preloaded", "version": "~90"} {
 		t.Run(name, func(t *testing.B) {
 			for t.Loop() {
 				if answer := l.spaces[l.zipf(len(l.spaces), 0.6)].locate(ref, lifePath(l.zipf(l.files, 0.9))); answer.Error != nil {

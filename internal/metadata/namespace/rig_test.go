@@ -245,3 +245,14 @@ func resultsOf(batch *pb.Result) (results []*pb.Result) {
 	}
 	return results
 }
+
+// inlineFiles returns the dead files that lie in rows of history, and still hold their blocks.
+func inlineFiles(rows *tables.Reader) (files []*pb.File) {
+	for _, changed := range changesFrom(rows, firstUndisposed(readHeader(rows)), never) {
+		if file := (&pb.File{}); len(changed.File) > 0 {
+			rows.Fail(file.UnmarshalVT(changed.File))
+			files = append(files, file)
+		}
+	}
+	return files
+}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
@@ -279,6 +278,10 @@ func (s *sim) eachRow(table byte, visit func(row *tables.Cursor)) (count int) {
 // checkRows recounts the header's bytes.
 func (s *sim) checkRows() {
 	var historical, stored, live, packed, raw, recodable uint64
+	for _, file := range inlineFiles(&s.batch.Reader) {
+		historical += file.Size
+		s.reachIf(true, "dead file inline")
+	}
 	s.eachRow(tableDeadFiles, func(row *tables.Cursor) {
 		file := &pb.File{}
 		row.Read(file)
@@ -313,7 +316,7 @@ func (s *sim) checkRows() {
 		}
 	}
 	s.eachRow(tableKept, func(row *tables.Cursor) {
-		tombstone := readChanged(&arena.Arena{}, row).Birth == tombstoneBirth
+		tombstone := (&changeReader{rows: &s.batch.Reader}).readRow(row).Birth == tombstoneBirth
 		s.reachIf(tombstone, "tombstone")
 		s.reachIf(!tombstone, "kept for a pin")
 	})

@@ -70,7 +70,7 @@ func rarePaths() []string {
 		"spill planned again", "spill failed by a later commit", "commit held up",
 		"spill over other commits", "jobs full", "jobs share an entry", "large condition refused", "source sought", "write answered by its job",
 		"key replayed for a transaction", "fate forgotten", "expiry beside a command", "patience renewed", "pack too weak",
-		"versions share an entry", "batch cut short", "batch's packs refused",
+		"dead file inline", "versions share an entry", "batch cut short", "batch's packs refused",
 		"replacement made", "replacement refused", "shard faulty", "re-coded", "sliced", "disk wiped", "fallback ended", "fallback was repaired",
 		"resolved by ours", "resolved by theirs", "resolved by writing again", "resolved in pieces", "ours puts a file back", "condition outlasts ours",
 		"branch merged", "branch behind retention", "branch's name used again", "name refused to a branch", "name refused to a snapshot",

@@ -16,7 +16,7 @@ const (
 )
 
 // tree is the namespace's files at one version, or as a transaction sees them. A file lies in one table
-// while it lives and in another once it is overwritten or deleted, so reading the head never wades
+// while it lives and elsewhere once it is dead (dead_files.go), so reading the head never wades
 // through history. Intents may lie over both.
 type tree struct {
 	rows   *tables.Reader
@@ -97,10 +97,11 @@ func (t tree) file(path string) *pb.File {
 	if intent, l := t.intent(path); intent != nil {
 		return l.file(intent)
 	}
-	if file := t.livingFile(path); file != nil && file.Birth <= t.at {
-		return file
+	living := t.livingFile(path)
+	if living != nil && living.Birth <= t.at {
+		return living
 	}
-	return t.deadFile(path)
+	return t.deadFile(path, living)
 }
 
 // livingFile returns what the table of files has at a path, or nil.
@@ -111,29 +112,6 @@ func (t tree) livingFile(path string) (file *pb.File) {
 		file = &pb.File{}
 	}
 	if !t.rows.Get(textKey(tableFiles, path), t.arena.Into(file)) {
-		return nil
-	}
-	return file
-}
-
-// deadFile returns the file that a path had at this version, if that has since died.
-func (t tree) deadFile(path string) *pb.File {
-	if t.at == t.header.Head {
-		return nil
-	}
-	dead := t.rows.Scan(deadFileKey(path, t.at+1), afterDeadFiles(path))
-	defer dead.Close()
-	if !dead.Valid() {
-		return nil
-	}
-	return t.ifBorn(dead)
-}
-
-// ifBorn returns the file under a cursor, unless it came after this version.
-func (t tree) ifBorn(cursor *tables.Cursor) *pb.File {
-	file := &pb.File{}
-	cursor.Read(file)
-	if file.Birth > t.at {
 		return nil
 	}
 	return file

@@ -196,15 +196,18 @@ func (b *rig) checkCounts(history []version) {
 		}
 	}
 	balance, sizes := map[string]int{}, map[string]int{}
+	files := inlineFiles(rows)
 	for _, table := range []byte{tableFiles, tableDeadFiles} {
 		each(table, func(_ string, read func(tables.Row)) {
-			file := &pb.File{}
-			read(file)
-			for _, named := range file.Blocks {
-				key := string(textKey(tableBlocks, named.Sha256))
-				balance[key], sizes[key] = balance[key]+1, int(named.Size)
-			}
+			files = append(files, &pb.File{})
+			read(files[len(files)-1])
 		})
+	}
+	for _, file := range files {
+		for _, named := range file.Blocks {
+			key := string(textKey(tableBlocks, named.Sha256))
+			balance[key], sizes[key] = balance[key]+1, int(named.Size)
+		}
 	}
 	each(tableBlocks, func(key string, read func(tables.Row)) {
 		row := &pb.Block{}

@@ -1,8 +1,10 @@
 package namespace
 
 import (
-	"bytes"
+	"errors"
 	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -119,31 +121,46 @@ func readVersion(rows *tables.Reader, version uint64) *pb.Version {
 }
 
 // changesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
-// at a key of that form.
-func changesFrom(rows *tables.Reader, a *arena.Arena, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
+// at a key of that form. Each is valid until the next, and so is its path.
+func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
 	return func(yield func(uint64, *pb.Changed) bool) {
 		cursor := rows.Scan(from, tables.After(tableKey(tableVersions)))
 		defer cursor.Close()
-		row := &pb.History{}
+		r := &changeReader{rows: rows, from: from, upTo: upTo}
 		for more := true; more && cursor.Valid(); cursor.Next() {
-			key := cursor.Key()
-			if isHistory(key) {
-				row.Versions = nil
-				cursor.Read(a.Into(row))
-				more = yieldListed(row, firstVersion(key, row), from, upTo, yield) && numberOf(key) < upTo
+			if key := cursor.Key(); isHistory(key) {
+				more = r.yieldHistory(cursor.Value(), numberOf(key), yield) && numberOf(key) < upTo
 			} else {
-				more = numberOf(key) <= upTo && yield(numberOf(key), readChanged(a, cursor))
+				more = numberOf(key) <= upTo && yield(numberOf(key), r.readRow(cursor))
 			}
 		}
 	}
 }
 
-func yieldListed(row *pb.History, first uint64, from []byte, upTo uint64, yield func(uint64, *pb.Changed) bool) bool {
-	for i, v := range row.Versions {
-		version := first + uint64(i)
-		for _, changed := range v.Listed {
-			before := version < numberOf(from) || version == numberOf(from) && bytes.Compare([]byte(changed.Path), from[numberedBytes:]) < 0
-			if !before && (version > upTo || !yield(version, changed)) {
+// changeReader reads changes where they lie.
+type changeReader struct {
+	rows    *tables.Reader
+	from    []byte
+	upTo    uint64
+	changed pb.Changed
+}
+
+// Numbers of fields in rows.proto.
+const fieldVersions, fieldListed = 2, 8
+
+// yieldHistory takes the row that ends with a version, and reports whether it came to its end.
+func (r *changeReader) yieldHistory(row []byte, version uint64, yield func(uint64, *pb.Changed) bool) bool {
+	for range r.repeated(row, fieldVersions) {
+		version--
+	}
+	for encoded := range r.repeated(row, fieldVersions) {
+		if version++; version < numberOf(r.from) {
+			continue
+		}
+		for listed := range r.repeated(encoded, fieldListed) {
+			changed := r.decode(listed)
+			before := version == numberOf(r.from) && changed.Path < string(r.from[numberedBytes:])
+			if !before && (version > r.upTo || !yield(version, changed)) {
 				return false
 			}
 		}
@@ -151,10 +168,30 @@ func yieldListed(row *pb.History, first uint64, from []byte, upTo uint64, yield 
 	return true
 }
 
-// readChanged reads a change that has a row of its own, under a number and its path.
-func readChanged(a *arena.Arena, cursor *tables.Cursor) *pb.Changed {
-	changed := a.Changed.New()
-	cursor.Read(a.Into(changed))
-	changed.Path = a.Text(cursor.Key()[numberedBytes:])
+// repeated yields the values of one of a message's fields.
+func (r *changeReader) repeated(message []byte, number protowire.Number) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		f := fields{rest: message}
+		for f.next() {
+			if f.number == number && !yield(f.payload) {
+				return
+			}
+		}
+		if f.malformed {
+			r.rows.Fail(errors.New("a row of history is malformed"))
+		}
+	}
+}
+
+func (r *changeReader) decode(encoded []byte) *pb.Changed {
+	r.changed = pb.Changed{}
+	r.rows.Fail(arena.ChangedInPlace(&r.changed, encoded))
+	return &r.changed
+}
+
+// readRow reads a change that has a row of its own, under a number and its path.
+func (r *changeReader) readRow(cursor *tables.Cursor) *pb.Changed {
+	changed := r.decode(cursor.Value())
+	changed.Path = string(cursor.Key()[numberedBytes:])
 	return changed
 }

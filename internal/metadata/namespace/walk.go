@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -121,7 +120,7 @@ func (w *walk) take(path string) (file *pb.File) {
 	}
 	if pathOf(w.living, 1, 0) == path {
 		if !decided {
-			file = w.ifBorn(w.living)
+			file = w.fileOrEarlier(path, w.living)
 			decided = file != nil
 		}
 		w.living.Next()
@@ -137,13 +136,13 @@ func (w *walk) take(path string) (file *pb.File) {
 func (w *walk) takeDead(path string, decided bool) (file *pb.File) {
 	if w.dead == nil {
 		if w.recent = w.recent[1:]; !decided {
-			file = w.deadFile(path)
+			file = w.deadFile(path, nil)
 		}
 		return file
 	}
 	if !decided {
 		if w.dead.Seek(deadFileKey(path, w.at+1)); w.deadPath() == path {
-			file = w.ifBorn(w.dead)
+			file = w.fileOrEarlier(path, w.dead)
 		}
 	}
 	w.dead.Seek(afterDeadFiles(path))
@@ -168,7 +167,7 @@ func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 	found, seen := map[string]struct{}{}, 0
 	note := func(path string) (room bool) {
 		if seen++; path >= from && strings.HasPrefix(path, prefix) {
-			found[path] = struct{}{}
+			found[strings.Clone(path)] = struct{}{}
 		}
 		return seen <= maxRecentChanges
 	}
@@ -180,7 +179,7 @@ func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 		expired.Close()
 	}
 	first := slices.MaxFunc([][]byte{numberKey(tableVersions, after+1), t.header.DisposedTo}, bytes.Compare)
-	for _, changed := range changesFrom(t.rows, &arena.Arena{}, first, upTo) {
+	for _, changed := range changesFrom(t.rows, first, upTo) {
 		if !note(changed.Path) {
 			break
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -28,6 +29,7 @@ func (p *pass) references(key []byte, file *pb.File) {
 
 func (p *pass) livingFile(key []byte, file *pb.File) {
 	p.references(key, file)
+	p.earlier(key[1:], file)
 	p.wantTrace(key[1:], file.Created)
 	p.counted.Files++
 	p.counted.Bytes += file.Size
@@ -42,6 +44,7 @@ func (p *pass) deadFile(key []byte, file *pb.File) {
 	p.references(key, file)
 	p.counted.HistoricalBytes += file.Size
 	path, death := splitDeadKey(key)
+	p.earlier(path, file)
 	var hashes []byte
 	for _, b := range file.Blocks {
 		if len(file.Blocks) <= maxCarriedHashes {
@@ -100,8 +103,30 @@ func (p *pass) version(key []byte, cursor *tables.Cursor) {
 }
 
 func (p *pass) change(version uint64, path []byte, changed *pb.Changed) {
-	if changed.Birth != 0 && !p.disposedOf(append(keyOf(tableVersions, version), path...)) {
-		p.death(bookDeaths, path, version, changed)
+	if changed.Birth == 0 || p.disposedOf(append(keyOf(tableVersions, version), path...)) {
+		return
+	}
+	if p.death(bookDeaths, path, version, changed); len(changed.File) == 0 {
+		return
+	}
+	key, file := deadKey(path, version), &pb.File{}
+	if file.UnmarshalVT(changed.File) != nil || file.Birth != changed.Birth {
+		p.fault("%s is not the file that its change speaks of", describe(key))
+	}
+	p.references(key, file)
+	p.counted.HistoricalBytes += file.Size
+}
+
+// earlier posts the dead files that a row leads to, and that must lie inline in the changes which killed them.
+func (p *pass) earlier(path []byte, file *pb.File) {
+	for rest, death := file.Earlier, file.Birth; len(rest) > 0 && !p.disposedOf(append(keyOf(tableVersions, death), path...)); {
+		life, n := binary.Uvarint(rest)
+		if n <= 0 || life == 0 || life >= death {
+			p.fault("%s cannot have lived for %d versions", describe(deadKey(path, death)), life)
+			return
+		}
+		p.add(bookDeaths, deathKey(path, death, death-life, 0, nil), 1)
+		rest, death = rest[n:], death-life
 	}
 }
 

@@ -44,8 +44,15 @@ func edit[T any, Row interface {
 	*T
 	tables.Row
 }](table byte, change func(*T)) func(*tables.Batch) {
+	return func(b *tables.Batch) { editAt[T, Row](firstKey(b, table), change)(b) }
+}
+
+func editAt[T any, Row interface {
+	*T
+	tables.Row
+}](key []byte, change func(*T)) func(*tables.Batch) {
 	return func(b *tables.Batch) {
-		key, row := firstKey(b, table), new(T)
+		row := new(T)
 		b.Get(key, Row(row))
 		change(row)
 		b.Put(key, Row(row))
@@ -109,6 +116,7 @@ func TestDoctoredBlocksAndPacksAreCaught(t *testing.T) {
 
 func TestDoctoredHistoryIsCaught(t *testing.T) {
 	header := func(change func(*pb.Header)) func(*tables.Batch) { return edit(tableHeader, change) }
+	history := append(keyOf(tableVersions, 4), historyMark...)
 	richStory(t).expect([]doctoring{
 		{"name it with that size: 0", drop(tableFiles)},
 		{"and its blocks have", edit(tableFiles, func(f *pb.File) { f.Size++ })},
@@ -118,7 +126,11 @@ func TestDoctoredHistoryIsCaught(t *testing.T) {
 		{"among the kept files: 0", func(b *tables.Batch) { b.Delete(append(keyOf(tableKept, 2), "kept"...)) }},
 		{"among the kept files: 0", edit(tableKept, func(c *pb.Changed) { c.Hashes[0]++ })},
 		{"expiry will find it by: 0", insert(append(keyOf(tableVersions, 4), historyMark...), &pb.History{Versions: []*pb.Version{{}}})},
-		{"rows that wait for expiry: 0", func(b *tables.Batch) { b.Delete(deadKey([]byte("kept"), 4)) }},
+		{"rows that wait for expiry: 0", editAt(inTable(tableFiles, []byte("kept")), func(f *pb.File) { f.Earlier = nil })},
+		{"cannot have lived", editAt(inTable(tableFiles, []byte("kept")), func(f *pb.File) { f.Earlier = []byte{9} })},
+		{"not the file that its change speaks of", editAt(history, func(h *pb.History) { h.Versions[0].Listed[0].File = []byte{8, 1} })},
+		{"name it with that size: 0", editAt(history, func(h *pb.History) { h.Versions[0].Listed[0].File = nil })},
+		{"rows that wait for expiry: 0", editAt(history, func(h *pb.History) { h.Versions[0].Listed[0] = &pb.Changed{Path: "rowless", Birth: 1} })},
 		{"; traces: 0", drop(tableTraces)},
 		{"; traces: 1", insert(append(keyOf(tableTraces, 2), "never"...), &pb.Mark{})},
 		{"a trace that nothing needs", insert(append(keyOf(tableTraces, 1), "kept"...), &pb.Mark{})},
