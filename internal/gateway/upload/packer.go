@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"cmp"
+
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
@@ -19,12 +21,15 @@ type Packer struct {
 
 	last  *packs.Unwritten
 	lease *leases.Lease
+	// A lone publish stays copies, which are quicker.
+	uploads int
 	// These count what has been expected, and is still to be added.
 	leftBytes, leftBlocks int
 }
 
 // Expect must be called for every upload before the first is added.
 func (p *Packer) Expect(u *Upload) {
+	p.uploads++
 	p.leftBytes, p.leftBlocks = p.leftBytes+u.filled, p.leftBlocks+len(u.gathered)
 }
 
@@ -34,10 +39,14 @@ func (p *Packer) Add(u *Upload) {
 	for _, b := range u.gathered {
 		if u.lease != p.lease || len(p.last.Data)+int(b.Size) > most {
 			pack := &blockpb.Pack{Id: u.lease.NextPack(), Scheme: u.scheme(int(b.Size)), Blocks: make([]*blockpb.Block, 0, p.leftBlocks)}
-			p.last = &packs.Unwritten{Namespace: u.ns.Id, Pack: pack, Data: recycle.Get(block.CodedBytes(pack.Scheme, min(p.leftBytes, most)))[:0]}
+			size := min(p.leftBytes, most)
+			p.last = &packs.Unwritten{Namespace: u.ns.Id, Pack: pack, Data: recycle.Get(block.CodedBytes(cmp.Or(u.stripeFor(size), pack.Scheme), size))[:0]}
 			p.lease, p.Packs = u.lease, append(p.Packs, p.last)
 		}
 		p.last.Pack.Blocks, p.last.Data = append(p.last.Pack.Blocks, b), append(p.last.Data, data[:b.Size]...)
 		data, p.leftBytes, p.leftBlocks = data[b.Size:], p.leftBytes-int(b.Size), p.leftBlocks-1
+		if p.uploads > 1 {
+			p.last.Stripe = u.stripeFor(len(p.last.Data))
+		}
 	}
 }
