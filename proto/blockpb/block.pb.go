@@ -257,6 +257,8 @@ type Block struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sha256 []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Size   uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	// It came in a file that took another's place, and so is likely to be overwritten in turn. Set only in a pack's list.
+	Overwrites bool `protobuf:"varint,4,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
 	// A hash for each slice of a large block, from whoever made its SHA-256. Set only in a pack's list.
 	SliceHashes   []byte `protobuf:"bytes,3,opt,name=slice_hashes,json=sliceHashes,proto3" json:"slice_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -305,6 +307,13 @@ func (x *Block) GetSize() uint32 {
 		return x.Size
 	}
 	return 0
+}
+
+func (x *Block) GetOverwrites() bool {
+	if x != nil {
+		return x.Overwrites
+	}
+	return false
 }
 
 func (x *Block) GetSliceHashes() []byte {
@@ -406,10 +415,13 @@ const file_blockpb_block_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x12.varve.block.ShardR\x06shards\x12*\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x12.varve.block.BlockR\x06blocks\x123\n" +
 	"\vpassed_over\x18\x06 \x03(\v2\x12.varve.block.ShardR\n" +
-	"passedOver\"V\n" +
+	"passedOver\"v\n" +
 	"\x05Block\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\rR\x04size\x12!\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x1e\n" +
+	"\n" +
+	"overwrites\x18\x04 \x01(\bR\n" +
+	"overwrites\x12!\n" +
 	"\fslice_hashes\x18\x03 \x01(\fR\vsliceHashes\"\x93\x01\n" +
 	"\x05Place\x12(\n" +
 	"\x05block\x18\x01 \x01(\v2\x12.varve.block.BlockR\x05block\x12%\n" +

@@ -113,6 +113,7 @@ func (m *Block) CloneVT() *Block {
 	}
 	r := new(Block)
 	r.Size = m.Size
+	r.Overwrites = m.Overwrites
 	if rhs := m.Sha256; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -411,6 +412,16 @@ func (m *Block) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Overwrites {
+		i--
+		if m.Overwrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.SliceHashes) > 0 {
 		i -= len(m.SliceHashes)
 		copy(dAtA[i:], m.SliceHashes)
@@ -604,6 +615,9 @@ func (m *Block) SizeVT() (n int) {
 	l = len(m.SliceHashes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Overwrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1265,6 +1279,26 @@ func (m *Block) UnmarshalVT(dAtA []byte) error {
 				m.SliceHashes = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overwrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overwrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -227,6 +227,8 @@ func block(m *blockpb.Block, data []byte) error {
 			m.Sha256 = f.bytes
 		case 2<<3 | number:
 			m.Size = uint32(f.number)
+		case 4<<3 | number:
+			m.Overwrites = f.number != 0
 		default:
 			f.err = m.UnmarshalVT(f.whole)
 		}

@@ -33,6 +33,8 @@ type blockRow struct {
 	// row, once it has been read, is nil for a block that the namespace does not have. It says where the block lies now.
 	row           *pb.Block
 	read, changed bool
+	// overwrites is for its pack's list of blocks.
+	overwrites bool
 	// released references are taken off at the entry's end, so that their rows can be read together.
 	released uint64
 	// via, unless nil, is the pack that the stored row names, at viaOffset, and whose slices lead on to a stripe.
@@ -181,5 +183,6 @@ func (s step) saveBlocks() {
 			s.blocks.vacate(entry)
 		}
 	}
+	s.saveEntered()
 	s.saveVacated()
 }

@@ -57,7 +57,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	s.newVersion(commit.Options, published, uint64(len(p.edited)), len(p.edited) <= maxListedChanges)
 	for _, e := range p.inOrder() {
 		path := e.path
-		s.reference(e.after)
+		if s.reference(e.after); e.before != nil {
+			s.noteOverwrite(e.after)
+		}
 		s.header.Files += uint64(countOf(e.after) - countOf(e.before))
 		s.header.Bytes += e.after.GetSize() - e.before.GetSize()
 		if s.meetStagedCommit(path, e.before, e.after); s.header.StagedCommit.GetVersion() != 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -20,8 +21,10 @@ type packRow struct {
 	// These are taken off its live bytes and its sliced bytes at the entry's end.
 	vacatedBytes, unslicedBytes uint32
 	// gave is its place among the packs of the entry's moves, plus 1.
-	gave  uint32
-	found bool
+	gave uint32
+	// lastSource is the place of the last of a swap's blocks that was read in it, plus 1.
+	lastSource uint32
+	found      bool
 	// examined says that a swap has considered it for slices, or that a page of references has it.
 	examined bool
 }
@@ -30,9 +33,13 @@ type packRow struct {
 type packMemory struct {
 	bytes    []byte
 	messages packMessages
+	// entered are the packs whose lists of blocks are yet to be written.
+	entered []*blockpb.Pack
 	// These are good until the next call.
 	value    []byte
 	shards   []flatShard
+	listed   []listedBlock
+	run      []*source
 	layout   pb.Layout
 	pack     blockpb.Pack
 	contents pb.Contents
@@ -40,7 +47,7 @@ type packMemory struct {
 }
 
 func (m *packMemory) reset() {
-	m.bytes = m.bytes[:0]
+	m.bytes, m.entered = m.bytes[:0], slices.Delete(m.entered, 0, len(m.entered))
 	m.messages.reset()
 }
 
@@ -165,10 +172,11 @@ func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
 		s.header.RecodableBytes += uint64(liveBytes)
 		s.header.RecodablePackBytes += uint64(pack.Size)
 	}
-	s.savePack(row)
-	m.contents.Blocks = pack.Blocks
-	s.batch.Put(s.blocks.contentsKey(row), &m.contents)
-	m.contents.Blocks = nil
+	if s.savePack(row); s.blocks.levelZero {
+		s.saveContents(pack)
+	} else {
+		m.entered = append(m.entered, pack)
+	}
 	s.addToLayout(pack)
 	s.reclassify(row, notSparse)
 	s.header.StoredBytes += uint64(liveBytes)
@@ -177,6 +185,32 @@ func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
 	if row.parity == 0 {
 		s.header.UnprotectedPacks++
 	}
+}
+
+// noteOverwrite takes a file that has just been given its references.
+func (s step) noteOverwrite(file *pb.File) {
+	for _, b := range file.GetBlocks() {
+		s.blocks.unread(b.Sha256).overwrites = true
+	}
+}
+
+// saveEntered comes after an entry's commits, which tell what its blocks are for.
+func (s step) saveEntered() {
+	for _, pack := range s.blocks.memory.entered {
+		for _, b := range pack.Blocks {
+			if entry := s.blocks.blocks.find(block.Hash(b.Sha256)); entry != nil && entry.overwrites {
+				b.Overwrites = true
+			}
+		}
+		s.saveContents(pack)
+	}
+}
+
+func (s step) saveContents(pack *blockpb.Pack) {
+	contents := &s.blocks.memory.contents
+	contents.Blocks = pack.Blocks
+	s.batch.Put(s.blocks.contentsKey(s.blocks.unreadPack(nameOf(pack.Id))), contents)
+	contents.Blocks = nil
 }
 
 // encode leaves out what a row does not keep.

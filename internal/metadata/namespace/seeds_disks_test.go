@@ -116,7 +116,7 @@ func (s *sim) checkOnDisks(place *blockpb.Place) {
 	}
 	offset := uint32(0)
 	for _, b := range written.GetBlocks() {
-		if offset == place.Offset && alike(b, place.Block) {
+		if offset == place.Offset && bytes.Equal(b.Sha256, place.Block.Sha256) && b.Size == place.Block.Size && bytes.Equal(b.SliceHashes, place.Block.SliceHashes) {
 			return
 		}
 		offset += b.Size

@@ -99,35 +99,68 @@ type source struct {
 	from   packName
 	pack   *packRow
 	offset uint32
+	// next is the place of the next that was read in the same pack, or 0.
+	next uint32
 }
 
-// proveLive is the comparison of rule 6 for neighbours that were read in one pack, without their own rows. No block ever
+// proveSources goes through the packs that a swap's blocks were read in.
+func (s step) proveSources(sources []source) {
+	for i, each := range sources {
+		from := s.blocks.unreadPack(each.from)
+		if from.lastSource == 0 {
+			s.rows.Expect(s.blocks.packKey(each.from))
+		} else {
+			sources[from.lastSource-1].next = uint32(i)
+		}
+		from.lastSource = uint32(i + 1)
+	}
+	for i, each := range sources {
+		if from := s.blocks.unreadPack(each.from); !from.examined {
+			run := append(s.blocks.memory.run[:0], &sources[i])
+			for next := each.next; next != 0; next = sources[next].next {
+				run = append(run, &sources[next])
+			}
+			from.examined, s.blocks.memory.run = true, run
+			if s.blocks.loadPack(s.rows, from); from.recodableMs != 0 && s.proveLive(from, run) {
+				for _, proven := range run {
+					proven.pack = from
+				}
+			}
+		}
+	}
+}
+
+// proveLive is the comparison of rule 6 for the blocks that were read in one pack, without their own rows. No block ever
 // joins a pack that has a row. So they all lie there still if none of its blocks is dead, or if they add up to its live
 // bytes and all its other blocks are dead.
-func (s step) proveLive(run []source) {
-	from := s.blocks.findPack(s.rows, run[0].from)
-	if from.examined || from.recodableMs == 0 {
-		return
-	}
-	from.examined = true
+func (s step) proveLive(from *packRow, run []*source) bool {
 	runBytes, allLive := uint64(0), noneIsDead(from)
 	for _, each := range run {
 		runBytes += uint64(each.block.Size)
 	}
 	if !allLive && runBytes != uint64(from.liveBytes) {
-		return
+		return false
 	}
-	rest := run
+	unsliced := s.blocks.memory.listed[:0]
 	for b := range blocksIn(s.rows, s.blocks.readContents(s.rows, from)) {
-		switch {
-		case isSliced(from, b.offset):
-		case len(rest) > 0 && b.size == rest[0].block.Size && bytes.Equal(b.hash, rest[0].block.Sha256):
-			rest[0].offset, rest = b.offset, rest[1:]
-		case !allLive && s.blocks.liesAt(s.rows, b.hash, from.name, b.offset):
-			return
+		if !isSliced(from, b.offset) {
+			unsliced = append(unsliced, b)
 		}
 	}
-	for i := 0; i < len(run) && len(rest) == 0; i++ {
-		run[i].pack = from
+	s.blocks.memory.listed = unsliced
+	isLeft := func(b listedBlock) bool { return b.hash != nil && s.blocks.liesAt(s.rows, b.hash, from.name, b.offset) }
+	return strikeOff(unsliced, run) && (allLive || !slices.ContainsFunc(unsliced, isLeft))
+}
+
+// strikeOff gives each source the offset of its block, and takes that block's hash from the list. It reports whether it has found all
+// in two passes, since blocks come in their pack's order but for being sorted into two kinds.
+func strikeOff(list []listedBlock, run []*source) bool {
+	for range 2 {
+		for i := 0; i < len(list) && len(run) > 0; i++ {
+			if b := &list[i]; b.size == run[0].block.Size && bytes.Equal(b.hash, run[0].block.Sha256) {
+				run[0].offset, b.hash, run = b.offset, nil, run[1:]
+			}
+		}
 	}
+	return len(run) == 0
 }

@@ -163,3 +163,29 @@ func TestCopiesStayUntilEachEntryThatTookFromThemHasReleasedThemWhateverItsLevel
 		}
 	}
 }
+
+func TestBlocksThatAreSortedByKindAreStillSlicedEachOnce(t *testing.T) {
+	b := newSlicingRig(t, level.One)
+	before := b.table(tableBlocks)
+	stripe := b.recode("b", "d", "a", "c")
+	for offset, file := range []string{"b", "d", "a", "c"} {
+		b.wantAt(file, stripe, uint32(offset))
+	}
+	if !maps.EqualFunc(before, b.table(tableBlocks), bytes.Equal) {
+		t.Error("the rows of the blocks have changed")
+	}
+	b = newSlicingRig(t, level.One)
+	stripe = b.recode("b", "a", "b")
+	b.wantAt("b", stripe, 0)
+	b.wantAt("c", b.copies, 2)
+}
+
+func TestASurveySaysWhichBlocksCameInThePlaceOfOthers(t *testing.T) {
+	b := newSlicingRig(t, level.One)
+	b.recode("a", "b", "c", "d")
+	b.commit(put("a", "again"), put("e", "new"))
+	places := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Recodable: &pb.Recodable{BeforeMs: never}, MostBytes: 1 << 20}}}).Places
+	if len(places) != 2 || !places[0].Block.Overwrites || places[1].Block.Overwrites {
+		t.Errorf("the survey has %v", places)
+	}
+}

@@ -47,18 +47,8 @@ func (s step) leavesStripe(from *packRow, to *blockpb.Pack) bool {
 
 // readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.
 func (s step) readSources(sources []source) {
-	for i, each := range sources {
-		if i == 0 || each.from != sources[i-1].from {
-			s.rows.Expect(s.blocks.packKey(each.from))
-		}
-	}
-	for rest := sources; len(rest) > 0 && s.header.Level >= level.One; {
-		n := 1
-		for n < len(rest) && rest[n].from == rest[0].from {
-			n++
-		}
-		s.proveLive(rest[:n])
-		rest = rest[n:]
+	if s.header.Level >= level.One {
+		s.proveSources(sources)
 	}
 	for _, each := range sources {
 		if each.pack == nil {

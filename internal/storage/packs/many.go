@@ -24,7 +24,7 @@ type Wanted struct {
 	Err       error
 }
 
-// ReadMany is Read for many blocks of any namespaces, each pack's together and in order. It asks few stores, this node's
+// ReadMany is Read for many blocks of any namespaces. It asks few stores, this node's
 // first, and each for all that it is to give at once. Whatever that does not yield is read the usual way.
 func (p *Packs) ReadMany(ctx context.Context, wanted []Wanted) {
 	b := batch{Packs: p, ranges: map[transport.Peer][]store.Range{}}
@@ -33,7 +33,7 @@ func (p *Packs) ReadMany(ctx context.Context, wanted []Wanted) {
 			clear(w.Into) // Only the hash tells a failed read, and a buffer that is used again may hold the very block.
 		}
 	}
-	for rest := wanted; len(rest) > 0; {
+	for rest := byPlace(wanted); len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].Namespace == rest[0].Namespace && samePack(rest[n].Place, rest[0].Place) {
 			n++
@@ -58,6 +58,24 @@ func (p *Packs) ReadMany(ctx context.Context, wanted []Wanted) {
 	_ = work.Wait() // Each has its own error.
 }
 
+// byPlace brings each pack's blocks together, in order, so that they take one read.
+func byPlace(wanted []Wanted) []*Wanted {
+	type key struct {
+		numbers [5]uint64
+		*Wanted
+	}
+	keys, sorted := make([]key, len(wanted)), make([]*Wanted, len(wanted))
+	for i := range wanted {
+		w, id := &wanted[i], wanted[i].Place.GetPack().GetId()
+		keys[i] = key{[...]uint64{w.Namespace, id.GetLease(), id.GetWriter(), id.GetNumber(), uint64(w.Place.GetOffset())}, w}
+	}
+	slices.SortFunc(keys, func(a, b key) int { return slices.Compare(a.numbers[:], b.numbers[:]) })
+	for i, k := range keys {
+		sorted[i] = k.Wanted
+	}
+	return sorted
+}
+
 func samePack(a, b *blockpb.Place) bool {
 	x, y := a.GetPack().GetId(), b.GetPack().GetId()
 	return x.GetLease() == y.GetLease() && x.GetWriter() == y.GetWriter() && x.GetNumber() == y.GetNumber()
@@ -70,9 +88,8 @@ type batch struct {
 }
 
 // plan adds the small blocks of one pack, as far as they lie in shards that are expected to answer.
-func (b *batch) plan(namespace uint64, blocks []Wanted) {
-	for i := range blocks {
-		w := &blocks[i]
+func (b *batch) plan(namespace uint64, blocks []*Wanted) {
+	for _, w := range blocks {
 		if w.Err = checkPlace(w.Place, 0, len(w.Into)); w.Err == nil && len(w.Into) != int(w.Place.Block.Size) {
 			w.Err = errs.New(errs.Invalid, "a block of %d bytes does not fill %d", w.Place.Block.Size, len(w.Into))
 		}

@@ -72,7 +72,10 @@ func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blo
 	}
 	defer lease.Release()
 	taken := atMost(places[:min(len(places), maxMovedBlocks)], lease.Settings.GetMaxStagedBytes()/stagingShare)
-	loads := gather(taken, lease.Settings, func(i int) *block.Scheme { return taken[i].Pack.GetScheme() })
+	var loads []*load
+	for _, kind := range byKind(taken, lease.Settings) {
+		loads = append(loads, gather(kind, lease.Settings, func(i int) *block.Scheme { return kind[i].Pack.GetScheme() })...)
+	}
 	for _, l := range loads {
 		if l.makesRoom = true; awaited && m.needsCopies(l, lease.Settings) {
 			l.scheme, l.makesRoom = &block.Scheme{Data: 1, Parity: l.scheme.Parity}, false
@@ -215,45 +218,4 @@ type packKey struct{ lease, writer, number uint64 }
 func keyOf(place *blockpb.Place) packKey {
 	id := place.Pack.GetId()
 	return packKey{id.GetLease(), id.GetWriter(), id.GetNumber()}
-}
-
-func bytesOf(places []*blockpb.Place) (bytes uint64) {
-	for _, place := range places {
-		bytes += uint64(place.Block.GetSize())
-	}
-	return bytes
-}
-
-// atMost returns the first blocks that fit, and at least one.
-func atMost(places []*blockpb.Place, bytes uint64) []*blockpb.Place {
-	sum := uint64(0)
-	for i, place := range places {
-		if sum += uint64(place.Block.GetSize()); sum > bytes && i > 0 {
-			return places[:i]
-		}
-	}
-	return places
-}
-
-// packBytes is the size that small blocks are gathered up to.
-func packBytes(settings *varvepb.Settings) int {
-	return min(maxGatheredBytes, int(cmp.Or(settings.GetBlockSize(), block.MaxBytes)))
-}
-
-// gather lets small blocks of one scheme share packs, in the order that they come in. A large block stays alone.
-func gather(places []*blockpb.Place, settings *varvepb.Settings, schemeOf func(i int) *block.Scheme) (loads []*load) {
-	filling := map[[2]uint32]*load{}
-	for i, place := range places {
-		scheme, size := schemeOf(i), int(place.Block.GetSize())
-		key, large := [2]uint32{scheme.GetData(), scheme.GetParity()}, block.IsLarge(settings, size)
-		l := filling[key]
-		if l == nil || large || l.bytes+size > packBytes(settings) || namespace.FillsSwap(len(l.places), uint64(l.bytes)) {
-			l = &load{scheme: scheme}
-			if loads = append(loads, l); !large {
-				filling[key] = l
-			}
-		}
-		l.places, l.bytes = append(l.places, place), l.bytes+size
-	}
-	return loads
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -200,7 +199,7 @@ func (r *recodingRound) step(ctx context.Context) error {
 		return err
 	}
 	r.next = &pb.Recodable{FromMs: entered[taken-1], FromPack: places[taken-1].Pack.Id, FromOffset: places[taken-1].Offset + 1}
-	r.start(ctx, loads, block.FairStripeBytes(r.settings))
+	r.start(ctx, cutByKind(places[:taken], r.settings), block.FairStripeBytes(r.settings))
 	return nil
 }
 
@@ -217,15 +216,6 @@ func (r *recodingRound) passOver(more bool) {
 
 // firstEntered passes over the runt's blocks.
 func firstEntered(enteredMs []uint64) uint64 { return cmp.Or(enteredMs...) }
-
-// cut makes stripes of blocks in their order, so that a survey can go on from the end of any.
-func cut(places []*blockpb.Place, stripe *block.Scheme, bytes int) (loads []*load) {
-	for len(places) > 0 {
-		some := atMost(places, uint64(bytes))
-		loads, places = append(loads, &load{scheme: stripe, places: some, bytes: int(bytesOf(some))}), places[len(some):]
-	}
-	return loads
-}
 
 // start waits while the round has enough swaps under way, and then for the pacer.
 func (r *recodingRound) start(ctx context.Context, loads []*load, runtBelow int) {

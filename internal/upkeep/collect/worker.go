@@ -39,6 +39,7 @@ type worker struct {
 	moves chan call
 	// memory is counted and not pooled, so that a node with nothing to move holds none.
 	memory *semaphore.Weighted
+	arenas sync.Pool
 	// These count what it has done, for Worked.
 	bytes, batches, shards atomic.Uint64
 }
@@ -50,6 +51,7 @@ type call struct {
 
 func newWorker(c Config, p *packs.Packs) *worker {
 	w := &worker{packs: p, moves: make(chan call, maxMoves), memory: semaphore.NewWeighted(MemoryBytes)}
+	w.arenas.New = func() any { return new(arena.Arena) }
 	c.Net.Handle(kindMove, func(_ transport.Peer, request []byte, reply transport.Reply) {
 		if reply == nil {
 			return
@@ -94,9 +96,9 @@ func patienceFor(move *upkeeppb.Move) time.Duration {
 }
 
 // parseMove also returns the memory that the move needs.
-func parseMove(request []byte) (move *upkeeppb.Move, bytes int, err error) {
+func parseMove(memory *arena.Arena, request []byte) (move *upkeeppb.Move, bytes int, err error) {
 	move = &upkeeppb.Move{}
-	sound, blockBytes := new(arena.Arena).Unmarshal(move, request) == nil && move.Format == moveFormat, uint64(0)
+	sound, blockBytes := memory.Unmarshal(move, request) == nil && move.Format == moveFormat, uint64(0)
 	for _, l := range move.Loads {
 		blockBytes += bytesOf(l.Places)
 		if sound = sound && block.ValidScheme(l.Scheme) && blockBytes <= block.MaxBytes; sound {
@@ -110,7 +112,10 @@ func parseMove(request []byte) (move *upkeeppb.Move, bytes int, err error) {
 }
 
 func (w *worker) carry(ctx context.Context, request []byte) (*upkeeppb.Moved, error) {
-	move, bytes, err := parseMove(request)
+	messages := w.arenas.Get().(*arena.Arena)
+	defer w.arenas.Put(messages)
+	defer messages.Reset()
+	move, bytes, err := parseMove(messages, request)
 	if err != nil {
 		return nil, err
 	}
