@@ -88,6 +88,17 @@ func planCompaction(p namespace.Progress, s *state) *pb.Survey {
 	return nil
 }
 
+// urgencyOf is for mending and compaction. Only in a quiet namespace does that take packs however little of them is dead.
+func urgencyOf(t *turn) urgency {
+	switch {
+	case t.led.Mending:
+		return awaited
+	case t.plan.DeadSixteenths == 0:
+		return unhurried
+	}
+	return routine
+}
+
 // rewrite is a round of mending or of compaction: a survey, and a move of the blocks found.
 func (r *rewriter) rewrite(ctx context.Context, ns *clusterpb.Namespace, t *turn) (outcome, error) {
 	maps.DeleteFunc(t.unreadable, func(_ packKey, until time.Time) bool { return time.Now().After(until) })
@@ -100,7 +111,7 @@ func (r *rewriter) rewrite(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	}
 	var unread []*blockpb.Place
 	if len(places) > 0 {
-		_, unread, err = r.mover.move(ctx, ns, places, t.led.Mending)
+		_, unread, err = r.mover.move(ctx, ns, places, urgencyOf(t))
 	}
 	for _, place := range unread {
 		if len(t.unreadable) < maxUnreadable {

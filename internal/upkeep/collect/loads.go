@@ -53,6 +53,13 @@ func shareOut(full, next *load, fairBytes int) {
 	full.places, next.places = both[:n:n], both[n:]
 }
 
+func bytesIn(loads []*load) (bytes int) {
+	for _, l := range loads {
+		bytes += l.bytes
+	}
+	return bytes
+}
+
 func bytesOf(places []*blockpb.Place) (bytes uint64) {
 	for _, place := range places {
 		bytes += uint64(place.Block.GetSize())

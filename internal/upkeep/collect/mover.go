@@ -35,12 +35,24 @@ const (
 type mover struct {
 	batcher    batcher
 	leases     *leases.Keeper
+	throttle   throttle
 	movedBytes atomic.Uint64
 }
 
 func newMover(c Config) *mover {
 	return &mover{batcher: batcher{net: c.Net, maps: c.Maps}, leases: leases.NewUpkeepKeeper(c.Meta, c.LeaseLife, c.Log)}
 }
+
+// urgency says who waits for a move.
+type urgency int
+
+const (
+	// A routine move keeps pace with commits, and its duty sees to its rate.
+	routine urgency = iota
+	// A commit waits for one that is awaited, and nothing for one that is unhurried.
+	awaited
+	unhurried
+)
 
 // load is the blocks that are bound for one new pack.
 type load struct {
@@ -64,8 +76,7 @@ type load struct {
 
 // move takes blocks, each pack's together and in order, to new packs of the schemes that they have. It returns the
 // last ones if it left them for another time, and those that could not be read, which do not stop the others.
-// awaited says that a commit waits for them.
-func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blockpb.Place, awaited bool) (left, unread []*blockpb.Place, err error) {
+func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blockpb.Place, need urgency) (left, unread []*blockpb.Place, err error) {
 	lease, err := m.leases.Acquire(ctx, ns)
 	if err != nil {
 		return places, nil, err
@@ -77,11 +88,11 @@ func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blo
 		loads = append(loads, gather(kind, lease.Settings, func(i int) *block.Scheme { return kind[i].Pack.GetScheme() })...)
 	}
 	for _, l := range loads {
-		if l.makesRoom = true; awaited && m.needsCopies(l, lease.Settings) {
+		if l.makesRoom = true; need == awaited && m.needsCopies(l, lease.Settings) {
 			l.scheme, l.makesRoom = &block.Scheme{Data: 1, Parity: l.scheme.Parity}, false
 		}
 	}
-	err = m.carry(ctx, ns, loads)
+	err = m.carry(ctx, ns, loads, need)
 	for _, l := range loads {
 		unread = append(unread, l.unread...)
 	}
@@ -99,17 +110,13 @@ func (m *mover) needsCopies(l *load, settings *varvepb.Settings) bool {
 }
 
 // carry swaps in those loads that could be written, even if others failed.
-func (m *mover) carry(ctx context.Context, ns *clusterpb.Namespace, loads []*load) error {
+func (m *mover) carry(ctx context.Context, ns *clusterpb.Namespace, loads []*load, need urgency) error {
 	lease, err := m.leases.Acquire(ctx, ns)
 	if err != nil {
 		return err
 	}
 	defer lease.Release()
-	bytes := 0
-	for _, l := range loads {
-		bytes += l.bytes
-	}
-	if err := lease.Take(ctx, uint64(bytes)); err != nil {
+	if err := lease.Take(ctx, uint64(bytesIn(loads))); err != nil {
 		return err
 	}
 	var work errgroup.Group
@@ -117,6 +124,10 @@ func (m *mover) carry(ctx context.Context, ns *clusterpb.Namespace, loads []*loa
 	for rest := loads; len(rest) > 0; {
 		part := firstPart(rest)
 		work.Go(func() error {
+			if need == unhurried {
+				end := m.throttle.begin(ctx, bytesIn(part))
+				defer func() { end(part[0].inLog) }()
+			}
 			writeErr := m.write(ctx, ns.Id, lease, part)
 			if err := m.swap(ctx, ns, part); err != nil {
 				lease.Retire()

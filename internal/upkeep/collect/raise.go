@@ -87,7 +87,7 @@ func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer
 	if err := r.checkRoom(loads[0]); err != nil {
 		return 0, err
 	}
-	err = r.mover.carry(ctx, ns, loads)
+	err = r.mover.carry(ctx, ns, loads, unhurried)
 	for _, l := range loads {
 		if unread += len(l.unread); l.heldBack && err == nil {
 			err = errs.New(errs.Unavailable, "the stores have changed since the survey, and stronger packs would not survive a zone")

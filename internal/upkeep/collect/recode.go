@@ -220,16 +220,12 @@ func firstEntered(enteredMs []uint64) uint64 { return cmp.Or(enteredMs...) }
 // start waits while the round has enough swaps under way, and then for the pacer.
 func (r *recodingRound) start(ctx context.Context, loads []*load, runtBelow int) {
 	r.last, r.runtBelow = loads[len(loads)-1], runtBelow
-	bytes := 0
-	for _, l := range loads {
-		bytes += l.bytes
-	}
 	admitted := make(chan struct{})
 	defer func() { <-admitted }()
 	r.swaps.Go(func() error {
-		end := r.pacer.begin(ctx, bytes)
+		end := r.pacer.begin(ctx, bytesIn(loads))
 		close(admitted)
-		err := r.mover.carry(ctx, r.ns, loads)
+		err := r.mover.carry(ctx, r.ns, loads, routine)
 		if end(loads[0].inLog); err != nil {
 			r.failed.Store(true)
 		}

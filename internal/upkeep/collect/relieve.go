@@ -86,7 +86,7 @@ func (r *rewriter) fallBack(ctx context.Context, ns *clusterpb.Namespace, page *
 	for _, l := range loads {
 		l.from = unreadable.Id
 	}
-	if err := r.mover.carry(ctx, ns, loads); err != nil {
+	if err := r.mover.carry(ctx, ns, loads, awaited); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(loads, func(l *load) bool { return len(l.unread) > 0 }) {

@@ -103,7 +103,7 @@ func (u *Upkeep) Close() {
 // read stays where it is, and is no error. It needs the meta role.
 func (u *Upkeep) Move(ctx context.Context, ns *clusterpb.Namespace, places []*blockpb.Place) (err error) {
 	for len(places) > 0 && err == nil {
-		places, _, err = u.rewriter.mover.move(ctx, ns, places, false)
+		places, _, err = u.rewriter.mover.move(ctx, ns, places, routine)
 	}
 	return err
 }
