@@ -173,6 +173,8 @@ type Header struct {
 	Fallbacks uint64 `protobuf:"varint,145,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	// Those of them that are Moves.
 	Moves uint64 `protobuf:"varint,60,opt,name=moves,proto3" json:"moves,omitempty"`
+	// Rows of packs that no block lies in, and so no layout counts: they are previous copies, or have slices.
+	VacantPacks uint64 `protobuf:"varint,130,opt,name=vacant_packs,json=vacantPacks,proto3" json:"vacant_packs,omitempty"`
 	// About what it would write to delete every living file. Those that format 3.10 or before wrote are not in it.
 	DeletionBytes uint64 `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
 	// Until `raised_index` is 0: all copies, or all stripes, are owed the settings' own, whatever the default protection is.
@@ -619,6 +621,13 @@ func (x *Header) GetFallbacks() uint64 {
 func (x *Header) GetMoves() uint64 {
 	if x != nil {
 		return x.Moves
+	}
+	return 0
+}
+
+func (x *Header) GetVacantPacks() uint64 {
+	if x != nil {
+		return x.VacantPacks
 	}
 	return 0
 }
@@ -3628,7 +3637,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xbf\x11\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xe3\x11\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -3697,7 +3706,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0frecodable_bytes\x18+ \x01(\x04R\x0erecodableBytes\x120\n" +
 	"\x14recodable_pack_bytes\x185 \x01(\x04R\x12recodablePackBytes\x12\x1d\n" +
 	"\tfallbacks\x18\x91\x01 \x01(\x04R\tfallbacks\x12\x14\n" +
-	"\x05moves\x18< \x01(\x04R\x05moves\x12&\n" +
+	"\x05moves\x18< \x01(\x04R\x05moves\x12\"\n" +
+	"\fvacant_packs\x18\x82\x01 \x01(\x04R\vvacantPacks\x12&\n" +
 	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\x12$\n" +
 	"\rraises_copies\x18\xca\x04 \x01(\bR\fraisesCopies\x12&\n" +
 	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\x122\n" +

@@ -78,6 +78,7 @@ func (m *Header) CloneVT() *Header {
 	r.RecodablePackBytes = m.RecodablePackBytes
 	r.Fallbacks = m.Fallbacks
 	r.Moves = m.Moves
+	r.VacantPacks = m.VacantPacks
 	r.DeletionBytes = m.DeletionBytes
 	r.RaisesCopies = m.RaisesCopies
 	r.RaisesStripes = m.RaisesStripes
@@ -1266,6 +1267,13 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0x88
+	}
+	if m.VacantPacks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VacantPacks))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Origin != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Origin))
@@ -4709,6 +4717,9 @@ func (m *Header) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Origin))
 	}
+	if m.VacantPacks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VacantPacks))
+	}
 	if m.Fallbacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fallbacks))
 	}
@@ -7148,6 +7159,25 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Origin |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VacantPacks", wireType)
+			}
+			m.VacantPacks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VacantPacks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -125,7 +125,7 @@ func HeldInLog(rows *tables.Reader, entries [][]byte, node uint32) *pb.Held {
 }
 
 func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
-	var all, wanted uint64
+	all, wanted := readHeader(rows).VacantPacks, uint64(0)
 	for l := range layouts(rows, nil) {
 		if all += l.Packs; l.names(asked) {
 			wanted += l.Packs

@@ -242,6 +242,7 @@ func (s step) reclassify(row *packRow, before uint64) {
 func (s step) savePack(row *packRow) {
 	if m := &s.blocks.memory; len(row.encoded) == 0 && row.slicedBytes == 0 {
 		s.batch.Delete(s.blocks.packKey(row.name))
+		s.header.VacantPacks--
 	} else {
 		m.value = row.appendTo(m.value[:0])
 		s.batch.PutValue(s.blocks.packKey(row.name), m.value)
@@ -273,6 +274,7 @@ func (s step) removePack(row *packRow) {
 	shards := s.blocks.shardsOf(s.rows, row)
 	s.batch.Delete(s.blocks.contentsKey(row))
 	s.leaveLayout(&row.flatPack, shards)
+	s.header.VacantPacks++
 	s.header.PackBytes -= uint64(row.size)
 	s.header.RawBytes -= row.shardBytes() * uint64(len(shards))
 	if row.parity == 0 {

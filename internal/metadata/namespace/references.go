@@ -39,7 +39,7 @@ func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 		page.Fallbacks = fallbacksOf(q.rows, asked.FallbacksOf)
 	}
 	if page.More {
-		packs := uint64(0)
+		packs := q.header.VacantPacks * maxPagePacks / maxPageWork // They only take work.
 		for l := range layouts(q.rows, nil) {
 			packs += l.Packs
 		}

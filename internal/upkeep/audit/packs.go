@@ -27,6 +27,7 @@ func (p *pass) block(key []byte, row *pb.Block) {
 func (p *pass) pack(key []byte, row *pb.Pack) {
 	pack := row.Pack
 	if p.movedFrom(key, row); pack == nil && row.LiveBytes == 0 && row.Holds+row.SlicedBytes > 0 {
+		p.counted.VacantPacks++
 		return
 	}
 	p.Packs++

@@ -175,6 +175,7 @@ func (p *pass) checkSums() {
 		{"as its oldest pin, plus 1", h.OldestPin, c.OldestPin},
 		{"fallbacks", h.Fallbacks, c.Fallbacks},
 		{"lists of moved blocks", h.Moves, c.Moves},
+		{"rows of packs without blocks", h.VacantPacks, c.VacantPacks},
 		{"snapshots", h.Snapshots, c.Snapshots},
 		{"cleanups", h.CleanupsMade - h.CleanupsDone, c.CleanupsMade},
 		{"retained versions", retainedVersions(h), p.versions},
