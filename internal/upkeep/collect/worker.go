@@ -173,7 +173,7 @@ func (w *worker) write(ctx context.Context, move *upkeeppb.Move, read []packs.Wa
 				u.Data, u.Pack.Blocks = append(u.Data, r.Into...), append(u.Pack.Blocks, r.Place.Block)
 			}
 		}
-		read = read[len(l.Places):]
+		u.Enduring, read = !slices.ContainsFunc(pack.Blocks, (*blockpb.Block).GetOverwrites), read[len(l.Places):]
 	}
 	// Each pack has its own error.
 	_ = w.packs.WriteAll(ctx, slices.DeleteFunc(slices.Clone(unwritten), func(u *packs.Unwritten) bool { return len(u.Data) == 0 }))
