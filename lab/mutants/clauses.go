@@ -126,7 +126,7 @@ func (c clause) caught(ctx context.Context, dir string) (bool, error) {
 // storeClauses are those of a store's start. A simulated store seldom has a checkpoint.
 func storeClauses() []clause {
 	skip := edit{"internal/storage/store/replay.go", "return at, true", "return at, at == c[0]"}
-	pass := edit{"internal/storage/store/tails.go", "\tt.indexed[which] = position{segment: t.newest}\n", ""}
+	pass := edit{"internal/storage/store/tails.go", "\tt.indexed[life] = position{segment: t.newest}\n", ""}
 	forget := edit{"internal/storage/store/edit.go", "slices.Clone(rows)", "slices.Clone(rows[:0])"}
 	return []clause{
 		{mutant: mutant{name: "start-skips-the-older-tail", edits: []edit{skip}}, test: "TestPowerLossKeepsWhatAllEndsOfTheLogHaveTakenSinceAnyCheckpoint"},
