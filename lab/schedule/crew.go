@@ -28,6 +28,8 @@ type crew struct {
 	hired   []*worker
 	// chain has the workers that have been given an arrival, and are yet to be woken.
 	chain []*worker
+	// chains counts those whose last worker is yet to wake.
+	chains sync.WaitGroup
 	// shrunk is ready once an arrival has stopped waiting.
 	shrunk chan struct{}
 
@@ -81,6 +83,7 @@ func (c *crew) offer(a Arrival) {
 // release begins the arrivals that have found a job.
 func (c *crew) release() {
 	if len(c.chain) > 0 {
+		c.chains.Add(1)
 		c.chain[0].woken <- struct{}{}
 		c.chain = c.chain[:0]
 	}
@@ -137,6 +140,8 @@ func (c *crew) work(w *worker) {
 	for range w.woken {
 		if w.next != nil {
 			w.next.woken <- struct{}{}
+		} else {
+			c.chains.Done()
 		}
 		for job, a, more := w.job, w.arrival, true; more; a, more = c.next(job, w) {
 			c.Perform(job, a)
@@ -181,6 +186,7 @@ func (c *crew) finish() {
 			c.LeftOver(a)
 		}
 	}
+	c.chains.Wait()
 	for _, w := range c.hired {
 		close(w.woken)
 	}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -145,5 +146,15 @@ func TestABriefStallSendsNoJobFarFromItsPlace(t *testing.T) {
 	waited := count(events, func(e event) bool { return e.started > e.due && e.due > 700*time.Millisecond })
 	if len(events) != len(smooth) || far > 0 || waited > 0 {
 		t.Errorf("%d of %d were performed, %v by a far job, and %v waited long after the stall", len(events), len(smooth), far, waited)
+	}
+}
+
+func TestArrivalsThatAreDueTogetherAtTheEndAreAllPerformed(t *testing.T) {
+	var performed atomic.Int64
+	s := Schedule{Jobs: 4000, Rate: 1000, Start: time.Now().Add(-time.Second), End: time.Now(), Grace: time.Hour}
+	s.Perform = func(int, Arrival) { performed.Add(1) }
+	s.Run(t.Context())
+	if all, _ := play(t, s, s.End.Sub(s.Start), after(0)); performed.Load() != int64(len(all)) {
+		t.Errorf("%d of %d were performed", performed.Load(), len(all))
 	}
 }
