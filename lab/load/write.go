@@ -122,7 +122,7 @@ func (o *operation) send(ctx context.Context, request *target.Commit) (target.Ou
 
 // resend repeats an acknowledged publish, as a job would that had lost the answer. It is one more operation, due at once.
 func (o *operation) resend(ctx context.Context, request *target.Commit, first target.Outcome) {
-	o.due = time.Now()
+	o.due, o.last = time.Now(), nil // If this is left in doubt, the request may still be in use.
 	if !o.abilities.Versioned {
 		o.group.recorder.Record(o.due, o.due, report.Skipped, 0)
 		return
