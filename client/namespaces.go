@@ -298,7 +298,7 @@ func decodeMs(ms uint64) time.Duration {
 }
 
 func decodeNamespace(ns *varvepb.Namespace) Namespace {
-	s := ns.GetSettings()
+	s := cmp.Or(ns.GetSettings(), &varvepb.Settings{})
 	return Namespace{
 		Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas), Recoveries: recoveriesOf(ns.Recoveries...),
 		StagedBytes: ns.StagedBytes, UncappedBytes: ns.UncappedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
