@@ -34,12 +34,14 @@ func (w *writer) save(upTo generation) error {
 	if w.now() >= lastGeneration {
 		w.db.disk.fail(fmt.Errorf("%w: they have used up their generations", ErrDamaged))
 	}
+	// A group that is made once the generation has ended has the next already, and could not part its changes at this flush.
+	all := w.db.allGroups()
 	f := flush{writer: w, upTo: upTo, ended: w.endGeneration(), rows: newFiles{db: w.db, folder: writeBackFolder, category: writeBackCategory}}
 	f.log = redoWriter{files: f.rows, generation: f.ended}
 	defer f.rows.close()
 	defer f.log.files.close()
 	var groups []*groupFlush
-	for _, g := range w.db.allGroups() {
+	for _, g := range all {
 		groups = append(groups, f.write(g))
 		if w.db.disk.closing.Load() {
 			return errClosed()

@@ -1,0 +1,45 @@
+package tables
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+)
+
+func addToRedoLog(db *DB) error { return db.writer.alone(func() error { return db.writer.save(0) }) }
+
+func TestAGroupThatIsMadeAsAFlushBeginsLosesNoLaterChange(t *testing.T) {
+	t.Parallel()
+	const leastGroups = 3000
+	fs := disktest.New()
+	db := open(t, Options{FS: fs})
+	var flushed atomic.Bool
+	var flushing sync.WaitGroup
+	groups := uint64(0)
+	for ; !flushed.Load() && groups < 10*leastGroups; groups++ {
+		if db.View(groups).Close(); groups == leastGroups {
+			flushing.Go(func() { flushed.Store(addToRedoLog(db) == nil) })
+		}
+	}
+	flushing.Wait()
+	for group := range groups {
+		put(t, db, group, "a=1")
+	}
+	must(t, addToRedoLog(db))
+	after := open(t, Options{FS: fs.PowerLoss(0, 0)})
+	for group := range groups {
+		wantRows(t, after, group, "a=1")
+	}
+}
+
+func TestARowThatIsOverwrittenBetweenFlushesIsLoggedOnce(t *testing.T) {
+	db := open(t, Options{FS: disktest.New()})
+	for range 1000 {
+		put(t, db, 1, "a=1")
+	}
+	if must(t, addToRedoLog(db)); db.writer.flushes[0].bytes > 20 {
+		t.Fatalf("the log has %d bytes", db.writer.flushes[0].bytes)
+	}
+}
