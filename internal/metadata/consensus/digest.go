@@ -159,7 +159,7 @@ func (h *Host) hash(ctx context.Context, rows *tables.Reader, applied *consensus
 
 func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, forLearner bool) (sum rowSum, err error) {
 	var slice background.Slice
-	row, cost, began := []byte(nil), 0, time.Now()
+	row, cost, began, coldReads := []byte(nil), 0, time.Now(), rows.ColdReads()
 	for key, raw := range rows.Unsorted(1) {
 		row = append(append(binary.LittleEndian.AppendUint32(row[:0], uint32(len(key))), key...), raw...)
 		sum.add(row)
@@ -167,10 +167,13 @@ func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, forLearner bool
 			slice.GiveWay()
 		}
 		if cost >= hashStepBytes {
+			if coldReads == rows.ColdReads() {
+				cost = 0 // It has spared the disk, so only its time counts.
+			}
 			if err := h.restFromHashing(ctx, cost, time.Since(began), forLearner); err != nil {
 				return sum, err
 			}
-			began, cost, slice = time.Now(), 0, background.Slice{}
+			began, cost, slice, coldReads = time.Now(), 0, background.Slice{}, rows.ColdReads()
 		}
 	}
 	return sum, nil

@@ -103,7 +103,7 @@ type Options struct {
 	// Parts are keys, in order, before which a write-back begins a new file for a busy group. A lookup then meets only the
 	// files of its own part, with their small filters and indexes, and none of the other parts' range deletions.
 	Parts []string
-	// Unordered names the tables that no commit and no request scans. Memory keeps no order of their keys, so a scan must sort them first.
+	// Unordered names the tables that no commit and no request scans. Memory leaves their keys unsorted, so a scan may take seconds to begin.
 	Unordered []byte
 }
 

@@ -58,7 +58,10 @@ func (f *forest) setWhole(flag *bool, whole bool) {
 }
 
 func (f *forest) plant(id int, now epoch, unordered bool) {
-	t := &table{index: newIndex(), whole: true, planted: now, noted: now, order: order{onDemand: unordered}}
+	t := &table{index: newIndex(), whole: true, planted: now, noted: now, order: order{maxUnlisted: maxUnlisted}}
+	if unordered {
+		t.order.maxUnlisted = maxUnorderedUnlisted
+	}
 	f.setWhole(&t.whole, f.restWhole)
 	f.tables[id] = t
 }

@@ -3,18 +3,17 @@ package tables
 const (
 	// Removed keys wait until they take one part in removedShare of their table's size, or maxRemovedBytes.
 	leastRemovedBytes, removedShare, maxRemovedBytes = 256, 16, 4 << 10
-	// A scan has at most maxUnlisted rows to sort in, which takes a few milliseconds. Beyond that commits list the oldest, listedAtOnce at a time.
-	maxUnlisted, listedAtOnce = 16 << 10, 256
+	// A scan has at most maxUnlisted rows to sort in, which takes a few milliseconds, or in an unordered table about two seconds' worth.
+	// Beyond that commits list the oldest, listedAtOnce at a time.
+	maxUnlisted, maxUnorderedUnlisted, listedAtOnce = 16 << 10, 4 << 20, 1024
 )
 
 // order has the keys of a table's rows, for scans. Overwriting or moving a row does not concern it. A new row is listed only when a scan
 // needs that or many have come after it, so one that dies before then costs the order nothing.
 type order struct {
 	// So many rows are not listed. None of them lies before the position from.
-	unlisted int
-	from     position
-	// onDemand says that only a scan lists rows, however many there are.
-	onDemand bool
+	unlisted, maxUnlisted int
+	from                  position
 	// removed are keys that the set still has.
 	removed keyList
 	keySet

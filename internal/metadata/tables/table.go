@@ -127,7 +127,7 @@ func (t *table) visit(number uint32, wanted func(record) bool, change func(entry
 
 // tidy follows changes. It moves the living records out of the emptiest pages, until dead ones take little memory.
 func (t *table) tidy() {
-	for t.order.unlisted > maxUnlisted && !t.order.onDemand {
+	for t.order.unlisted > t.order.maxUnlisted {
 		t.sortSome()
 	}
 	for t.pages.wasteful() {
@@ -150,6 +150,6 @@ func (t *table) cleanPage(number uint32) {
 func (t *table) shrink() {
 	if t.pages.liveBytes == 0 {
 		t.index, t.pages = newIndex(), pages{end: t.pages.end}
-		t.order = order{onDemand: t.order.onDemand}
+		t.order = order{maxUnlisted: t.order.maxUnlisted}
 	}
 }

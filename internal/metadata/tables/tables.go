@@ -76,6 +76,9 @@ func (r *Reader) Err() error {
 // follows from the rows alone, so it is the same on every replica, and can bound what an entry does.
 func (r *Reader) Work() int { return r.work }
 
+// ColdReads counts those that have reached Pebble. It differs between replicas.
+func (r *Reader) ColdReads() uint64 { return r.reads }
+
 // SetDue gives a view a time by which its user should have ended. Nothing that applies an entry may have one.
 func (r *Reader) SetDue(due time.Time) { r.due = due }
 

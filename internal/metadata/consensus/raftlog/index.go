@@ -71,8 +71,11 @@ func (g *group) dropFrom(index uint64) {
 func (g *group) dropThrough(index uint64) {
 	g.strays = slices.DeleteFunc(g.strays, func(s stray) bool { return s.index <= index })
 	if index >= g.first {
-		// The copy lets go of the memory of those dropped.
-		g.slots = append([]slot(nil), g.slots[min(index+1-g.first, uint64(len(g.slots))):]...)
+		dropped := min(index+1-g.first, uint64(len(g.slots)))
+		// A copy lets go of the memory of those dropped. A busy group makes one soon enough as it grows, and not while all writes wait.
+		if g.slots = g.slots[dropped:]; uint64(len(g.slots)) <= dropped {
+			g.slots = append([]slot(nil), g.slots...)
+		}
 		g.first = index + 1
 	}
 }
