@@ -1,7 +1,7 @@
 // Package arena decodes the messages of a commit's path into memory that is used again, so that they cost no allocation.
 //
 // A message that an arena has made, and each list of messages in it, lives until Reset. Clone what must last longer.
-// Strings and bytes stay valid for ever: they point into a copy of the encoding, which is left to the garbage collector.
+// Unless it is Brief, strings and bytes stay valid for ever: they point into a copy of the encoding, which is left to the garbage collector.
 // The result is always what the generated decoder would give, since that takes every field which is not named here.
 package arena
 
@@ -29,8 +29,8 @@ type Message interface {
 
 // Arena is for one goroutine at a time. Its zero value is ready, and a nil one decodes as the generated code does.
 type Arena struct {
-	// BriefRows has the strings and bytes of files end with Reset too.
-	BriefRows bool
+	// Brief has the strings and bytes of entries and files end with Reset too.
+	Brief bool
 
 	// Its user may make these too.
 	Files    Slab[pb.File]
@@ -101,7 +101,7 @@ func (a *Arena) Unmarshal(m Message, data []byte) error {
 	}
 	switch m := m.(type) {
 	case *pb.Entry:
-		return entry(m, a.keep(data))
+		return entry(m, a.keepBriefly(data))
 	case *pb.Command:
 		return a.command(m, a.keep(data))
 	case *varvepb.PublishPart:
@@ -113,9 +113,9 @@ func (a *Arena) Unmarshal(m Message, data []byte) error {
 	case *upkeeppb.Moved:
 		return a.moved(m, data)
 	case *pb.File:
-		return a.file(m, a.keepRow(data))
+		return a.file(m, a.keepBriefly(data))
 	case *pb.Changed:
-		return ChangedInPlace(m, a.keepRow(data))
+		return ChangedInPlace(m, a.keepBriefly(data))
 	case *pb.HistoryTime:
 		return historyTime(m, data)
 	}
@@ -154,8 +154,8 @@ func (a *Arena) Bytes(n int) []byte {
 	return a.brief[used : used+n : used+n]
 }
 
-func (a *Arena) keepRow(data []byte) []byte {
-	if a.BriefRows {
+func (a *Arena) keepBriefly(data []byte) []byte {
+	if a.Brief {
 		return append(a.Bytes(len(data))[:0], data...)
 	}
 	return a.keep(data)

@@ -18,6 +18,12 @@ func Object[T any](p *T) { lines(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) 
 // Bytes asks for a buffer.
 func Bytes(b []byte) { lines(uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))) }
 
+// Slice asks for all the values of one.
+func Slice[T any](s []T) {
+	var one *T
+	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(*one))
+}
+
 // Callers asks for the frames that the calling goroutine will return through.
 func Callers() {
 	var here byte

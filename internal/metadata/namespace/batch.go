@@ -67,30 +67,3 @@ func readsHistory(c *pb.Change) bool {
 }
 
 func recursive(c *pb.Change) bool { return c.GetChange().GetRecursive() }
-
-// expectRows names the rows that a batch is likely to read.
-func (s step) expectRows(batch *pb.Batch) {
-	for _, pack := range batch.GetPacks() {
-		layout, _ := s.blocks.layoutOf(pack)
-		s.rows.Expect(layout)
-		s.rows.Expect(s.blocks.packKey(nameOf(pack.Id)))
-	}
-	for _, command := range batch.GetCommands() {
-		s.eachKeyRead(command.GetCommit(), s.rows.Expect)
-	}
-}
-
-func (s *scratch) eachKeyRead(commit *pb.Commit, visit func(key []byte)) {
-	for _, c := range commit.GetChanges() {
-		for _, path := range [...]string{c.GetChange().GetPath(), c.GetChange().GetCopy().GetFrom()} {
-			if path != "" {
-				s.key = append(append(s.key[:0], tableFiles), path...)
-				visit(s.key)
-			}
-		}
-		for _, b := range c.GetBlocks() {
-			s.key = append(append(s.key[:0], tableBlocks), b.GetSha256()...)
-			visit(s.key)
-		}
-	}
-}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -38,12 +39,20 @@ func (s step) addResult(batch, commit *pb.Result) {
 		batch.Versions = append(batch.Versions, commit.Outcome.Version)
 		return
 	}
-	if commit.Outcome != nil {
+	if commit = s.detached(commit); commit.Outcome != nil {
 		commit.Outcome.LoggedMs = s.header.LoggedMs
 	}
 	if batch.Results = append(batch.Results, commit); s.header.Level >= level.One {
 		batch.Versions = append(batch.Versions, 0)
 	}
+}
+
+// detached returns a copy that shares no string with the command, as a clone would.
+func (s step) detached(result *pb.Result) *pb.Result {
+	encoded, copied := s.arena.Bytes(result.SizeVT()), &pb.Result{}
+	_, err := result.MarshalToSizedBufferVT(encoded)
+	s.rows.Fail(cmp.Or(err, copied.UnmarshalVT(encoded)))
+	return copied
 }
 
 // ResultsOf yields, for each commit that a batch has tried, the version that it made or else its result.

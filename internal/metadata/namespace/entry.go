@@ -1,7 +1,9 @@
 package namespace
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -24,15 +26,32 @@ type decoded struct {
 	entryErr, commandErr error
 }
 
-func (d *decoded) read(a *arena.Arena, data []byte) *decoded {
-	if d.entryErr = a.Unmarshal(&d.entry, data); d.entryErr == nil {
-		d.commandErr = a.UnmarshalCommand(&d.command, &d.entry)
+// read leaves the command's strings in the arena's own memory if nothing will keep one, as for nearly all entries. That spares
+// the garbage collector a copy of the whole log. A staged commit takes note of the paths that others write.
+func (d *decoded) read(a *arena.Arena, data []byte, staged *pb.StagedCommit) *decoded {
+	if d.entryErr = a.Unmarshal(&d.entry, data); d.entryErr != nil {
+		return d
 	}
+	if staged == nil && hasField(d.entry.Command, batchField) {
+		if d.commandErr = a.UnmarshalCommand(&d.command, &d.entry); d.commandErr != nil || keepsNoStrings(&d.command) {
+			return d
+		}
+	}
+	d.entry.Command, d.command = bytes.Clone(d.entry.Command), pb.Command{}
+	d.commandErr = a.UnmarshalCommand(&d.command, &d.entry)
 	return d
 }
 
+// batchField is the number of Command.Batch.
+const batchField = 31
+
+// keepsNoStrings holds for a batch that writes to no transaction, whose lease might keep a change. addResult copies those of its results.
+func keepsNoStrings(command *pb.Command) bool {
+	return command.GetBatch() != nil && !slices.ContainsFunc(command.GetBatch().Commands, func(c *pb.Command) bool { return c.GetCommit().GetTransaction() != "" })
+}
+
 // decode is for an entry that is only looked at.
-func decode(data []byte) *decoded { return new(decoded).read(&arena.Arena{}, data) }
+func decode(data []byte) *decoded { return new(decoded).read(&arena.Arena{}, data, nil) }
 
 // isPiece reports whether the entry does a piece of large work, and nothing else that takes long.
 func (d *decoded) isPiece() bool { return d.command.GetAdvance() != nil || d.command.GetVouch() != nil }

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -119,7 +120,7 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 	giveBack := lease.BudgetBytes > r.GetNeedBytes() && s.spareIsWanted(lease)
 	lease.BudgetBytes = budgetBytes
 	s.leases.renew(lease, s.header.LoggedMs)
-	return &pb.Result{Lease: lease.CloneVT(), Header: s.header.CloneVT(), FreeBytes: freeBytes, GiveBack: giveBack}
+	return &pb.Result{Lease: lease.CloneVT(), Header: s.headerForLease(), FreeBytes: freeBytes, GiveBack: giveBack}
 }
 
 // Idle reports whether a lease has gone unused for its whole life. One that the log is at work on is in use.
@@ -139,4 +140,12 @@ func (s step) endLease(end *pb.EndLease) *pb.Result {
 		s.discard(lease, nil)
 	}
 	return &pb.Result{}
+}
+
+// headerForLease has what a lease's holder needs to know.
+func (s step) headerForLease() *pb.Header {
+	if s.header.Level == level.Zero {
+		return s.header.CloneVT()
+	}
+	return &pb.Header{Settings: s.header.Settings.CloneVT(), RawBytes: s.header.RawBytes}
 }

@@ -168,9 +168,11 @@ type step struct {
 
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
+	m.expectHeader(data)
 	memory := scratches.Get().(*scratch)
 	defer memory.giveBack()
-	d := memory.decoded.read(&memory.arena, data)
+	d := memory.decoded.read(&memory.arena, data, m.header.StagedCommit)
+	m.expectSettings()
 	entry, command := &d.entry, &d.command
 	if err := d.checkRules(); err != nil {
 		// To skip an entry that another replica can read would make the two differ.

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -84,6 +85,16 @@ func (o *outcomes) load(rows *tables.Reader, at int) {
 		cursor.Read(row)
 		for key := range slices.Chunk(row.Requests, len(requestKey{})) {
 			index.add(tagOf(o.seed, (*requestKey)(key)), binary.BigEndian.Uint64(cursor.Key()[numberedBytes:]))
+		}
+	}
+}
+
+// expect asks for the line of the processor's cache that a request of the newest spans will need.
+func (o *outcomes) expect(id *varvepb.RequestId) {
+	for at := max(0, len(o.spans)-2); at < len(o.spans) && id != nil; at++ {
+		if index := &o.spans[at]; index.span == id.BirthMs/birthSpanMs && len(index.slots) > 0 {
+			key := keyOfRequest(id)
+			prefetch.Object(&index.slots[int(tagOf(o.seed, &key))&(len(index.slots)-1)])
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // scratch is the memory of one entry: its command, the files that it reads, and its plans. The next entry uses it again, so a message
-// that is to outlast the entry, in a lease, the header or a result, must be cloned. The command's strings and bytes need not be.
+// that is to outlast the entry, in a lease, the header or a result, must be cloned. Its strings and bytes need not be, but see decoded.read.
 type scratch struct {
 	applying
 	arena   arena.Arena
@@ -41,7 +41,7 @@ type applying struct {
 }
 
 // scratches are shared by all namespaces, so that the one which an entry gets is in the processor's cache.
-var scratches = sync.Pool{New: func() any { return &scratch{arena: arena.Arena{BriefRows: true}} }}
+var scratches = sync.Pool{New: func() any { return &scratch{arena: arena.Arena{Brief: true}} }}
 
 func (s *scratch) giveBack() {
 	s.touched.reset()

@@ -1,0 +1,66 @@
+package namespace
+
+import (
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// A node applies a few commits to one namespace and then turns to another, so all that an entry needs has left the processor's cache.
+// These ask for it early and together, one step of pointers at a time. Only speed depends on them.
+
+// expectHeader comes before the entry is decoded.
+func (m *Machine) expectHeader(entry []byte) {
+	const mostBytes = 4 << 10 // The processor fetches the rest by itself.
+	prefetch.Object(m)
+	prefetch.Bytes(entry[:min(len(entry), mostBytes)])
+	prefetch.Object(m.header)
+	prefetch.Object(m.leases.totals)
+	prefetch.Slice(m.outcomes.spans[max(0, len(m.outcomes.spans)-2):])
+}
+
+// expectSettings comes after that.
+func (m *Machine) expectSettings() {
+	h := m.header
+	prefetch.Object(h.Settings)
+	prefetch.Object(h.Open)
+	for _, key := range [...][]byte{h.DisposedTo, h.ForgottenTo, h.UntracedTo} {
+		prefetch.Bytes(key)
+	}
+}
+
+// expectRows names the rows that a batch is likely to read.
+func (s step) expectRows(batch *pb.Batch) {
+	for _, pack := range batch.GetPacks() {
+		layout, _ := s.blocks.layoutOf(pack)
+		s.rows.Expect(layout)
+		s.rows.Expect(s.blocks.packKey(nameOf(pack.Id)))
+	}
+	for _, command := range batch.GetCommands() {
+		s.eachKeyRead(command.GetCommit(), s.rows.Expect)
+		s.outcomes.expect(command.Request)
+	}
+	if settings := s.header.Settings; settings != nil {
+		prefetch.Object(settings.BlockSize)
+		prefetch.Object(settings.Protection)
+		prefetch.Object(settings.Copies)
+		prefetch.Object(settings.Stripe)
+		prefetch.Object(settings.KeepVersions)
+		prefetch.Object(settings.KeepForMs)
+		prefetch.Object(settings.MaxStagedBytes)
+	}
+}
+
+func (s *scratch) eachKeyRead(commit *pb.Commit, visit func(key []byte)) {
+	for _, c := range commit.GetChanges() {
+		for _, path := range [...]string{c.GetChange().GetPath(), c.GetChange().GetCopy().GetFrom()} {
+			if path != "" {
+				s.key = append(append(s.key[:0], tableFiles), path...)
+				visit(s.key)
+			}
+		}
+		for _, b := range c.GetBlocks() {
+			s.key = append(append(s.key[:0], tableBlocks), b.GetSha256()...)
+			visit(s.key)
+		}
+	}
+}
