@@ -34,7 +34,11 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 	if err != nil {
 		return err
 	}
-	defer p.Close()
+	if patient.InMemory(r.Body) {
+		defer p.Release()
+	} else {
+		defer p.Close()
+	}
 	options, err := d.addBody(w, r, p)
 	if err != nil {
 		return err

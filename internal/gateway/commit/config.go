@@ -47,6 +47,7 @@ type Pipeline struct {
 	asker      confirm.Asker
 	readings   readings
 	batches    batcher
+	released   sync.Pool // of empty publishes
 
 	transactionLife, readingPatience time.Duration
 	// askedAgain, if set, is called between the question and the next attempt of a write that was overtaken. It is for tests.

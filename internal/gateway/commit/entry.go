@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -29,6 +30,12 @@ type entry struct {
 
 // entriesOf sorts a batch. The members of one entry stay in the order in which they came.
 func entriesOf(batch []*member) []*entry {
+	for _, m := range batch {
+		prefetch.Object(m)
+	}
+	for _, m := range batch {
+		prefetch.Object(m.upload)
+	}
 	slices.SortStableFunc(batch, compareEntries)
 	entries, commands := make([]*entry, 0, len(batch)), make([]*pb.Command, len(batch))
 	for first, end := 0, 1; first < len(batch); end++ {

@@ -50,6 +50,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
@@ -158,7 +159,11 @@ func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) 
 	if err != nil {
 		return nil, err
 	}
-	p := &Publish{pl: pl, ctx: ctx, uploading: ctx, ns: ns, ticket: ticket, to: to, mostBytes: mostBytes, leave: func() {}}
+	p, reused := pl.released.Get().(*Publish)
+	if !reused {
+		p = new(Publish)
+	}
+	p.pl, p.ctx, p.uploading, p.ns, p.ticket, p.to, p.mostBytes, p.leave = pl, ctx, ctx, ns, ticket, to, mostBytes, func() {}
 	if p.changes = p.room.list[:0]; to.Transaction != "" {
 		// No more bytes are taken for a transaction that has ended.
 		uploading, refuse := context.WithCancelCause(ctx)
@@ -373,6 +378,8 @@ func (p *Publish) shareEntry(piece *pb.Commit, r *request) (*pb.Result, error) {
 		m.upload = p.upload
 	}
 	p.pl.batches.commit(m, r.id)
+	prefetch.Object(p) // It has slept for a beat.
+	prefetch.Object(m.upload)
 	r.doubt = r.doubt || m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
 	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
 	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(piece.Changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
@@ -451,4 +458,18 @@ func (p *Publish) Close() {
 	}
 	p.leave()
 	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
+}
+
+// Release is Close for a caller that is done with the outcome too, and has given Stalled to nobody. If the publish has got no further
+// than its batch, nothing else can still point to it, and its memory serves another.
+func (p *Publish) Release() {
+	if p.Close(); !p.gathered {
+		return
+	}
+	if p.upload != nil {
+		p.upload.Reuse()
+	}
+	pl := p.pl
+	*p = Publish{}
+	pl.released.Put(p)
 }

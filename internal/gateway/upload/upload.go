@@ -50,6 +50,8 @@ type Uploader struct {
 	// Cores is how many the node has. 0 means many. With few, large blocks give way while the gateway is Busy.
 	Cores int
 	Busy  func() bool
+
+	closed sync.Pool // of empty uploads
 }
 
 // Target is what an upload is for. Transaction is empty for a commit, and Protection for the namespace's own.
@@ -117,9 +119,11 @@ func (up *Uploader) Begin(ctx context.Context, ns *clusterpb.Namespace, to Targe
 	if err != nil {
 		return nil, err
 	}
-	u := &Upload{
-		up: up, ctx: ctx, ns: ns, flow: admit.FlowOf(ctx, ns), to: to, lease: l, settings: l.Settings, leftBytes: unbounded,
+	u, reused := up.closed.Get().(*Upload)
+	if !reused {
+		u = new(Upload)
 	}
+	u.up, u.ctx, u.ns, u.flow, u.to, u.lease, u.settings, u.leftBytes = up, ctx, ns, admit.FlowOf(ctx, ns), to, l, l.Settings, unbounded
 	u.writing, u.gathered = ctx, u.few.gathered[:0]
 	if protection != "" {
 		err = namespace.CheckProtection(l.Settings, protection)
@@ -470,6 +474,13 @@ func (u *Upload) Close() {
 		l.Release()
 	}
 	u.lease.Release()
+}
+
+// Reuse gives the memory of a closed upload to a later one. Nothing may point to it or its blocks any more.
+func (u *Upload) Reuse() {
+	up := u.up
+	*u = Upload{}
+	up.closed.Put(u)
 }
 
 // newPace is for one large block, on its way in or out. At full speed it would take all of a small gateway's cores for a second.
