@@ -36,7 +36,8 @@ type sharedQuery struct {
 	files   []*pb.Locate
 	sharers int
 	left    bool
-	done    chan struct{}
+	// It leaves when `after` is closed, if that is set.
+	after, done chan struct{}
 
 	answer  *pb.Answer
 	leader  uint32
@@ -48,6 +49,24 @@ type sharedQueries struct {
 	mu         sync.Mutex
 	last       map[topic]*sharedQuery
 	apartUntil map[uint64]time.Time
+	// beat is closed at the gateway's next, and is nil unless one is expected.
+	beat chan struct{}
+}
+
+// ExpectBeat holds queries back until the gateway's next batch of commits is due. A busy leader would keep them for that anyway.
+func (n *Namespaces) ExpectBeat(at time.Time) {
+	s, beat := &n.shared, make(chan struct{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.beat = beat
+	time.AfterFunc(time.Until(at), func() {
+		defer close(beat)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.beat == beat {
+			s.beat = nil
+		}
+	})
 }
 
 // Locate finds a file, and says whether the ref names a branch. Without a file it finds only the ref's version, in a Located that others share.
@@ -102,10 +121,10 @@ func (s *sharedQueries) join(t topic, file *pb.Locate) (q *sharedQuery, place in
 		s.last, s.apartUntil = map[topic]*sharedQuery{}, map[uint64]time.Time{}
 	}
 	if q = s.last[t]; q == nil || q.left || q.sharers == maxSharers {
-		if ahead = q; ahead != nil && s.isApart(t.namespace) {
-			ahead = nil
+		if ahead, q = q, (&sharedQuery{after: s.beat, done: make(chan struct{})}); s.isApart(t.namespace) {
+			ahead, q.after = nil, nil
 		}
-		q = &sharedQuery{left: ahead == nil, done: make(chan struct{})}
+		q.left = ahead == nil && q.after == nil
 		s.last[t] = q
 	}
 	if place = len(q.files); file != nil {
@@ -124,16 +143,18 @@ func (s *sharedQueries) isApart(namespace uint64) bool {
 	return listed
 }
 
-// gather lets others join for as long as the query ahead is out.
+// gather lets others join until the gateway's beat, or else for as long as the query ahead is out.
 func (s *sharedQueries) gather(q, ahead *sharedQuery) {
-	if ahead == nil {
+	switch {
+	case q.after != nil:
+		<-q.after
+	case ahead == nil:
 		return
-	}
-	timer := time.NewTimer(longestGathering)
-	defer timer.Stop()
-	select {
-	case <-ahead.done:
-	case <-timer.C:
+	default:
+		select {
+		case <-ahead.done:
+		case <-time.After(longestGathering):
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -24,7 +24,9 @@ const (
 	// DefaultBeat is how long a busy gateway gathers small publishes (journal 60).
 	DefaultBeat = 8 * time.Millisecond
 	// These bound how far it is stretched.
-	mostBeats, beatPerPublish = 3, 500 * time.Microsecond
+	mostBeats, beatPerPublish = 4, 500 * time.Microsecond
+	// After a batch of so many, another is sure to follow.
+	steadyBatch = 8
 
 	// A publish is small if it is within these.
 	maxMemberChanges = 16
@@ -110,7 +112,7 @@ func (b *batcher) join(m *member) []*member {
 	if m.upload != nil {
 		b.bytes += m.upload.GatheredBytes()
 	}
-	wait := b.beatLength() - time.Since(b.lastSent)
+	wait := time.Until(b.nextBeat())
 	switch {
 	case wait <= 0 || b.inside.Load() == 1 && b.lastSize == 1 || b.changes >= maxBatchChanges || b.bytes >= maxBatchBytes:
 		return b.take()
@@ -122,10 +124,23 @@ func (b *batcher) join(m *member) []*member {
 	return nil
 }
 
-// beatLength grows while many publishes are under way and even the quickest entries are slow, which shows a cluster that is short of
+// nextBeat falls on a multiple of its length by the time of day, so that all gateways beat together. Stores then share their syncs among
+// them, and a leader has all its batches at once, and need not gather again (journal 196). Only time depends on the clocks.
+func (b *batcher) nextBeat() time.Time {
+	length := b.beatLength()
+	return b.lastSent.Add(length - b.lastSent.Sub(b.lastSent.Truncate(length)))
+}
+
+// beatLength doubles while many publishes are under way and even the quickest entries are slow, which shows a cluster that is short of
 // something. Most costs go by the entry, so a longer beat then takes more off the queues than it adds (journal 132).
 func (b *batcher) beatLength() time.Duration {
-	return max(b.beat, min(b.rounds.quickest(), time.Duration(b.inside.Load())*beatPerPublish, mostBeats*b.beat))
+	switch worth := min(b.rounds.quickest(), time.Duration(b.inside.Load())*beatPerPublish); {
+	case worth > mostBeats*b.beat:
+		return mostBeats * b.beat
+	case worth > b.beat:
+		return 2 * b.beat
+	}
+	return b.beat
 }
 
 func (b *batcher) onBeat() {
@@ -140,7 +155,9 @@ func (b *batcher) take() (batch []*member) {
 		batch, b.waiting, b.changes, b.bytes = b.waiting, make([]*member, 0, 2*len(b.waiting)), 0, 0
 		b.lastSent, b.lastSize = time.Now(), len(batch)
 		b.sent[b.oldest], b.oldest = b.lastSent, (b.oldest+1)%len(b.sent)
-		b.rounds.begin()
+		if b.rounds.begin(); len(batch) >= steadyBatch {
+			b.pl.namespaces.ExpectBeat(b.nextBeat())
+		}
 	}
 	return batch
 }

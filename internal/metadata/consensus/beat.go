@@ -17,38 +17,70 @@ import (
 type beat struct {
 	shortest time.Duration
 	timer    *time.Timer
+	strikeAt time.Time // while the timer runs
 	waiting  []task
 	due      bool
 	last     time.Time
 	lastSize int
+	// load is the size of the latest beats, and falls slowly.
+	load int
+	// senders has those of this beat's batches, and of the two beats before.
+	senders [3]senders
 }
+
+// senders is a set of nodes. Some share a bit.
+type senders uint64
+
+func senderOf(node uint32) senders { return 1 << (node % 64) }
 
 // length follows the load. Raft costs by the group and the beat, so the more requests a beat has, the more a longer one saves.
+// While gateways' batches end the beats, it outlasts theirs.
 func (b *beat) length() time.Duration {
-	const requestsPerStep, mostSteps = 32, 2
-	return b.shortest + b.shortest*time.Duration(min(b.lastSize, mostSteps*requestsPerStep))/requestsPerStep
+	const requestsPerStep = 32
+	steps := min(b.load, 2*requestsPerStep)
+	if b.senders[1]|b.senders[2] != 0 {
+		steps *= 2
+	}
+	return b.shortest + b.shortest*time.Duration(steps)/requestsPerStep
 }
 
-// postOnBeat is post for a request. One that comes after a quiet beat waits for nothing, and nor does one that
-// is alone, as the last was.
-func (in *inbox) postOnBeat(work task, alone bool) bool {
+// patience is how long a new request may wait. One that comes after a quiet beat waits for nothing. A gateway has gathered
+// its batch already, so that waits only for those of the other gateways, which beat at the same time.
+func (b *beat) patience(now time.Time, sender senders) time.Duration {
+	const busyLoad, restOfWrite = 16, 200 * time.Microsecond
+	wait := b.length() - now.Sub(b.last)
+	switch b.senders[0] |= sender; {
+	case sender == 0:
+		return wait
+	case b.load < busyLoad || wait < -b.length():
+		return min(wait, b.shortest)
+	case (b.senders[1]|b.senders[2])&^b.senders[0] == 0:
+		return min(restOfWrite, b.shortest)
+	}
+	return b.shortest
+}
+
+// postOnBeat is post for a request. sender is empty unless it is a gateway's batch. One that is alone, as the last was, waits for nothing.
+func (in *inbox) postOnBeat(work task, sender senders, alone bool) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.closed {
 		return false
 	}
 	b := &in.beat
-	if b.waiting = append(b.waiting, work); len(b.waiting) > 1 {
+	if b.waiting = append(b.waiting, work); len(b.waiting) > 1 && b.senders[0]&sender == sender {
 		return true
 	}
-	switch wait := b.length() - time.Since(b.last); {
+	now := time.Now()
+	switch wait := b.patience(now, sender); {
 	case wait <= 0 || alone && b.lastSize == 1:
 		b.due = true
 		signal(in.wake)
 	case b.timer == nil:
-		b.timer = time.AfterFunc(wait, in.strike)
-	default:
+		b.timer, b.strikeAt = time.AfterFunc(wait, in.strike), now.Add(wait)
+	case b.strikeAt.IsZero() || wait < b.strikeAt.Sub(now):
 		b.timer.Reset(wait)
+		b.strikeAt = now.Add(wait)
 	}
 	return true
 }
@@ -64,6 +96,11 @@ func (in *inbox) strike() {
 func (b *beat) takeInto(work []task) []task {
 	if b.due = false; len(b.waiting) > 0 {
 		b.last, b.lastSize = time.Now(), len(b.waiting)
+		b.load, b.senders = max(b.lastSize, b.load*3/4), [3]senders{0, b.senders[0], b.senders[1]}
+		if !b.strikeAt.IsZero() {
+			b.timer.Stop()
+			b.strikeAt = time.Time{}
+		}
 		work = slices.Insert(work, 0, b.waiting...)
 		clear(b.waiting)
 		b.waiting = b.waiting[:0]

@@ -65,6 +65,11 @@ func (h *Host) ProposeChecked(group uint64, command []byte, done func(result any
 	h.propose(group, &proposal{data: command, done: done, checked: true})
 }
 
+// ProposeBatch is ProposeChecked for what a gateway has gathered in a beat of its own.
+func (h *Host) ProposeBatch(group uint64, command []byte, gateway uint32, done func(result any, err error)) {
+	h.propose(group, &proposal{data: command, done: done, checked: true, sender: senderOf(gateway)})
+}
+
 // Differs has a group's rows compared, which stops the replica that is wrong.
 func (h *Host) Differs(group, index uint64) {
 	if status, _ := h.Status(group); !status.InDoubt {

@@ -44,7 +44,7 @@ func (h *Host) FreshAt(group uint64, begin func(committed uint64), done func(err
 		return
 	}
 	rd := &read{replica: r, begin: begin, done: done, deadline: time.Now().Add(answerWait + slowWait)}
-	if !h.inbox.postOnBeat(rd, h.inFlight.requests.Load() == 1) {
+	if !h.inbox.postOnBeat(rd, 0, h.inFlight.requests.Load() == 1) {
 		rd.finish(h.stopped())
 	}
 }

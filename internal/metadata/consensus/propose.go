@@ -74,6 +74,7 @@ type proposal struct {
 	term, index uint64        // of its entry, once it has one
 	result      any           // once that is applied
 	checked     bool
+	sender      senders // if it is a gateway's batch
 	verdicts
 }
 
@@ -110,7 +111,7 @@ func (h *Host) submit(group uint64, p *proposal) {
 		return
 	}
 	p.replica, p.deadline = r, time.Now().Add(answerWait)
-	if !h.inbox.postOnBeat(p, h.inFlight.requests.Load() == 1) {
+	if !h.inbox.postOnBeat(p, p.sender, h.inFlight.requests.Load() == 1) {
 		p.finish(nil, h.stopped())
 	}
 }

@@ -199,6 +199,7 @@ type call struct {
 	*metapb.Request
 	server *Server
 	reply  transport.Reply
+	from   uint32
 }
 
 func (s *Server) handle(kind transport.Kind, serve func(call)) {
@@ -218,7 +219,7 @@ func (s *Server) handle(kind transport.Kind, serve func(call)) {
 			reply(nil, err)
 			return
 		}
-		serve(call{request, s, reply})
+		serve(call{request, s, reply, from.Node})
 	})
 }
 
@@ -286,8 +287,11 @@ func (s *Server) propose(c call) {
 	s.tellStores(c.Group, r)
 	r.stamping.Lock()
 	defer r.stamping.Unlock()
-	entry = r.stamp(c.Body)
-	s.host.ProposeChecked(c.Group, entry, done)
+	if entry = r.stamp(c.Body); c.Refusable {
+		s.host.ProposeBatch(c.Group, entry, c.from, done)
+	} else {
+		s.host.ProposeChecked(c.Group, entry, done)
+	}
 }
 
 func (s *Server) proposeToRoot(body []byte, done func(any, error)) {
