@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -20,12 +21,17 @@ func (n *Namespaces) Ask(ctx context.Context, ns *clusterpb.Namespace, query *pb
 	if err != nil {
 		return nil, err
 	}
+	return n.askResolved(ctx, ns, query, nil)
+}
+
+// askResolved goes on with the query's first attempt, if that has been sent.
+func (n *Namespaces) askResolved(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, sent *route.SentQuery) (answer *pb.Answer, err error) {
 	fixed := func(ref string) bool { return !names.IsMoving(ref) && !names.IsTransaction(ref) }
-	for poll := NewPoll(true); ; {
+	for poll := NewPoll(true); ; sent = nil {
 		if fixed(query.Ref) && (query.GetDiff() == nil || fixed(query.GetDiff().FromRef)) {
-			answer, err = n.askFixed(ctx, ns, query)
+			answer, err = n.askFixed(ctx, ns, query, sent)
 		} else {
-			answer, _, err = n.meta.Query(ctx, ns, query)
+			answer, err = n.askLeader(ctx, ns, query, sent)
 		}
 		for _, ref := range []string{query.Ref, query.GetDiff().GetFromRef()} {
 			if !answer.GetRenew() || !names.IsTransaction(ref) {
@@ -42,6 +48,15 @@ func (n *Namespaces) Ask(ctx context.Context, ns *clusterpb.Namespace, query *pb
 			return answer, n.CheckSuccessor(ctx, ns, err)
 		}
 	}
+}
+
+func (n *Namespaces) askLeader(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, sent *route.SentQuery) (answer *pb.Answer, err error) {
+	if sent != nil {
+		answer, _, err = sent.Finish(ctx)
+	} else {
+		answer, _, err = n.meta.Query(ctx, ns, query)
+	}
+	return answer, err
 }
 
 const (

@@ -19,7 +19,7 @@ func (n *Namespaces) GetNamespace(ctx context.Context, r *varvepb.GetNamespaceRe
 	if err != nil {
 		return nil, err
 	}
-	q, _, err := n.shared.ask(ctx, topic{namespace: ns.Id, describes: true}, nil, func(ctx context.Context, q *sharedQuery) {
+	q, _, err := n.shared.ask(ctx, topic{namespace: ns, describes: true}, nil, func(ctx context.Context, q *sharedQuery) {
 		q.answer, q.leader, q.err = n.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
 	})
 	if err != nil {

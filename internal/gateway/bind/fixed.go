@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -20,18 +21,23 @@ type outage struct {
 	err  error
 }
 
+func (n *Namespaces) hadOutage(ns *clusterpb.Namespace) bool {
+	last, known := n.outages.Load(ns.Id)
+	return known && time.Since(last.(outage).seen) <= outageMemory
+}
+
 // askFixed reads at a snapshot or a numbered version. What those hold never changes, but the snapshot can be removed and the
 // namespace deleted, which a replica may have missed. So the leader is asked, and if it cannot answer, a majority of the replicas.
 // One replica's word is taken only in an outage.
-func (n *Namespaces) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, error) {
+func (n *Namespaces) askFixed(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, sent *route.SentQuery) (*pb.Answer, error) {
 	known, _ := n.outages.Load(ns.Id)
 	last, _ := known.(outage)
 	led := false
-	if time.Since(last.seen) > outageMemory || n.meta.IsLed(ctx, ns.Id) {
+	if sent != nil || time.Since(last.seen) > outageMemory || n.meta.IsLed(ctx, ns.Id) {
 		if known != nil {
 			n.outages.Delete(ns.Id)
 		}
-		answer, _, err := n.meta.Query(ctx, ns, query)
+		answer, err := n.askLeader(ctx, ns, query, sent)
 		if answer != nil || !errs.Is(err, errs.Unavailable) {
 			return answer, err
 		}

@@ -26,9 +26,9 @@ const (
 
 // topic is what the sharers of a query have in common.
 type topic struct {
-	namespace uint64
-	ref       string
-	describes bool
+	namespace             *clusterpb.Namespace
+	ref                   string
+	describes, piggybacks bool
 }
 
 // sharedQuery is asked by its first sharer. Its outcome is set before done is closed, and is for all of them to read.
@@ -36,8 +36,9 @@ type sharedQuery struct {
 	files   []*pb.Locate
 	sharers int
 	left    bool
-	// It leaves when `after` is closed, if that is set.
-	after, done chan struct{}
+	done    chan struct{}
+	// held is set if it waits for the gateway's next batch of commits.
+	held *heldQuery
 
 	answer  *pb.Answer
 	leader  uint32
@@ -49,24 +50,7 @@ type sharedQueries struct {
 	mu         sync.Mutex
 	last       map[topic]*sharedQuery
 	apartUntil map[uint64]time.Time
-	// beat is closed at the gateway's next, and is nil unless one is expected.
-	beat chan struct{}
-}
-
-// ExpectBeat holds queries back until the gateway's next batch of commits is due. A busy leader would keep them for that anyway.
-func (n *Namespaces) ExpectBeat(at time.Time) {
-	s, beat := &n.shared, make(chan struct{})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.beat = beat
-	time.AfterFunc(time.Until(at), func() {
-		defer close(beat)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.beat == beat {
-			s.beat = nil
-		}
-	})
+	piggyback
 }
 
 // Locate finds a file, and says whether the ref names a branch. Without a file it finds only the ref's version, in a Located that others share.
@@ -74,9 +58,17 @@ func (n *Namespaces) Locate(ctx context.Context, ns *clusterpb.Namespace, ref st
 	if len(file.GetPath()) > names.MaxPathBytes+1 {
 		return nil, false, names.CheckPath(file.Path) // It must not make the others' query too large.
 	}
+	if err := n.Resolve(ctx, ns, &ref); err != nil {
+		return nil, false, err
+	}
 	for {
-		q, place, err := n.shared.ask(ctx, topic{namespace: ns.Id, ref: ref}, file, func(ctx context.Context, q *sharedQuery) {
-			q.answer, q.err = n.Ask(ctx, ns, &pb.Query{Ref: ref, Op: &pb.Query_LocateMany{LocateMany: &pb.LocateMany{Files: q.files}}})
+		t := topic{namespace: ns, ref: ref, piggybacks: !n.hadOutage(ns)}
+		q, place, err := n.shared.ask(ctx, t, file, func(ctx context.Context, q *sharedQuery) {
+			if q.held != nil {
+				q.answer, q.err = n.askResolved(ctx, ns, &q.held.query, &q.held.sent)
+			} else {
+				q.answer, q.err = n.askResolved(ctx, ns, new(locating).of(ref, q.files), nil)
+			}
 			if q.sharers > len(q.files) {
 				q.version = &pb.Located{At: q.answer.GetDatedVersion()}
 			}
@@ -121,10 +113,12 @@ func (s *sharedQueries) join(t topic, file *pb.Locate) (q *sharedQuery, place in
 		s.last, s.apartUntil = map[topic]*sharedQuery{}, map[uint64]time.Time{}
 	}
 	if q = s.last[t]; q == nil || q.left || q.sharers == maxSharers {
-		if ahead, q = q, (&sharedQuery{after: s.beat, done: make(chan struct{})}); s.isApart(t.namespace) {
-			ahead, q.after = nil, nil
+		if ahead, q = q, (&sharedQuery{done: make(chan struct{})}); s.isApart(t.namespace.GetId()) {
+			ahead = nil
+		} else if t.piggybacks {
+			s.hold(t, q)
 		}
-		q.left = ahead == nil && q.after == nil
+		q.left = ahead == nil && q.held == nil
 		s.last[t] = q
 	}
 	if place = len(q.files); file != nil {
@@ -143,11 +137,12 @@ func (s *sharedQueries) isApart(namespace uint64) bool {
 	return listed
 }
 
-// gather lets others join until the gateway's beat, or else for as long as the query ahead is out.
+// gather lets others join until the gateway's next batch, or else for as long as the query ahead is out.
 func (s *sharedQueries) gather(q, ahead *sharedQuery) {
 	switch {
-	case q.after != nil:
-		<-q.after
+	case q.held != nil:
+		q.held.heard.Wait()
+		return
 	case ahead == nil:
 		return
 	default:
@@ -169,6 +164,6 @@ func (s *sharedQueries) end(t topic, q *sharedQuery) {
 		delete(s.last, t)
 	}
 	if len(q.files) > 1 && errs.Is(q.err, errs.Unavailable) {
-		s.apartUntil[t.namespace] = time.Now().Add(apartFor)
+		s.apartUntil[t.namespace.GetId()] = time.Now().Add(apartFor)
 	}
 }

@@ -31,7 +31,7 @@ const (
 	// A publish is small if it is within these.
 	maxMemberChanges = 16
 	maxMemberBytes   = upload.SmallBytes
-	// A batch that reaches one of these does not wait for the beat.
+	// A batch does not wait for the beat once it has so many changes for one namespace, or so many bytes.
 	maxBatchChanges = 256
 	maxBatchBytes   = 2 << 20
 )
@@ -42,11 +42,13 @@ type batcher struct {
 	pl   *Pipeline
 	beat time.Duration
 
-	mu             sync.Mutex
-	waiting        []*member
-	changes, bytes int
-	lastSent       time.Time
-	lastSize       int
+	mu      sync.Mutex
+	waiting []*member
+	// changes counts those that wait, by namespace. Some share a count.
+	changes  [64]int32
+	bytes    int
+	lastSent time.Time
+	lastSize int
 	// sent has the times of the latest batches, and oldest the place of the first of them.
 	sent   [64]time.Time
 	oldest int
@@ -108,13 +110,13 @@ func (b *batcher) join(m *member) []*member {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.waiting = append(b.waiting, m)
-	b.changes += len(m.piece.Changes)
+	changes := b.countChanges(m, 1)
 	if m.upload != nil {
 		b.bytes += m.upload.GatheredBytes()
 	}
 	wait := time.Until(b.nextBeat())
 	switch {
-	case wait <= 0 || b.inside.Load() == 1 && b.lastSize == 1 || b.changes >= maxBatchChanges || b.bytes >= maxBatchBytes:
+	case wait <= 0 || b.inside.Load() == 1 && b.lastSize == 1 || changes >= maxBatchChanges || b.bytes >= maxBatchBytes:
 		return b.take()
 	case b.timer == nil:
 		b.timer = time.AfterFunc(wait, b.onBeat)
@@ -124,11 +126,27 @@ func (b *batcher) join(m *member) []*member {
 	return nil
 }
 
+func (b *batcher) countChanges(m *member, sign int) int32 {
+	count := &b.changes[m.ns.Id%uint64(len(b.changes))]
+	*count += int32(sign * len(m.piece.Changes))
+	return *count
+}
+
 // nextBeat falls on a multiple of its length by the time of day, so that all gateways beat together. Stores then share their syncs among
 // them, and a leader has all its batches at once, and need not gather again (journal 196). Only time depends on the clocks.
 func (b *batcher) nextBeat() time.Time {
 	length := b.beatLength()
 	return b.lastSent.Add(length - b.lastSent.Sub(b.lastSent.Truncate(length)))
+}
+
+// nextBatchWithin allows for stores that take a little longer than they just have. It is 0 unless a batch is sure to follow.
+func (b *batcher) nextBatchWithin() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.lastSize < steadyBatch {
+		return 0
+	}
+	return b.beatLength() + b.beat/2
 }
 
 // beatLength doubles while many publishes are under way and even the quickest entries are slow, which shows a cluster that is short of
@@ -152,12 +170,11 @@ func (b *batcher) onBeat() {
 
 func (b *batcher) take() (batch []*member) {
 	if len(b.waiting) > 0 {
-		batch, b.waiting, b.changes, b.bytes = b.waiting, make([]*member, 0, 2*len(b.waiting)), 0, 0
+		batch, b.waiting, b.bytes = b.waiting, make([]*member, 0, 2*len(b.waiting)), 0
+		clear(b.changes[:])
 		b.lastSent, b.lastSize = time.Now(), len(batch)
 		b.sent[b.oldest], b.oldest = b.lastSent, (b.oldest+1)%len(b.sent)
-		if b.rounds.begin(); len(batch) >= steadyBatch {
-			b.pl.namespaces.ExpectBeat(b.nextBeat())
-		}
+		b.rounds.begin()
 	}
 	return batch
 }
@@ -168,7 +185,8 @@ func (b *batcher) takeThoseWithoutBytes() (taken []*member) {
 	defer b.mu.Unlock()
 	b.waiting = slices.DeleteFunc(b.waiting, func(m *member) bool {
 		if m.upload == nil {
-			taken, b.changes = append(taken, m), b.changes-len(m.piece.Changes)
+			taken = append(taken, m)
+			b.countChanges(m, -1)
 		}
 		return m.upload == nil
 	})
@@ -226,7 +244,9 @@ func (b *batcher) send(batch []*member) {
 		entries = addLate(entries, m)
 	}
 	noteRound := func() { answered.Do(func() { b.noteRound(time.Since(began)) }) }
+	next := b.nextBatchWithin()
 	b.pl.net.Together(func() {
+		b.pl.namespaces.SendQueries(next)
 		for _, e := range entries {
 			e.propose(b.pl, noteRound)
 		}

@@ -162,7 +162,7 @@ func TestTheBeatGrowsOnlyWhileManyWaitAndEveryEntryIsSlow(t *testing.T) {
 		"a quick cluster":           {500, []time.Duration{5 * ms, 6 * ms}, DefaultBeat},
 		"a few jobs on a slow link": {8, []time.Duration{60 * ms}, DefaultBeat},
 		"one slow namespace":        {500, []time.Duration{5 * ms, 90 * ms, 90 * ms}, DefaultBeat},
-		"a cluster that has slowed": {500, []time.Duration{5 * ms, 20 * ms, 15 * ms, 30 * ms, 20 * ms}, 15 * ms},
+		"a cluster that has slowed": {500, []time.Duration{5 * ms, 20 * ms, 15 * ms, 30 * ms, 20 * ms}, 2 * DefaultBeat},
 		"one that is stuck":         {500, nil, mostBeats * DefaultBeat},
 	} {
 		b := &batcher{beat: DefaultBeat}

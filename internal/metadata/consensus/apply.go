@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,6 +32,11 @@ type appliers struct {
 	ready  sync.Cond
 	queue  []*replica // each at most once, and not while it is being applied
 	closed bool
+	// added counts the replicas that this turn of the loop has queued.
+	added, working int
+	// reminder runs while the loop has not been woken for some outcome.
+	reminder *time.Timer
+	unheard  atomic.Bool
 }
 
 func (a *appliers) add(r *replica, request *raftpb.Message) {
@@ -39,22 +45,36 @@ func (a *appliers) add(r *replica, request *raftpb.Message) {
 	r.toApply = append(r.toApply, request)
 	if !r.scheduled {
 		r.scheduled = true
-		a.queue = append(a.queue, r)
+		a.queue, a.added = append(a.queue, r), a.added+1
 	}
 }
 
-// wakeOne ends each turn of the loop. One applier takes a beat's small batches sooner than several could be woken,
+// wake ends each turn of the loop. One applier takes a few small batches sooner than several could be woken,
 // and a backlog that outlasts turns gets one more with each.
-func (a *appliers) wakeOne() {
-	if !a.caughtUp() {
-		a.ready.Signal()
-	}
-}
-
-func (a *appliers) caughtUp() bool {
+func (a *appliers) wake() {
+	const batchesPerApplier, mostAtOnce = 12, 3
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return len(a.queue) == 0
+	for range min(len(a.queue), 1+a.added/batchesPerApplier, mostAtOnce) {
+		a.ready.Signal()
+	}
+	a.added = 0
+}
+
+// endBatch reports whether any replica still waits. The loop hears of a beat's results together, so that they are answered together.
+func (a *appliers) endBatch(loop chan struct{}) (waiting bool) {
+	const maxUnheard = 4 * time.Millisecond
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch a.working--; {
+	case a.working+len(a.queue) == 0:
+		if signal(loop); a.unheard.Swap(false) {
+			a.reminder.Stop()
+		}
+	case !a.unheard.Swap(true):
+		a.reminder = time.AfterFunc(maxUnheard, func() { a.unheard.Store(false); signal(loop) })
+	}
+	return len(a.queue) > 0
 }
 
 // next gives back the replica that the caller had, if any, and waits for another. It returns nil at the end.
@@ -72,7 +92,7 @@ func (a *appliers) next(previous *replica, spare []*raftpb.Message) (r *replica,
 	if a.closed {
 		return nil, nil
 	}
-	r = a.queue[0]
+	r, a.working = a.queue[0], a.working+1
 	a.queue = dropFirst(a.queue)
 	work, r.toApply = r.toApply, slices.Delete(spare, 0, len(spare))
 	return r, work
@@ -86,21 +106,19 @@ func (a *appliers) close() {
 }
 
 func (h *Host) applyLoop() {
-	const maxUnheard, maxUnaided = 3 * time.Millisecond, time.Millisecond
-	var unheard, unaided time.Duration
+	const maxUnaided = time.Millisecond
+	var unaided time.Duration
 	for r, work := h.appliers.next(nil, nil); r != nil; r, work = h.appliers.next(r, work) {
 		began := time.Now()
 		r.apply(work)
 		took := time.Since(began)
 		h.unflushedWork.Add(int64(took))
-		if unaided += took; unaided > maxUnaided {
+		waiting := h.appliers.endBatch(h.inbox.wake)
+		if unaided += took; !waiting {
 			unaided = 0
-			h.appliers.wakeOne()
-		}
-		// The loop hears of a beat's results together, so that they are answered together.
-		if unheard += took; unheard > maxUnheard || h.appliers.caughtUp() {
-			unheard, unaided = 0, 0
-			signal(h.inbox.wake)
+		} else if unaided > maxUnaided {
+			unaided = 0
+			h.appliers.ready.Signal()
 		}
 	}
 }

@@ -26,6 +26,8 @@ type beat struct {
 	load int
 	// senders has those of this beat's batches, and of the two beats before.
 	senders [3]senders
+	// halfway lies between the last batches and the next. The query of a copy that is answered then lets it go with those.
+	halfway time.Time
 }
 
 // senders is a set of nodes. Some share a bit.
@@ -50,6 +52,8 @@ func (b *beat) patience(now time.Time, sender senders) time.Duration {
 	const busyLoad, restOfWrite = 16, 200 * time.Microsecond
 	wait := b.length() - now.Sub(b.last)
 	switch b.senders[0] |= sender; {
+	case sender == 0 && now.Before(b.halfway):
+		return min(wait, b.halfway.Sub(now))
 	case sender == 0:
 		return wait
 	case b.load < busyLoad || wait < -b.length():
@@ -96,6 +100,9 @@ func (in *inbox) strike() {
 func (b *beat) takeInto(work []task) []task {
 	if b.due = false; len(b.waiting) > 0 {
 		b.last, b.lastSize = time.Now(), len(b.waiting)
+		if b.senders[0] != 0 {
+			b.halfway = b.last.Add(b.shortest * 3 / 2)
+		}
 		b.load, b.senders = max(b.lastSize, b.load*3/4), [3]senders{0, b.senders[0], b.senders[1]}
 		if !b.strikeAt.IsZero() {
 			b.timer.Stop()

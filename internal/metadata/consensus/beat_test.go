@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -81,4 +82,37 @@ func TestAFollowerThatIsBehindWaitsForNoTickBetweenSmallAndLargeEntries(t *testi
 	lastLarge := c.status(1, 1).Applied - 1
 	release()
 	c.eventually("node 2 applies them", func() bool { return c.status(2, 1).Applied >= lastLarge })
+}
+
+// Two gateways' batches come a millisecond apart, every 16 ms.
+func TestABusyLeaderWaitsForItsGatewaysBatchesAndNoLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		in := &inbox{wake: make(chan struct{}, 1), beat: beat{shortest: 4 * ms}}
+		round := func(gateways ...uint32) (requests int, waited time.Duration) {
+			began := time.Now()
+			for i, node := range gateways {
+				time.Sleep(time.Duration(i) * ms)
+				for range 40 {
+					in.postOnBeat(taskFunc(nil), senderOf(node), false)
+				}
+			}
+			<-in.wake
+			work, _ := in.take(nil, false)
+			waited = time.Since(began)
+			time.Sleep(16*ms - waited)
+			return len(work), waited
+		}
+		round(1, 2)
+		if requests, waited := round(1, 2); requests != 80 || waited <= ms || waited > 2*ms {
+			t.Errorf("%d requests went after %v", requests, waited)
+		}
+		if _, waited := round(1); waited != 4*ms {
+			t.Errorf("a gateway that had stopped was waited for %v", waited)
+		}
+		round(1)
+		if _, waited := round(1); waited > ms {
+			t.Errorf("it is still waited for %v", waited)
+		}
+	})
 }

@@ -122,7 +122,7 @@ func (l *loop) run() {
 			h.log.Wake()
 		}
 		l.answerAll()
-		h.appliers.wakeOne()
+		h.appliers.wake()
 		if tick || h.log.Bytes() != l.logBytes {
 			l.logBytes = h.log.Bytes()
 			signal(h.reclaim)

@@ -69,7 +69,8 @@ func (c *Client) Propose(ctx context.Context, ns *clusterpb.Namespace, command *
 }
 
 func (c *Client) proposal(ns *clusterpb.Namespace, command *pb.Command, on *Evidence) *search {
-	s := c.searchIn(ns, KindPropose, command)
+	s := &search{}
+	s.begin(c, ns, KindPropose, command)
 	s.request.Refusable, s.evidence = command.GetBatch() != nil, on
 	return s
 }
@@ -87,13 +88,13 @@ func (s *search) propose(ctx context.Context, command *pb.Command) (*pb.Result, 
 // Query asks a namespace's leader for a linearizable answer, and says which node gave it. An answer that
 // is an error comes back as both.
 func (c *Client) Query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, uint32, error) {
-	return c.query(ctx, ns, query, false)
+	return c.inquire(&search{}, ns, query, false).query(ctx)
 }
 
 // QueryAny takes the answer of any replica that has one, so it needs no majority. An error is still linearizable.
 // It also returns the node that answered.
 func (c *Client) QueryAny(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (*pb.Answer, uint32, error) {
-	return c.query(ctx, ns, query, true)
+	return c.inquire(&search{}, ns, query, true).query(ctx)
 }
 
 // QueryReplica asks one replica, once, what its own rows say. They may be stale, and its group is not woken.
@@ -129,17 +130,17 @@ func (c *Client) queryReplica(ctx context.Context, ns *clusterpb.Namespace, repl
 	return answer, nil
 }
 
-func (c *Client) query(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) (*pb.Answer, uint32, error) {
-	s, answer := c.inquiry(ns, query, anyReplica), &pb.Answer{}
+func (s *search) query(ctx context.Context) (*pb.Answer, uint32, error) {
 	defer s.end()
+	answer := &pb.Answer{}
 	if err := s.run(ctx, answer); err != nil {
 		return nil, 0, err
 	}
 	return s.check(ctx, answer)
 }
 
-func (c *Client) inquiry(ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) *search {
-	s := c.searchIn(ns, KindQuery, query)
+func (c *Client) inquire(s *search, ns *clusterpb.Namespace, query *pb.Query, anyReplica bool) *search {
+	s.begin(c, ns, KindQuery, query)
 	s.request.AnyReplica, s.namespace, s.question = anyReplica, ns, query
 	return s
 }

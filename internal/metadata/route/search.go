@@ -63,12 +63,10 @@ func (c *Client) search(kind transport.Kind, request *metapb.Request, name strin
 	return &search{Client: c, lane: transport.Calls, kind: kind, request: request, name: name, replicas: replicas}
 }
 
-// searchIn begins a search that must be ended.
-func (c *Client) searchIn(ns *clusterpb.Namespace, kind transport.Kind, body Encodable) *search {
-	s := c.search(kind, nil, ns.Name, ns.Replicas)
-	s.request = &s.roomForRequest
-	s.request.Group, s.request.Body = ns.Id, EncodeBorrowing(body)
-	return s
+// begin sets up a search of a namespace's group, which must be ended.
+func (s *search) begin(c *Client, ns *clusterpb.Namespace, kind transport.Kind, body Encodable) {
+	s.Client, s.kind, s.request, s.name, s.replicas = c, kind, &s.roomForRequest, ns.Name, ns.Replicas
+	s.lane, s.request.Group, s.request.Body = transport.Calls, ns.Id, EncodeBorrowing(body)
 }
 
 func (s *search) end() {

@@ -25,6 +25,19 @@ func (c *Client) Start(ns *clusterpb.Namespace, command *pb.Command, on *Evidenc
 	})
 }
 
+// SentQuery is a Query whose first attempt is out, so that it can leave in a transport.Together too.
+type SentQuery search
+
+// SendQuery calls `heard` once that attempt has ended or is slow. `heard` must not block. Finish must be called after it.
+func (c *Client) SendQuery(into *SentQuery, ns *clusterpb.Namespace, query *pb.Query, heard func()) {
+	c.inquire((*search)(into), ns, query, false).start(heard)
+}
+
+// Finish returns what Query would, and makes any further attempts.
+func (q *SentQuery) Finish(ctx context.Context) (*pb.Answer, uint32, error) {
+	return (*search)(q).query(ctx)
+}
+
 // start makes the first attempt, and then has finish run the search: on the link's goroutine if that has only to read the reply.
 func (s *search) start(finish func()) {
 	leader := s.Leader(s.request.Group)
