@@ -255,6 +255,7 @@ func (r *replica) finishBatch(o *outcome) {
 	}
 	if len(o.changes) > 0 || o.named {
 		r.publishMembers()
+		r.askForEchoes() // A round that is out may need the new voter's.
 	}
 	if r.leads() && (len(o.changes) > 0 || o.named || r.seen.Term != term) {
 		r.host.config.Directory.Leads(r.group)

@@ -72,3 +72,16 @@ func TestALostEchoIsAskedForAgain(t *testing.T) {
 	s.eventually("the read ends", func() bool { return len(done) > 0 })
 	must(t, <-done)
 }
+
+func TestAReadThatIsOutWhenALearnerIsPromotedAsksItToo(t *testing.T) {
+	s := newStillStage(t, 4, 1, 2, 3)
+	s.addLearner(4, id(4))
+	s.stop(3)
+	s.deliver(func(l letter) bool { return !l.isEcho() || l.from == 4 })
+	done, echo := s.beginFresh()
+	s.proposeChange(raftpb.ConfChangeAddNode, id(4))
+	s.eventually("the leader applies the promotion", func() bool { return len(s.status(1, 1).Voters) == 4 })
+	s.deliverLate(echo)
+	s.eventually("the read ends", func() bool { return len(done) > 0 })
+	must(t, <-done)
+}
