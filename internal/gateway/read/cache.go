@@ -36,16 +36,27 @@ type cached struct {
 	readAt time.Time
 }
 
+type slot struct {
+	*cached
+	bytes int
+	used  bool
+}
+
 // cache keeps the small files that a busy gateway has read. It knows nothing of later writes and removals,
-// so every read still asks its namespace (journal 160). What is not used while half of its room fills up is dropped.
+// so every read still asks its namespace (journal 160).
+//
+// It makes room as SIEVE does: a hand goes from the oldest slot to the newest, and drops those that have not been used since it last passed.
+// So files that are read once soon go, and push no popular one out (journal 198).
 type cache struct {
 	limitBytes int
 	finding    atomic.Int32
 
-	mu           sync.Mutex
-	newer, older map[cacheKey]*cached
-	newerBytes   int
-	expiry       *time.Timer
+	mu    sync.Mutex
+	slots map[cacheKey]*slot
+	// Oldest first, those that the hand has passed and those ahead of it.
+	passed, ahead []*slot
+	bytes         int
+	lastPut       time.Time
 	// reads came since countedFrom, and wasBusy is about the second before.
 	reads       int
 	countedFrom time.Time
@@ -69,41 +80,55 @@ func (c *cache) leave() { c.finding.Add(-1) }
 func (c *cache) get(key cacheKey) *cached {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	entry, isNewer := c.newer[key]
-	if !isNewer {
-		entry = c.older[key]
-	}
-	if entry == nil || time.Since(entry.readAt) > cacheLife {
+	s := c.slots[key]
+	if s == nil {
 		return nil
 	}
-	if !isNewer {
-		c.keep(entry)
+	if s.used = true; time.Since(s.readAt) > cacheLife {
+		return nil
 	}
-	return entry
+	return s.cached
 }
 
 func (c *cache) put(entry *cached) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.keep(entry)
-}
-
-func (c *cache) keep(entry *cached) {
 	bytes := len(entry.data) + entryBytes + entry.found.SizeVT()
-	if c.newer == nil || c.newerBytes+bytes > c.limitBytes/2 {
-		c.older, c.newer, c.newerBytes = c.newer, make(map[cacheKey]*cached, len(c.newer)), 0
-		if c.expiry != nil {
-			c.expiry.Stop()
-		}
-		c.expiry = time.AfterFunc(2*cacheLife, c.clear)
-	}
-	c.newer[entry.key] = entry
-	c.newerBytes += bytes
-}
-
-// clear gives the memory of a gateway that has gone quiet back.
-func (c *cache) clear() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.newer, c.older = nil, nil
+	if c.slots == nil {
+		c.slots = map[cacheKey]*slot{}
+		time.AfterFunc(cacheLife, c.clearIfQuiet)
+	}
+	for len(c.slots) > 0 && c.bytes+bytes > c.limitBytes {
+		c.moveHand()
+	}
+	s := c.slots[entry.key]
+	if s == nil {
+		s = &slot{}
+		c.slots[entry.key], c.ahead = s, append(c.ahead, s)
+	}
+	s.cached, s.bytes, c.bytes, c.lastPut = entry, bytes, c.bytes+bytes-s.bytes, entry.readAt
+}
+
+func (c *cache) moveHand() {
+	s := c.ahead[0]
+	if c.ahead[0], c.ahead = nil, c.ahead[1:]; s.used {
+		s.used, c.passed = false, append(c.passed, s)
+	} else {
+		c.bytes -= s.bytes
+		delete(c.slots, s.key)
+	}
+	if len(c.ahead) == 0 {
+		c.ahead, c.passed = c.passed, nil
+	}
+}
+
+// clearIfQuiet gives the memory back once nothing in it may be used any more.
+func (c *cache) clearIfQuiet() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if left := cacheLife - time.Since(c.lastPut); left > 0 {
+		time.AfterFunc(left, c.clearIfQuiet)
+	} else {
+		c.slots, c.passed, c.ahead, c.bytes = nil, nil, nil, 0
+	}
 }

@@ -37,7 +37,7 @@ func TestTheCacheKeepsWhatIsUsedWithinItsRoomAndItsTime(t *testing.T) {
 		c.put(&cached{key: hot, readAt: time.Now()})
 		for i := range 10 * room {
 			c.put(&cached{key: cacheKey{path: fmt.Sprint(i)}, readAt: time.Now()})
-			if held := len(c.newer) + len(c.older); c.get(hot) == nil || held > room {
+			if held := len(c.slots); c.get(hot) == nil || held > room {
 				t.Fatalf("after %d others it holds %d, and of the hot one %v", i, held, c.get(hot))
 			}
 		}
@@ -50,8 +50,34 @@ func TestTheCacheKeepsWhatIsUsedWithinItsRoomAndItsTime(t *testing.T) {
 		time.Sleep(cacheLife)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if held := len(c.newer) + len(c.older); held > 0 {
+		if held := len(c.slots); held > 0 {
 			t.Errorf("a quiet gateway holds %d", held)
 		}
 	})
+}
+
+func TestFilesThatAreReadOncePushNoPopularOneOutButNewPopularOnesDo(t *testing.T) {
+	const room = 100
+	c := &cache{limitBytes: room * entryBytes}
+	read := func(kind string, files int) (misses int) {
+		for i := range files {
+			if key := (cacheKey{path: fmt.Sprint(kind, i)}); c.get(key) == nil {
+				misses++
+				c.put(&cached{key: key, readAt: time.Now()})
+			}
+		}
+		return misses
+	}
+	read("popular", room/2)
+	read("popular", room/2)
+	if read("once", 10*room); read("popular", room/2) > 0 {
+		t.Error("a popular file was dropped")
+	}
+	for range 20 {
+		read("next", room/4)
+		read("next", room*3/4)
+	}
+	if misses := read("next", room*3/4); misses > 0 {
+		t.Errorf("%d files that have become popular find no room", misses)
+	}
 }
