@@ -59,6 +59,7 @@ type loop struct {
 	now      time.Time             // when the turn began
 	awake    map[*replica]struct{} // only these are ticked
 	marked   []*replica
+	visiting []*replica
 	peers    map[transport.Peer]*peer
 	unsent   []*peer
 	logBytes int64 // when the reclaimer was last told to look
@@ -105,6 +106,7 @@ func (l *loop) run() {
 		}
 		work, suspects := h.inbox.take(spare, false)
 		l.catchUp, l.now = catchUp{}, time.Now()
+		l.fetchFor(work)
 		for _, t := range work {
 			t.run()
 		}

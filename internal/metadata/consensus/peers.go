@@ -239,8 +239,14 @@ func (l *loop) hear(from transport.Peer, batch *consensuspb.Batch) {
 		r.do(func() { r.recall(from) })
 	}
 	p.awaitedBy = nil
+	l.visiting = l.visiting[:0]
 	for _, m := range batch.Messages {
-		if r := h.replica(m.Group); r != nil && ReplicaID(m.To) == r.id && r.stopped() == nil && ReplicaID(m.From).Peer() == from && m.From != m.To {
+		l.visiting = append(l.visiting, h.replica(m.Group))
+	}
+	fetch(l.visiting)
+	defer clear(l.visiting)
+	for i, m := range batch.Messages {
+		if r := l.visiting[i]; r != nil && ReplicaID(m.To) == r.id && r.stopped() == nil && ReplicaID(m.From).Peer() == from && m.From != m.To {
 			r.receive(m)
 		} else if m.Probe != nil && ReplicaID(m.From).Peer() == from {
 			l.answerForAbsent(m)

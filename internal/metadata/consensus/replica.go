@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -54,11 +55,12 @@ type replica struct {
 	rows      *consensuspb.Applied
 
 	// The rest belongs to the loop.
-	raft    *raft.RawNode
-	entries raftlog.Reader
-	seen    *consensuspb.Applied // the newest of rows that the loop has heard of
-	marked  bool                 // it is on the loop's list for this turn
-	stepped bool                 // Raft may have something ready
+	raft      *raft.RawNode
+	entries   raftlog.Reader
+	footprint prefetch.Set
+	seen      *consensuspb.Applied // the newest of rows that the loop has heard of
+	marked    bool                 // it is on the loop's list for this turn
+	stepped   bool                 // Raft may have something ready
 
 	role         raft.StateType
 	leader       ReplicaID
@@ -138,6 +140,7 @@ func (r *replica) load(campaign bool) error {
 		r.eagerTicks = 2 * electionTicks
 	}
 	r.storedTerm, r.storedVote = state.Term, state.Vote
+	r.noteFootprint()
 	r.loadUncommitted()
 	r.publishMembers()
 	r.publish()
