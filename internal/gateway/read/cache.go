@@ -17,6 +17,8 @@ const (
 	cacheLife = time.Minute
 	// A gateway is busy from so many reads in a second. Below that the stores have time for them all.
 	busyReads = 500
+	// longestLap is in moves of the hand for each slot.
+	longestLap = 4
 )
 
 type cacheKey struct {
@@ -56,6 +58,7 @@ type cache struct {
 	// Oldest first, those that the hand has passed and those ahead of it.
 	passed, ahead []*slot
 	bytes         int
+	moves         int // of the hand, in this lap
 	lastPut       time.Time
 	// reads came since countedFrom, and wasBusy is about the second before.
 	reads       int
@@ -117,8 +120,9 @@ func (c *cache) moveHand() {
 		c.bytes -= s.bytes
 		delete(c.slots, s.key)
 	}
-	if len(c.ahead) == 0 {
-		c.ahead, c.passed = c.passed, nil
+	// New slots may come as fast as the hand moves. It must still come back to those that have since fallen out of use.
+	if c.moves++; len(c.ahead) == 0 || c.moves > longestLap*len(c.slots) {
+		c.ahead, c.passed, c.moves = append(c.passed, c.ahead...), nil, 0
 	}
 }
 

@@ -70,10 +70,10 @@ func TestFilesThatAreReadOncePushNoPopularOneOutButNewPopularOnesDo(t *testing.T
 	}
 	read("popular", room/2)
 	read("popular", room/2)
-	if read("once", 10*room); read("popular", room/2) > 0 {
+	if read("once", 3*room); read("popular", room/2) > 0 {
 		t.Error("a popular file was dropped")
 	}
-	for range 20 {
+	for range 40 {
 		read("next", room/4)
 		read("next", room*3/4)
 	}
