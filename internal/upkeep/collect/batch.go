@@ -17,11 +17,12 @@ import (
 )
 
 const (
-	// A worker is sent about this much at a time, which keeps its core for a few milliseconds in all.
-	batchBytes  = 1 << 20
-	batchBlocks = 512
-	// A batch that is not half full waits this long for other namespaces, whose rounds begin on the same beat.
-	batchWait = 20 * time.Millisecond
+	// One swap moves about this much, which keeps a worker's core for a few milliseconds in all.
+	batchBytes = 1 << 20
+	// A worker is sent up to this much at a time, if so much comes within batchWait. Each batch costs about forty messages.
+	sharedBytes  = 2 << 20
+	sharedBlocks = 1024
+	batchWait    = 30 * time.Millisecond
 	// A worker that gave no answer is the last choice for this long.
 	silentWorkerRest = 10 * time.Second
 )
@@ -75,7 +76,7 @@ func (m *batcher) join(loads []*upkeeppb.Move_Load) (b *batch, first int) {
 	defer m.mu.Unlock()
 	b = m.filling
 	// Those that are half a batch by themselves go alone, and leave the others waiting for more.
-	alone := 2*bytes >= batchBytes || 2*blocks >= batchBlocks
+	alone := 2*bytes >= sharedBytes || 2*blocks >= sharedBlocks
 	if b == nil || alone {
 		b = &batch{move: upkeeppb.Move{Format: moveFormat}, full: make(chan struct{}), done: make(chan struct{})}
 	}
@@ -84,7 +85,7 @@ func (m *batcher) join(loads []*upkeeppb.Move_Load) (b *batch, first int) {
 	switch {
 	case alone:
 		close(b.full)
-	case 4*b.bytes >= 3*batchBytes || 4*b.blocks >= 3*batchBlocks:
+	case 4*b.bytes >= 3*sharedBytes || 4*b.blocks >= 3*sharedBlocks:
 		m.filling = nil
 		close(b.full)
 	default:
