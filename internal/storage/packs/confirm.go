@@ -2,6 +2,7 @@ package packs
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -56,12 +57,12 @@ func (s *Standing) Lacking(namespace uint64) (names []block.ShardName) {
 
 // ConfirmReceipts asks the stores whether they still have every shard of some new packs.
 func (p *Packs) ConfirmReceipts(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
-	return p.newInquiry(namespace, packs, nil).run(ctx, receiptPatience, (*Standing).Whole)
+	return p.newInquiry(allIn(namespace), packs, nil).run(ctx, receiptPatience, (*Standing).Whole)
 }
 
 // ConfirmPromptReceipts is ConfirmReceipts, but waits for the last stores only about as long as it would take to write their packs again.
 func (p *Packs) ConfirmPromptReceipts(ctx context.Context, namespace uint64, packs []*blockpb.Pack) []Standing {
-	in, began := p.newInquiry(namespace, packs, nil), time.Now()
+	in, began := p.newInquiry(allIn(namespace), packs, nil), time.Now()
 	in.forStragglers = func() time.Duration {
 		bytes := 0
 		for i := range in.standings {
@@ -77,23 +78,33 @@ func (p *Packs) ConfirmPromptReceipts(ctx context.Context, namespace uint64, pac
 // ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each. They also read
 // all their shards of the first packs, until those add up to readBytes.
 func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
-	return p.confirmReadable(ctx, namespace, packs, readBytes, 0)
+	return p.confirmReadable(ctx, allIn(namespace), packs, readBytes, 0)
 }
 
 // AwaitReadable is ConfirmReadable for a caller who can wait for stores that are alive and busy. A store goes on with a question
 // that has been given up, so many large commits that gave up together, and began again, would keep each other from ever ending.
 func (p *Packs) AwaitReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
-	return p.confirmReadable(ctx, namespace, packs, readBytes, backlogPatience)
+	return p.confirmReadable(ctx, allIn(namespace), packs, readBytes, backlogPatience)
 }
 
-func (p *Packs) confirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int, forLiving time.Duration) []Standing {
+// ReadBack is ConfirmReadable, of every byte, for packs that each have their own namespace.
+func (p *Packs) ReadBack(ctx context.Context, namespaces []uint64, packs []*blockpb.Pack) []Standing {
+	return p.confirmReadable(ctx, func(pack int) uint64 { return namespaces[pack] }, packs, math.MaxInt, 0)
+}
+
+// owners gives the namespace of each pack of a list.
+type owners func(pack int) (namespace uint64)
+
+func allIn(namespace uint64) owners { return func(int) uint64 { return namespace } }
+
+func (p *Packs) confirmReadable(ctx context.Context, ownerOf owners, packs []*blockpb.Pack, readBytes int, forLiving time.Duration) []Standing {
 	spans, room, bytes := make([]*storepb.Span, len(packs)), make([]storepb.Span, len(packs)), 0
 	for i, pack := range packs {
 		if spans[i] = &room[i]; bytes < readBytes {
 			spans[i].Length, bytes = uint32(block.ShardBytes(pack.Scheme, int(pack.Size))), bytes+int(pack.Size)
 		}
 	}
-	in := p.newInquiry(namespace, packs, spans)
+	in := p.newInquiry(ownerOf, packs, spans)
 	in.forLiving = forLiving
 	return in.run(ctx, min(patienceFor(bytes), 2*basePatience), (*Standing).Readable)
 }
@@ -108,7 +119,7 @@ func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.
 	patience := min(receiptPatience+transferTime(bytes, fairBytesPerSecond/2), 2*basePatience)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for i, standing := range p.newInquiry(namespace, packs, spans).run(ctx, patience, (*Standing).Whole) {
+	for i, standing := range p.newInquiry(allIn(namespace), packs, spans).run(ctx, patience, (*Standing).Whole) {
 		sound = append(sound, standing.Whole())
 		for place, shard := range packs[i].Shards {
 			if standing.lacking.has(place) {
@@ -157,7 +168,7 @@ type question struct {
 
 type shardAt struct{ pack, place int }
 
-func (p *Packs) newInquiry(namespace uint64, packs []*blockpb.Pack, spans []*storepb.Span) *inquiry {
+func (p *Packs) newInquiry(ownerOf owners, packs []*blockpb.Pack, spans []*storepb.Span) *inquiry {
 	in := &inquiry{Packs: p, standings: make([]Standing, len(packs)), questions: map[transport.Peer][]*question{}}
 	in.forStragglers = func() time.Duration { return stragglerPatience }
 	m := p.maps.Map()
@@ -169,7 +180,7 @@ func (p *Packs) newInquiry(namespace uint64, packs []*blockpb.Pack, spans []*sto
 				continue
 			}
 			q := in.questionFor(holder(shard))
-			q.shards, q.names = append(q.shards, shardAt{i, place}), block.NameOf(namespace, pack, shard).Append(q.names)
+			q.shards, q.names = append(q.shards, shardAt{i, place}), block.NameOf(ownerOf(i), pack, shard).Append(q.names)
 			if spans != nil {
 				q.spans, q.bytes = append(q.spans, spans[i]), q.bytes+int(spans[i].Length)
 			}

@@ -3,7 +3,6 @@ package collect
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -41,7 +40,7 @@ func (r *rewriter) relieve(ctx context.Context, ns *clusterpb.Namespace, t *turn
 	// However slow the stores are, the round keeps time to act on what they have confirmed.
 	asking, cancel := context.WithTimeout(ctx, roundPatience/2)
 	defer cancel()
-	standings := r.packs.ConfirmReadable(asking, ns.Id, page.Successors, math.MaxInt)
+	standings := r.readBacks.ask(asking, ns.Id, page.Successors, t.state.relieveByBlock)
 	relieve, stranded := &pb.Relieve{}, make([][]*blockpb.Place, len(standings))
 	for _, found := range page.Found {
 		needed := false

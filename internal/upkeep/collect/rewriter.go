@@ -35,6 +35,7 @@ type rewriter struct {
 	mover        *mover
 	packs        *packs.Packs
 	pacer        *pacer
+	readBacks    readBacks
 	due          backlog
 	recodedBytes atomic.Uint64
 	// Surveys take turns, so that those of one beat do not crowd commits off a small machine.
@@ -96,6 +97,7 @@ type turn struct {
 
 func newRewriter(c Config) *rewriter {
 	r := &rewriter{Config: c, mover: newMover(c), pacer: newPacer(), packs: packs.NewUnhurried(c.Net, c.Maps), states: map[uint64]*state{}}
+	r.readBacks.packs = r.packs
 	slots := 0
 	for _, d := range r.duties() {
 		r.queues, slots = append(r.queues, &queue{duty: d, turns: map[uint64]*turn{}}), slots+d.slots
