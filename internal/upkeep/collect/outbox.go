@@ -2,6 +2,7 @@ package collect
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -56,6 +57,9 @@ func (b *outbox) add(to address, names []byte, tallies ...*upkeeppb.Tally) {
 	if o == nil {
 		o = &upkeeppb.EraseOrder{}
 		b.byStore[to] = o
+	}
+	if cap(o.Names)-len(o.Names) < len(names) {
+		o.Names = slices.Grow(o.Names, 2*len(o.Names)) // By append's small steps, a long list would be copied four times over.
 	}
 	o.Names, o.Tallies = append(o.Names, names...), append(o.Tallies, tallies...)
 	b.waiting += len(names)/block.ShardNameBytes + len(tallies)
