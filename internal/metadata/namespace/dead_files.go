@@ -20,11 +20,11 @@ const (
 	maxEarlierBytes = 32
 )
 
-// mayLieInline reports whether a file that the head has just overwritten can do without a row. One that a pin has will need
+// mayLieInline reports whether a file that the head has just overwritten can do without a row. One that a snapshot has will need
 // a row anyway, and is the likeliest to be read. A staged commit reads its base while the head's history is not yet saved.
 func (s step) mayLieInline(dead *pb.File) bool {
 	return s.header.Level >= level.One && s.header.StagedCommit == nil && len(s.unsaved.Versions) > 0 &&
-		len(dead.Earlier) < maxEarlierBytes && !s.pins.covers(dead.Birth, s.header.Head) && dead.SizeVT() <= maxInlineFileBytes
+		len(dead.Earlier) < maxEarlierBytes && !s.pins.readerHas(dead.Birth, s.header.Head) && dead.SizeVT() <= maxInlineFileBytes
 }
 
 // buryInline lists the head's change to a path with the file that it has overwritten.

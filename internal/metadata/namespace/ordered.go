@@ -50,6 +50,9 @@ func (o *ordered) set(r rank, member bool) {
 
 // firstFrom returns the least value that is not below the given one, or never.
 func (o *ordered) firstFrom(value uint64) uint64 {
+	if len(o.runs) > 0 && value <= o.runs[0][0].value {
+		return o.runs[0][0].value
+	}
 	if run, i, _ := o.find(rank{value: value}); run < len(o.runs) && i < len(o.runs[run]) {
 		return o.runs[run][i].value
 	}

@@ -10,8 +10,8 @@ import (
 
 // pins mirrors the table of pins, which every dead file is held against.
 type pins struct {
-	// Every base is also among the versions.
-	versions, bases ordered
+	// Every base is also among the versions, and so is each that is pinned only to be read, as by a snapshot.
+	versions, bases, read ordered
 }
 
 func loadPins(rows *tables.Reader) (p pins) {
@@ -28,10 +28,14 @@ func loadPins(rows *tables.Reader) (p pins) {
 func (p *pins) note(version uint64, pin *pb.Pin) {
 	p.versions.set(rank{value: version}, pin.Count > 0)
 	p.bases.set(rank{value: version}, pin.Bases > 0)
+	p.read.set(rank{value: version}, pin.Count > pin.Bases)
 }
 
 // covers reports whether some pinned version has a file of that birth and death.
 func (p *pins) covers(birth, death uint64) bool { return p.versions.firstFrom(birth) < death }
+
+// readerHas is covers without the bases of transactions. Those mostly end before their versions would expire.
+func (p *pins) readerHas(birth, death uint64) bool { return p.read.firstFrom(birth) < death }
 
 // needDeletion reports whether a path's deletion must be remembered: a transaction with an older base could conflict
 // with it, or it is what will remove the trace of the path's creation, which a diff between two pins still needs.
