@@ -177,7 +177,7 @@ proto:
 	$(call install,$(BUF))
 	$(call install,$(PROTOC_GEN_GO))
 	$(call install,$(VTPROTO))
-	cd proto && ../.tools/buf generate && ../.tools/buf generate --template buf.gen.store.yaml --path storepb --path metapb
+	cd proto && ../.tools/buf generate && ../.tools/buf generate --template buf.gen.store.yaml --path storepb --path metapb --path backuppb
 
 # Renews the CPU profile that `build` optimises by. An old one does no harm, but helps less. It takes two minutes.
 profile:

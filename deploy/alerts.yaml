@@ -66,6 +66,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Collection or re-coding on {{ $labels.instance }} is over an hour behind"
+      - alert: VarveBackupBehind
+        expr: varve_backup_lag_seconds > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backup of a namespace that {{ $labels.instance }} leads has stalled"
       - alert: VarveDiskRotting
         expr: increase(varve_shard_faults_total[1h]) > 10 or increase(varve_meta_damage_total[1h]) > 0
         labels: {severity: ticket}

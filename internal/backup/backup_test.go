@@ -12,12 +12,12 @@ import (
 
 func TestABackupGivesBackEveryCommandOnceAndStaysSmall(t *testing.T) {
 	r := newRig(t)
-	const batches, commands, stateBytes = 40, 100, 257 << 10
+	const batches, commands, stateBytes = 40, 200, 257 << 10
 	for range batches {
 		r.awaitHeld(r.commit(commands), r.ranked[:2]...)
 	}
 	for _, node := range r.ranked[:2] {
-		r.await("old files have gone", func() bool { _, bytes := r.files(node); return bytes < 4*stateBytes })
+		r.await("old files have gone", func() bool { _, bytes := r.files(node); return bytes < (2+entriesPerBase)*stateBytes+leastEntryBytes })
 	}
 	r.awaitQuiet()
 	r.expectRestored(r.ranked[0])
@@ -145,18 +145,18 @@ func TestKeepersWhoseMapsDifferDoNotGiveUpTheirCopiesForEachOther(t *testing.T) 
 	stale := cluster.NewCache()
 	stale.Merge(drain(r.ranked[:2]).Since(0))
 	before := drain(nil)
+	drain(nil)
+	slow := r.keepers[r.ranked[2]]
+	if slow.handOver(t.Context(), before, slow.allChains()); r.held(r.ranked[2]) != 5 {
+		t.Error("a keeper has given its copy up, although it may have been preferred meanwhile")
+	}
+
 	config := r.keepers[r.ranked[0]].KeeperConfig
 	config.Maps = stale
 	behind := Keep(config)
 	must(t, behind.open())
 	if behind.tidy(t.Context()); r.held(r.ranked[0]) != 5 {
 		t.Error("a keeper has given its copy up for those of stores that are about to do the same")
-	}
-
-	drain(nil)
-	slow := r.keepers[r.ranked[2]]
-	if slow.handOver(t.Context(), before, slow.allChains()); r.held(r.ranked[2]) != 5 {
-		t.Error("a keeper has given its copy up, although it may have been preferred meanwhile")
 	}
 }
 

@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/backuppb"
 )
 
 const (
-	// A new base is due once the entries take so many times its bytes, and a little. So bases add at most a half to what is sent.
-	entriesPerBase  = 2
-	leastEntryBytes = 256 << 10
+	// A new base is due once the entries take so many times its bytes, and a little. So bases add at most a quarter to what is sent.
+	entriesPerBase  = 4
+	leastEntryBytes = 1 << 20
 	rowsBytes       = 256 << 10
 
 	// A node sends so many bases at once: of those that only save room, of those without which a keeper has nothing,
@@ -104,7 +105,8 @@ func (o outlet) refuses(record []byte) bool {
 
 func (s *Source) readBase(id uint64, rows consensus.Export, outlets []outlet, needed bool) error {
 	h, began, outlets := header{someRows, id, 0, rows.Index, rows.Term}, time.Now(), slices.Clone(outlets)
-	var contents pairs
+	contents := pairs(recycle.Get(2 * rowsBytes)[:0])
+	defer recycle.Put(contents)
 	var slice background.Slice
 	flush := func() error {
 		record := h.seal(contents)

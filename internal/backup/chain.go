@@ -25,6 +25,14 @@ type folder struct {
 	dir string
 }
 
+func (f folder) create() error {
+	parent := folder{f.fs, f.fs.PathDir(f.dir)}
+	if _, err := f.fs.Stat(parent.dir); err != nil {
+		return err // The store's volume may be unmounted.
+	}
+	return cmp.Or(f.fs.MkdirAll(f.dir, 0o700), parent.sync())
+}
+
 func (f folder) sync() error {
 	dir, err := f.fs.OpenDir(f.dir)
 	if err != nil {
@@ -225,7 +233,9 @@ func (c *chain) write(p *part, h header, record []byte, sync bool) error {
 		return errors.New("the record does not carry on from the last")
 	}
 	file, err := c.fs.OpenReadWrite(c.path(p), vfs.WriteCategoryUnspecified)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, c.create(), c.verify())
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/backuppb"
@@ -99,11 +100,7 @@ func (k *Keeper) open() error {
 	if k.opened {
 		return nil
 	}
-	parent := folder{k.FS, k.FS.PathDir(k.Dir)}
-	if _, err := k.FS.Stat(parent.dir); err != nil {
-		return err // The store's volume may be unmounted.
-	}
-	if err := cmp.Or(k.FS.MkdirAll(k.Dir, 0o700), parent.sync()); err != nil {
+	if err := (folder{k.FS, k.Dir}).create(); err != nil {
 		return err
 	}
 	names, err := k.FS.List(k.Dir)
@@ -153,8 +150,9 @@ func (k *Keeper) Bytes() (bytes int64) {
 }
 
 func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
+	defer recycle.Put(request)
 	parcel := &backuppb.Parcel{}
-	if err := parcel.UnmarshalVT(request); err != nil {
+	if err := parcel.UnmarshalVTUnsafe(request); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed request: %v", err)
 	}
 	answer, noRoom := &backuppb.Holdings{Holdings: make([]*backuppb.Holding, len(parcel.Items))}, k.checkRoom(len(request))

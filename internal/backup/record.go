@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
 
 // A record is made once, by the leader, and its checksum goes with it to the disk and back:
@@ -65,14 +68,16 @@ func (p pairs) each(visit func(key, value []byte) error) error {
 func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }
 
 func (h header) seal(contents pairs) []byte {
-	record := append(make([]byte, frameBytes, headerBytes+s2.MaxEncodedLen(len(contents))), recordFormat, byte(h.kind))
+	room := recycle.Get(headerBytes + s2.MaxEncodedLen(len(contents)))
+	defer recycle.Put(room)
+	record := append(room[:frameBytes], recordFormat, byte(h.kind))
 	for _, number := range [...]uint64{h.group, h.after, h.index, h.term} {
 		record = binary.LittleEndian.AppendUint64(record, number)
 	}
 	record = record[:headerBytes+len(s2.Encode(record[headerBytes:cap(record)], contents))]
 	binary.LittleEndian.PutUint32(record, uint32(len(record)))
 	binary.LittleEndian.PutUint32(record[4:], checksum(record[frameBytes:]))
-	return record
+	return bytes.Clone(record)
 }
 
 // firstRecord checks the record that some bytes begin with, which must be of that group.

@@ -26,25 +26,32 @@ type Reader struct {
 	Store transport.Peer
 	Group uint64
 
-	runs []uint64
+	files []uint64
 	// index is the last entry that has been read.
 	index uint64
 }
 
-// Rows reads the base.
-func (r *Reader) Rows(ctx context.Context, put func(key, value []byte) error) error {
+// Open has the store check the backup.
+func (r *Reader) Open(ctx context.Context) error {
 	holding, err := Ask(ctx, r.Net, r.Store, r.Group)
-	if len(holding.GetFiles()) == 0 {
+	if r.files = holding.GetFiles(); len(r.files) == 0 {
 		return errors.Join(fmt.Errorf("node %v gives no backup", r.Store), err)
 	}
+	return nil
+}
+
+// Rows reads the base.
+func (r *Reader) Rows(ctx context.Context, put func([]consensus.Row) error) error {
 	var base part
-	err = r.eachRecord(ctx, holding.Files[0], func(h header, contents pairs) error {
-		if !base.add(h, headerBytes) {
+	var rows []consensus.Row
+	add := func(key, value []byte) error { rows = append(rows, consensus.Row{Key: key, Value: value}); return nil }
+	err := r.eachRecord(ctx, r.files[0], func(h header, contents pairs) error {
+		if rows = rows[:0]; !base.add(h, headerBytes) || contents.each(add) != nil {
 			return errDamaged
 		}
-		return contents.each(put)
+		return put(rows)
 	})
-	if r.runs, r.index = holding.Files[1:], base.index; err == nil && base.kind != lastRows {
+	if r.index = base.index; err == nil && base.kind != lastRows {
 		return errDamaged
 	}
 	return err
@@ -52,7 +59,7 @@ func (r *Reader) Rows(ctx context.Context, put func(key, value []byte) error) er
 
 // Commands reads what follows the base, and returns the last entry.
 func (r *Reader) Commands(ctx context.Context, apply func([]consensus.Command) error) (uint64, error) {
-	for _, file := range r.runs {
+	for _, file := range r.files[1:] {
 		err := r.eachRecord(ctx, file, func(h header, contents pairs) error {
 			commands, err := r.unread(h, contents)
 			if err != nil {

@@ -230,7 +230,13 @@ func (r *rig) awaitHeld(index uint64, keepers ...uint32) {
 func (r *rig) expectRestored(node uint32) {
 	r.t.Helper()
 	reader, restored := &Reader{Net: r.mesh.Net(3), Store: peer(node), Group: tiles}, state{}
-	must(r.t, reader.Rows(r.t.Context(), func(key, value []byte) error { restored[string(key)] = string(value); return nil }))
+	must(r.t, reader.Open(r.t.Context()))
+	must(r.t, reader.Rows(r.t.Context(), func(rows []consensus.Row) error {
+		for _, row := range rows {
+			restored[string(row.Key)] = string(row.Value)
+		}
+		return nil
+	}))
 	last, err := reader.Commands(r.t.Context(), func(commands []consensus.Command) error {
 		for _, command := range commands {
 			restored.apply(command)

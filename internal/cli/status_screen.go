@@ -51,6 +51,7 @@ func drawStatus(status client.Status, width int) string {
 		count(status.Namespaces, "namespace"))
 	s.line("repair", "%s degraded, %d lost; %s", count(status.PacksDegraded, "pack"), status.PacksLost, describeRepair(status.Repair))
 	s.line("upkeep", "%s", describeBacklog(status.Backlog))
+	s.line("backup", "%s", describeBackup(status.Backlog))
 	s.line("load", "%.0f requests/s%s", status.RequestsPerSecond,
 		prefixed("; hottest: ", listed(status.Hot, func(h client.HotNamespace) string { return fmt.Sprintf("%s %.0f", h.Name, h.RequestsPerSecond) })))
 	s.line("refused", "%s", cmp.Or(listedByValue(status.RefusalsPerSecond, "%s %.1f/s"), "nothing"))
@@ -91,6 +92,16 @@ func describeBacklog(b client.Backlog) string {
 		text += fmt.Sprintf("; %s behind on %s", roughly(b.OverdueSeconds), b.OverdueOn)
 	}
 	return text
+}
+
+func describeBackup(b client.Backlog) string {
+	switch {
+	case b.BackupLagSeconds > 0:
+		return roughly(b.BackupLagSeconds) + " behind"
+	case b.WithoutBackup > 0:
+		return "none for " + count(int(b.WithoutBackup), "namespace") + " with a replica on every store"
+	}
+	return "current"
 }
 
 func roughly(seconds uint64) string {

@@ -11,11 +11,8 @@ import (
 // backupFolder lies in the store's, and so on its disk.
 const backupFolder = "backup"
 
-// backupIsWhole is false until collection waits for the backup.
-const backupIsWhole = false
-
 func (n *node) backupEvery() time.Duration {
-	if n.NoBackup || !backupIsWhole {
+	if n.NoBackup {
 		return 0
 	}
 	return backup.DefaultEvery

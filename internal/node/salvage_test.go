@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/node"
 )
 
 // salvaging is a cluster whose namespace "tiles" has a file on every store, in version 1.
@@ -32,6 +33,9 @@ func newSalvaging(t *testing.T, zones string, copies uint32, adjust ...func(*sit
 	s.awaitSettled(s.nodes)
 	return s
 }
+
+// withoutBackup leaves a recovery only the replicas.
+func withoutBackup(s *site) { s.adjustFounded = func(c *node.Config) { c.NoBackup = true } }
 
 func (s salvaging) lose(nodes ...*process) {
 	for _, p := range nodes {
@@ -150,7 +154,7 @@ func (p *phrase) Write(line []byte) (int, error) {
 
 func TestTheLastRetiredReplicaOutlastsTheWordOfALostRoot(t *testing.T) {
 	verdict := &phrase{}
-	s := newSalvaging(t, "abcdefghijkl", 3, func(s *site) { s.overhear, s.replaceAfter = verdict, time.Second })
+	s := newSalvaging(t, "abcdefghijkl", 3, withoutBackup, func(s *site) { s.overhear, s.replaceAfter = verdict, time.Second })
 	first := s.recoverBehindACut()
 	s.await("the root has voters enough for two to be left", func() bool {
 		voters, _ := s.byRoot(without(s.nodes, first[:2]...))
@@ -181,7 +185,7 @@ func TestTheLastRetiredReplicaOutlastsTheWordOfALostRoot(t *testing.T) {
 }
 
 func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T) {
-	s := newSalvaging(t, "abcdefghijkl", 3)
+	s := newSalvaging(t, "abcdefghijkl", 3, withoutBackup)
 	first := s.recoverBehindACut()
 
 	// A new root lets no node drop a replica of a namespace that it has yet to hear from.

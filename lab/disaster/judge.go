@@ -42,11 +42,12 @@ func (r *run) judge(ctx context.Context, l *load) error {
 			return fmt.Errorf("%s: version %d (%s): %w", l.namespace, c.version, c.message, err)
 		}
 	}
-	if r.Total && l.keeperLost.Load() {
-		r.counts["namespaces that did without a keeper"]++
-	} else if r.Total {
+	if r.Total {
 		r.counts["snapshots acknowledged"] += len(l.citations)
-		if err := l.checkBackedUp(ctx, reader, a); err != nil {
+		if err := l.checkBackedUp(ctx, reader, a); err != nil && l.keeperLost.Load() {
+			r.Log.Info("a recovery did without a keeper, and said so", "namespace", l.namespace, "cost", err)
+			r.counts["losses for want of a keeper"]++
+		} else if err != nil {
 			return fmt.Errorf("%s: %w", l.namespace, err)
 		}
 	}

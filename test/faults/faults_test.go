@@ -32,6 +32,7 @@ func TestOnRealProcesses(t *testing.T) {
 		"a wait that does not end fails the run": endlessWait,
 		"lost majorities are recovered":          lostMajorities,
 		"two operators recover at once":          rivalRecoveries,
+		"lost replicas return from the backup":   lostReplicas,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

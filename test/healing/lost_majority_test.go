@@ -16,9 +16,12 @@ import (
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
+// bearingThreeLosses are nodes enough for the root to have a wide set of notaries. With fewer, a voter and two notaries can stop it.
+const bearingThreeLosses = 12
+
 // newDrill has a snapshot of a file that outlasts three nodes, and a root that outlasts two.
-func newDrill(t *testing.T) (o operator, root, replicas []string) {
-	o = newOperator(t, 9, client.Settings{Protection: "replicated", Copies: 4})
+func newDrill(t *testing.T, nodes int) (o operator, root, replicas []string) {
+	o = newOperator(t, nodes, client.Settings{Protection: "replicated", Copies: 4})
 	o.must(o.put("a", []byte("a")))
 	o.Varve("snapshot", "create", "varve://tiles", "paper").OK(t)
 	o.awaitProblem("", "")
@@ -54,6 +57,13 @@ func (o operator) destroy(names ...string) {
 	o.Wipe(names...)
 }
 
+// destroyBackups leaves a recovery only the replicas.
+func (o operator) destroyBackups() {
+	for _, name := range o.Running() {
+		o.must(os.RemoveAll(filepath.Join(o.Node(name).Dir, "store", "backup")))
+	}
+}
+
 // expectRoutineWork does what a namespace without a majority stands in the way of.
 func (o operator) expectRoutineWork() {
 	store := o.Running()[0]
@@ -62,7 +72,7 @@ func (o operator) expectRoutineWork() {
 }
 
 func TestTheDrillForANamespaceWhoseMajorityIsGone(t *testing.T) {
-	o, _, replicas := newDrill(t)
+	o, _, replicas := newDrill(t, 9)
 	o.Varve("ns", "recover", "tiles").Fails(t, "invalid")
 	o.Varve("ns", "recover", "tiles", "--yes").Fails(t, "conflict")
 	o.destroy(replicas[:2]...)
@@ -105,6 +115,7 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 	o.Varve("rm", "varve://tiles/erased").OK(t)
 	awaitCollection()
 	o.destroy(ns.Replicas[:2]...)
+	o.destroyBackups()
 	o.Restart(stale)
 
 	var report struct {
@@ -118,23 +129,45 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 	o.must(o.check("", "kept", []byte("kept")))
 }
 
-func TestTheDrillForANamespaceWithNoReplicaLeft(t *testing.T) {
-	o, _, replicas := newDrill(t)
-	o.destroy(replicas...)
-	// The root may have had a majority on the same nodes.
+// recoverRootIfLost follows the loss of nodes on which the root may have had its majority.
+func (o operator) recoverRootIfLost() {
 	if result := o.Varve("root", "recover", "--yes"); result.Exit != 0 {
-		result.Fails(t, "conflict")
+		result.Fails(o.t, "conflict")
 	}
+}
+
+func TestTheDrillForANamespaceWithNoReplicaLeft(t *testing.T) {
+	o, _, replicas := newDrill(t, bearingThreeLosses)
+	o.wantWords(o.Varve("status").OK(t).Stdout, "backup_lag_seconds")
+	o.must(o.put("b", []byte("b")))
+	o.Varve("snapshot", "create", "varve://tiles", "erratum").OK(t)
+	o.destroy(replicas...)
+	o.recoverRootIfLost()
+
+	o.wantWords(o.drill("A namespace with no replica left"), "from its backup on ", "all up to version 2,", "cannot be read: 0 files", "paper", "erratum")
+	o.must(o.check("paper", "a", []byte("a")))
+	o.must(o.check("erratum", "b", []byte("b")))
+	o.Restart(replicas...)
+	o.awaitProblem("", "")
+	o.must(o.put("c", []byte("c")))
+	o.Varve("audit", "tiles").OK(t)
+}
+
+func TestTheDrillForANamespaceWithNoBackupEither(t *testing.T) {
+	o, _, replicas := newDrill(t, bearingThreeLosses)
+	o.destroy(replicas...)
+	o.destroyBackups()
+	o.recoverRootIfLost()
 	o.wantWords(o.Varve("ns", "recover", "tiles", "--yes").Fails(t, "damaged"), "varve ns rm tiles --yes")
 	o.Varve("ns", "rm", "tiles", "--yes", "--retry-for", "1s").Fails(t, "unavailable")
 
-	o.drill("A namespace with no replica left", "GONE="+strings.Join(replicas, " "))
+	o.drill("A namespace with no backup either", "GONE="+strings.Join(replicas, " "))
 	o.wantWords(o.Varve("ns", "create", "tiles", "--reuse", "--copies", "3", "--protection", "replicated").Fails(t, "conflict"), "retired")
 	o.expectRoutineWork()
 }
 
 func TestTheDrillForARootWhoseMajorityIsGone(t *testing.T) {
-	o, root, replicas := newDrill(t)
+	o, root, replicas := newDrill(t, 9)
 	o.Varve("root", "recover", "--yes").Fails(t, "conflict")
 	o.Run(harness.Command{Args: []string{"--json", "root", "recover", "--yes"}, Env: []string{"VARVE_TOKEN="}}).Fails(t, "denied")
 	slices.SortStableFunc(root, func(a, b string) int { return slices.Index(replicas, a) - slices.Index(replicas, b) })

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -16,6 +17,9 @@ func (s *Manager) relist(ctx context.Context) {
 		changed := s.Maps.Changed()
 		m := s.Maps.Map()
 		var again <-chan time.Time
+		if s.awaitsHeir(m) {
+			again = time.After(s.lookEvery() / 4)
+		}
 		var reports sync.WaitGroup
 		for _, group := range s.Host.Groups() {
 			if replicaSet := m.ReplicaSet(group); replicaSet.GetUnconfirmed() {
@@ -30,6 +34,13 @@ func (s *Manager) relist(ctx context.Context) {
 		case <-again:
 		}
 	}
+}
+
+// awaitsHeir reports whether this node is to begin some namespace's new era. From a backup, it has no replica until that is read.
+func (s *Manager) awaitsHeir(m *cluster.Map) bool {
+	return m.EraEndedEpoch() > 0 && slices.ContainsFunc(m.Namespaces(), func(ns *clusterpb.Namespace) bool {
+		return ns.ReplicaSet.GetUnconfirmed() && m.Heir(ns.Id).Peer() == s.Net.Self()
+	})
 }
 
 // reportVoters commits an entry first, as before a strike: a replica that it leaves out will be erased.

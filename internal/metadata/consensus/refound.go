@@ -142,11 +142,7 @@ func (h *Host) beginBlank(_ context.Context, group uint64, next Refounding) erro
 	if next.Seed == nil {
 		return errs.New(errs.Damaged, "this node has nothing to go on from")
 	}
-	// Until the heir's rows are whole, a start takes them for those of a replica that was dropped.
-	if err := h.reset(group, next.Heir-1, func(s *raftlog.State) { s.Dropped, s.Heir = true, uint64(next.Heir) }); err != nil {
-		return err
-	}
-	if err := h.db.Erase(group); err != nil {
+	if err := h.clearForHeir(group, next.Heir); err != nil {
 		return err
 	}
 	if err := h.inBatch(group, next.Seed); err != nil {
@@ -157,6 +153,14 @@ func (h *Host) beginBlank(_ context.Context, group uint64, next Refounding) erro
 		return err
 	}
 	return h.beginEra(group, machine, next, Loss{})
+}
+
+// clearForHeir erases all of a group. Until the heir's rows are whole, a start takes them for those of a replica that was dropped.
+func (h *Host) clearForHeir(group uint64, heir ReplicaID) error {
+	if err := h.reset(group, heir-1, func(s *raftlog.State) { s.Dropped, s.Heir = true, uint64(heir) }); err != nil {
+		return err
+	}
+	return h.db.Erase(group)
 }
 
 func (h *Host) openMachine(group uint64) (Machine, error) {

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -26,7 +25,10 @@ type Command struct {
 	Data  []byte
 }
 
-// Export is a machine's rows at one entry. Each visits them in order, once, and what it gives is good only for the call.
+// Row has its value as tables.Batch.PutValue takes it.
+type Row struct{ Key, Value []byte }
+
+// Export is a machine's rows at one entry. Each visits them in no order, and what it gives is good only for the call.
 type Export struct {
 	Position
 	Each  func(visit func(key, value []byte) error) error
@@ -35,7 +37,8 @@ type Export struct {
 
 // Backup gives back an Export, and then the commands after it, and the last entry that they cover.
 type Backup interface {
-	Rows(ctx context.Context, put func(key, value []byte) error) error
+	Open(ctx context.Context) error
+	Rows(ctx context.Context, put func([]Row) error) error
 	Commands(ctx context.Context, apply func([]Command) error) (last uint64, err error)
 }
 
@@ -57,10 +60,8 @@ func (h *Host) Export(group uint64) (Export, error) {
 		rows.Fail(errors.New("the rows name no entry"))
 	}
 	each := func(visit func(key, value []byte) error) error {
-		cursor := rows.Scan([]byte{1}, []byte{0xff})
-		defer cursor.Close()
-		for ; cursor.Valid(); cursor.Next() {
-			if err := visit(cursor.Key(), cursor.Raw()); err != nil {
+		for key, raw := range rows.Unsorted(1) {
+			if err := visit(key, raw[1:]); err != nil { // The first byte is the tables' own.
 				return err
 			}
 		}
@@ -102,23 +103,26 @@ func (h *Host) Holds(group uint64, committed Position) bool {
 	return r.applied.Load() >= committed.Index || err == nil && term == committed.Term
 }
 
-// restore makes the heir's rows from a backup. Until they are whole, a start takes them for those of a replica that was dropped.
+// restore makes the heir's rows from a backup.
 func (h *Host) restore(ctx context.Context, group uint64, next Refounding) error {
-	rows := h.db.Import(group)
-	defer rows.Close()
-	if err := rows.Put([]byte(appliedKey), &consensuspb.Applied{Replica: uint64(next.Heir - 1), Index: seedIndex}); err != nil {
+	if err := next.Backup.Open(ctx); err != nil {
 		return err
 	}
-	if err := next.Backup.Rows(ctx, rows.PutRaw); err != nil {
-		return err
-	}
-	if err := h.reset(group, next.Heir-1, func(s *raftlog.State) { s.Dropped, s.Heir = true, uint64(next.Heir) }); err != nil {
-		return err
-	}
+	err := h.clearForHeir(group, next.Heir)
 	h.mu.Lock()
 	delete(h.replicas, group)
 	h.mu.Unlock()
-	err := rows.Commit(ctx)
+	if err != nil {
+		return err
+	}
+	err = next.Backup.Rows(ctx, func(rows []Row) error {
+		return h.inBatch(group, func(batch *tables.Batch) {
+			batch.Put([]byte(appliedKey), &consensuspb.Applied{Replica: uint64(next.Heir - 1), Index: seedIndex}) // A start then erases them.
+			for _, row := range rows {
+				batch.PutValue(row.Key, row.Value)
+			}
+		})
+	})
 	if err == nil {
 		err = h.applyBackup(ctx, group, next)
 	}

@@ -1,0 +1,159 @@
+package node_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/backup"
+	"github.com/tidewater-imaging/varve/internal/node"
+)
+
+// newBackedUp has stores that are no meta nodes. Its files have a copy on each.
+// It returns those stores with the preferred keepers first.
+func newBackedUp(t *testing.T) (s salvaging, stores []*process) {
+	s = newSalvaging(t, "abcdefghi", 3, func(s *site) {
+		s.adjustFounded = func(c *node.Config) {
+			if c.Roles, c.LeaseLife, c.TrashFor = []string{"gateway", "meta"}, 2*time.Second, time.Millisecond; c.Zone >= "g" {
+				c.Roles, c.FS = []string{"store"}, &refusingFS{FS: c.FS}
+			}
+		}
+	})
+	m := s.mapAt(s.nodes[0])
+	for _, store := range backup.Candidates(m, m.Namespace("tiles").Id) {
+		stores = append(stores, s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return p.Name == store.Name })])
+	}
+	return s, stores
+}
+
+func (s salvaging) cite(via *process, name string) {
+	_, err := s.client(via).CreateSnapshot(s.t.Context(), "tiles", "", name)
+	must(s.t, err)
+}
+
+func (s salvaging) expectSnapshots(via *process, want ...string) {
+	s.t.Helper()
+	snapshots, err := s.client(via).ListSnapshots(s.t.Context(), "tiles")
+	if must(s.t, err); !slices.EqualFunc(snapshots, want, func(got client.Snapshot, name string) bool { return got.Name == name }) {
+		s.t.Fatalf("the snapshots are %+v, want %v", snapshots, want)
+	}
+}
+
+// strike ends some nodes, and recovers the root if it needs that.
+func (s salvaging) strike(via *process, nodes ...*process) {
+	s.partition(func(from, to string) bool {
+		return slices.ContainsFunc(nodes, func(p *process) bool { return p.Advertise == from || p.Advertise == to })
+	})
+	s.lose(nodes...)
+	if _, err := s.client(via).RecoverRoot(s.t.Context(), client.RecoverRootOptions{Force: true}); client.Code(err) != client.Conflict {
+		must(s.t, err)
+	}
+}
+
+func TestANamespaceWithNoReplicaLeftComesBackWithEveryAcknowledgedSnapshot(t *testing.T) {
+	s, stores := newBackedUp(t)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	s.cite(via, "draft")
+	s.lose(stores[0]) // It has an older backup from now on.
+	s.cite(via, "paper")
+	must(t, s.client(via).DeleteSnapshot(t.Context(), "tiles", "draft"))
+	s.strike(via, append(replicas, stores[1])...)
+	stores[0] = s.start(stores[0].Config)
+
+	s.await("the recovery is refused, since a newer backup may be out of reach", func() bool {
+		_, err := s.client(via).RecoverNamespace(t.Context(), "tiles", client.RecoverNamespaceOptions{})
+		if err == nil {
+			t.Fatal("it has gone on from the older one")
+		}
+		return client.Code(err) == client.Conflict && strings.Contains(err.Error(), "no answer from "+stores[1].Name+",")
+	})
+	stores[1] = s.start(stores[1].Config)
+	s.heal()
+	if recovery := s.recoverAt(via); recovery.Complete || recovery.LastVersion != 1 {
+		t.Errorf("the recovery is %+v", recovery)
+	}
+	s.expectSnapshots(via, "paper")
+	s.expectFile(s.client(via))
+	if _, err := s.client(via).CreateSnapshot(t.Context(), "tiles", "", "draft"); client.Code(err) != client.Conflict {
+		t.Errorf("to give a removed snapshot's name again gives %v", err)
+	}
+}
+
+func TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt(t *testing.T) {
+	s, _ := newBackedUp(t)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	s.partition(func(from, to string) bool { return (from == replicas[0].Advertise) != (to == replicas[0].Advertise) })
+	s.cite(via, "paper")
+	s.strike(via, replicas[1:]...)
+	s.recoverAt(via)
+	s.expectSnapshots(via, "paper")
+}
+
+func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing.T) {
+	s, stores := newBackedUp(t)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	c := s.client(via)
+	_, err := c.UpdateNamespace(t.Context(), "tiles", client.Settings{KeepVersions: new(uint64(1))})
+	must(t, err)
+	s.cite(via, "mark")
+	must(t, c.DeleteSnapshot(t.Context(), "tiles", "mark"))
+	for _, store := range stores {
+		store.FS.(*refusingFS).refuses.Store(true)
+	}
+	_, err = c.Publish(t.Context(), "tiles", []client.Change{client.Put("a", client.Bytes([]byte("lost")))}, client.PublishOptions{})
+	must(t, err)
+	s.await("the first file's shards are garbage", func() bool {
+		audit, err := c.Audit(t.Context(), "tiles")
+		return err == nil && audit.Packs == 1
+	})
+
+	// A store that starts asks about all its shards, so they could go by a verdict as well as by an order.
+	for i, store := range stores {
+		s.lose(store)
+		stores[i] = s.start(store.Config)
+	}
+
+	// By the time that this is given up, the shards would have been erased twice over.
+	impatient, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	if _, err := c.CreateSnapshot(impatient, "tiles", "", "paper"); client.Code(err) != client.Unknown {
+		t.Fatalf("a snapshot that no store can back up gives %v", err)
+	}
+	if status, err := c.Status(t.Context()); err != nil || status.Backlog.BackupLagSeconds < 10 {
+		t.Errorf("the status has %+v (%v)", status.Backlog, err)
+	}
+	s.strike(via, replicas...)
+	s.recoverAt(via)
+	s.expectFile(c)
+}
+
+func TestADeletedNamespacesBackupIsErased(t *testing.T) {
+	s, stores := newBackedUp(t)
+	files := func() int { names, _ := stores[0].FS.List("/node/store/backup"); return len(names) }
+	s.await("it is backed up", func() bool { return files() > 0 })
+	must(t, s.client(s.nodes[0]).DeleteNamespace(t.Context(), "tiles"))
+	s.await("the backup is gone", func() bool { return files() == 0 })
+}
+
+// refusingFS can fail all writes to the backups.
+type refusingFS struct {
+	vfs.FS
+	refuses atomic.Bool
+}
+
+func (f *refusingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.refuses.Load() && strings.Contains(name, "/backup/") {
+		return nil, syscall.EIO
+	}
+	return f.FS.OpenReadWrite(name, category, options...)
+}
