@@ -45,7 +45,7 @@ func (c call) answerOnceBackedUp(answer *pb.Answer, leader consensus.ReplicaID) 
 // onceSnapshotsAreBackedUp holds a result back until every change of the snapshots before it is.
 func (s *Server) onceSnapshotsAreBackedUp(r *replica, done func(any, error)) func(any, error) {
 	return func(result any, err error) {
-		index := r.now().SnapshotsIndex
+		index := r.snapshotsIndex.Load()
 		if err != nil || index == 0 {
 			done(result, err)
 			return

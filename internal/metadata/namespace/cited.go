@@ -7,3 +7,6 @@ const settleField, createSnapshotField, deleteSnapshotField = 3, 4, 5
 func MayTellOfSnapshot(encoded []byte) bool {
 	return hasField(encoded, createSnapshotField) || hasField(encoded, deleteSnapshotField) || hasField(encoded, settleField)
 }
+
+// SnapshotsIndex returns an entry after which no snapshot has been made or removed. It must not be called during Apply.
+func (m *Machine) SnapshotsIndex() uint64 { return m.snapshotsIndex }

@@ -44,7 +44,7 @@ type Machine struct {
 	owedBytes uint64
 	// leftWeak is what that function says of the rows.
 	leftWeak bool
-	// snapshotsIndex is that of Progress.
+	// snapshotsIndex is for SnapshotsIndex.
 	snapshotsIndex uint64
 }
 
@@ -113,8 +113,6 @@ type Progress struct {
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
-	// No snapshot has been made or removed after the entry SnapshotsIndex.
-	SnapshotsIndex uint64
 }
 
 // TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
@@ -132,7 +130,7 @@ func (m *Machine) Progress() Progress {
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, SnapshotsIndex: m.snapshotsIndex,
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex,
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()
