@@ -86,6 +86,9 @@ func newFront(newcomer *membership.Newcomer, config Config) *front {
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(config.Log.Handler(), slog.LevelWarn),
 	}, "/v1/")
+	if config.port != nil {
+		config.port.PaceWhile(f.server.Busy)
+	}
 	return f
 }
 

@@ -7,10 +7,10 @@ import (
 
 const (
 	// At most so many arrivals for each job are drawn, and wait for one. Later ones take no memory.
-	waitingPerJob = 4
+	waitingPerJob = 256
 	// A job takes the oldest of those that wait within this many places of its own.
 	neighbours = 4
-	// A job stands in for others within this many places, or for any once as many arrivals wait as there are jobs.
+	// A job stands in for others within this many places, or for any once the most arrivals wait.
 	reach = 32
 	// So many arrivals that are due together are begun one after another, by the same thread unless that takes long.
 	chainLength = 8
@@ -89,9 +89,9 @@ func (c *crew) release() {
 	}
 }
 
-// reach is short behind a brief stall, or the few idle jobs would all connect to other homes, and prolong it (journal 202).
+// reach is short while it can be. Else the few jobs that a stall leaves idle would all connect to other homes, and prolong it (journal 202).
 func (c *crew) reach() int {
-	if c.backlog >= c.Jobs {
+	if c.backlog >= (waitingPerJob-1)*c.Jobs {
 		return c.Jobs
 	}
 	return reach

@@ -1,7 +1,7 @@
 // Package schedule decides when each operation of a group is due and which job performs it.
 //
 // Arrivals never depend on how the store answers, and each one is either performed or reported as left over.
-// A long backlog takes no memory: it is the part of a random sequence not yet drawn.
+// A long backlog takes bounded memory: the rest is the part of a random sequence not yet drawn.
 package schedule
 
 import (

@@ -180,6 +180,28 @@ func (c *Conn) SyscallConn() (syscall.RawConn, error) {
 	return c.raw, nil
 }
 
+// HasEnded reports whether the other end has closed the connection, and left nothing to be read.
+func (c *Conn) HasEnded() (ended bool) {
+	raw, _ := c.SyscallConn()
+	closed := raw.Control(func(fd uintptr) {
+		n, err := peek(fd)
+		ended = n <= 0 && !wouldWait(err)
+	})
+	return closed != nil || ended
+}
+
+// IsQuiet reports whether an idle socket is open, and has nothing to be read.
+func IsQuiet(fd uintptr) bool {
+	_, err := receive(fd, make([]byte, 1))
+	return wouldWait(err)
+}
+
+// HasBytes reports whether a socket has something to be read, and leaves that there.
+func HasBytes(fd uintptr) bool {
+	n, _ := peek(fd)
+	return n > 0
+}
+
 // CloseWrite is that of net.TCPConn.
 func (c *Conn) CloseWrite() (err error) {
 	raw, _ := c.SyscallConn()

@@ -10,9 +10,4 @@ const Available = false
 func receive(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
 func send(uintptr, []byte) (int, error)    { return 0, errors.ErrUnsupported }
 func endWrites(uintptr) error              { return errors.ErrUnsupported }
-
-// IsQuiet cannot tell here.
-func IsQuiet(uintptr) bool { return false }
-
-// HasBytes cannot tell here.
-func HasBytes(uintptr) bool { return false }
+func peek(uintptr) (int, error)            { return 0, errors.ErrUnsupported }

@@ -14,8 +14,9 @@ const handshakeRecord = 0x16
 
 // Port is how a node receives connections. Nodes, clients with TLS and clients without all come to the same address.
 type Port struct {
-	identity  *Identity
-	strangers *strangers
+	identity   *Identity
+	strangers  *strangers
+	handshakes *handshakes
 	// config is for once the node has joined a cluster. Before that, no session may be kept to be resumed.
 	config, before *tls.Config
 	joined         atomic.Bool
@@ -23,6 +24,7 @@ type Port struct {
 
 // Port returns a port that shows clients the operator's certificate, or the identity's own if that is nil.
 func (id *Identity) Port(operator *OperatorCertificate) *Port {
+	paced := new(handshakes)
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, DynamicRecordSizingDisabled: true,
 		GetCertificate: id.peers.GetCertificate,
@@ -30,13 +32,13 @@ func (id *Identity) Port(operator *OperatorCertificate) *Port {
 			if hello.ServerName == peerName {
 				return id.peers, nil
 			}
-			return nil, nil
+			return nil, paced.await(hello.Conn)
 		},
 	}
 	if operator != nil {
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return operator.get(), nil }
 	}
-	p := &Port{identity: id, strangers: newStrangers(), config: config, before: config.Clone()}
+	p := &Port{identity: id, strangers: newStrangers(), handshakes: paced, config: config, before: config.Clone()}
 	p.before.SessionTicketsDisabled = true
 	p.joined.Store(operator != nil) // An operator's certificate says nothing of the cluster.
 	return p

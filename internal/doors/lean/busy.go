@@ -43,8 +43,11 @@ func (l *lateness) note(now time.Duration) {
 
 func (l *lateness) busy(now time.Duration) bool { return int64(now) < l.busyUntil.Load() }
 
+// Busy reports whether late answers keep coming.
+func (s *Server) Busy() bool { return s.lateness.busy(s.clock()) }
+
 func (s *Server) appendBusy(head []byte) []byte {
-	if s.lateness.busy(s.clock()) {
+	if s.Busy() {
 		return append(head, busyLine...)
 	}
 	return head
