@@ -92,10 +92,12 @@ func (s *stranger) storeRequests() []peerRequest {
 	name, fresh := block.NameOf(s.ns.Id, pack, pack.Shards[0]).Append(nil), block.NameShard(s.ns.Id, id, 0).Append(nil)
 	data := []byte("a shard")
 	sums, get := binary.LittleEndian.AppendUint32(nil, crc32c(crc32c(0, fresh), data)), &storepb.Get{Format: 2, Name: name, Offset: 5, Length: 100}
+	header := slices.Concat([]byte("\xd6VRV\x01\x01\x07\x00\x00\x00"), fresh)
+	records := slices.Concat(binary.LittleEndian.AppendUint32(header, crc32c(0, header)), sums, data, make([]byte, len(header)+4))
 	job := &repairpb.Job{Pack: pack, Places: []uint32{0}, Shards: []*blockpb.Shard{{Node: 1, Incarnation: 1, Replacement: id}}}
 	load := &upkeeppb.Move_Load{Namespace: s.ns.Id, Id: id, Scheme: pack.Scheme, Places: []*blockpb.Place{s.place, s.place.CloneVT()}}
 	return []peerRequest{
-		{kind: kind, reach: writes, message: &storepb.Put{Format: 2, Name: fresh, Size: 7, Sums: sums, Data: data}},
+		{kind: kind, reach: writes, message: &storepb.Put{Format: 2, Name: fresh, Records: records}},
 		{kind: kind + 1, message: get},
 		{kind: kind + 2, reach: writes, message: &storepb.Put{Format: 2, Name: fresh, Size: 7}, body: slices.Concat(sums, data)},
 		{kind: kind + 3, message: get, body: []byte{}},

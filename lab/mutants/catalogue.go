@@ -75,7 +75,7 @@ func nameByHash() mutant {
 func receiptBeforeSync() mutant {
 	return mutant{"receipt-before-sync", lostBytes(), []edit{
 		{"internal/storage/store/tail.go", "\tif err := t.disk.sync(t.file.SyncData); err != nil {\n\t\treturn err\n\t}\n", ""},
-		{"internal/storage/store/appender.go", "\t\trecords = records[n:]\n", `§
+		{"internal/storage/store/appender.go", "\t\tparcels = parcels[n:]\n", `§
 		if t.file != nil {
 			_ = w.disk.sync(t.file.SyncData)
 		}

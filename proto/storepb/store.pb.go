@@ -26,17 +26,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Put asks a store to keep a shard. As the header of a stream it has no sums and no data: the body is
-// the one and then the other.
+// Put asks a store to keep shards. As the header of a stream it is for one, whose sums and then bytes are the body.
 type Put struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Format uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Size   uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Sums   []byte                 `protobuf:"bytes,4,opt,name=sums,proto3" json:"sums,omitempty"`
-	Data   []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	// Other small shards, which share the message, the sync and the receipt.
-	More []*Put `protobuf:"bytes,6,rep,name=more,proto3" json:"more,omitempty"`
+	// Of the first shard.
+	Name []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Size uint32 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// Small shards, which share the message, the sync and the receipt. They are laid out as in a store's log, with its end.
+	Records []byte `protobuf:"bytes,4,opt,name=records,proto3" json:"records,omitempty"`
 	// The shards are written so that larger ones can be erased, and may use a part of the disk's reserve.
 	MakesRoom bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
 	// A store.Life: how long the shards are likely to stay. Only those of one life share a segment.
@@ -96,23 +94,9 @@ func (x *Put) GetSize() uint32 {
 	return 0
 }
 
-func (x *Put) GetSums() []byte {
+func (x *Put) GetRecords() []byte {
 	if x != nil {
-		return x.Sums
-	}
-	return nil
-}
-
-func (x *Put) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *Put) GetMore() []*Put {
-	if x != nil {
-		return x.More
+		return x.Records
 	}
 	return nil
 }
@@ -788,14 +772,12 @@ var File_storepb_store_proto protoreflect.FileDescriptor
 
 const file_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\x13storepb/store.proto\x12\vvarve.store\"\xc6\x01\n" +
+	"\x13storepb/store.proto\x12\vvarve.store\"\x92\x01\n" +
 	"\x03Put\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\x12\x12\n" +
-	"\x04sums\x18\x04 \x01(\fR\x04sums\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\x12$\n" +
-	"\x04more\x18\x06 \x03(\v2\x10.varve.store.PutR\x04more\x12\x1d\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\x12\x18\n" +
+	"\arecords\x18\x04 \x01(\fR\arecords\x12\x1d\n" +
 	"\n" +
 	"makes_room\x18U \x01(\bR\tmakesRoom\x12\x12\n" +
 	"\x04life\x18\a \x01(\rR\x04life\"!\n" +
@@ -870,15 +852,14 @@ var file_storepb_store_proto_goTypes = []any{
 	(*Listing_Shard)(nil), // 11: varve.store.Listing.Shard
 }
 var file_storepb_store_proto_depIdxs = []int32{
-	0,  // 0: varve.store.Put.more:type_name -> varve.store.Put
-	11, // 1: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
-	2,  // 2: varve.store.GetMany.gets:type_name -> varve.store.Get
-	3,  // 3: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 0: varve.store.Listing.shards:type_name -> varve.store.Listing.Shard
+	2,  // 1: varve.store.GetMany.gets:type_name -> varve.store.Get
+	3,  // 2: varve.store.ManyPieces.pieces:type_name -> varve.store.Pieces
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_storepb_store_proto_init() }

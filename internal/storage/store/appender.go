@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
 
 const (
@@ -22,24 +21,12 @@ const (
 	roomyFor = 50 * time.Millisecond
 )
 
-// pending is a record on its way into the log. done gets nil once it is synced and in the index.
-type pending struct {
-	header
-	sums, data []byte
-	from       position // of the original, if this is a copy
-	life       Life
-	makesRoom  bool
-	refusal    error // for its name
-	stored     bool  // by the time of done
-	done       func(error)
-}
-
 // appender takes records to the ends of the log.
 type appender struct {
 	disk        *disk
 	index       *index
 	tails       *tails
-	queues      [tailCount]chan []*pending
+	queues      [tailCount]chan *parcel
 	queuedBytes atomic.Int64
 	writers     sync.WaitGroup
 
@@ -50,10 +37,10 @@ type appender struct {
 // writer is the one goroutine that writes an end. It takes whatever waits, and syncs once for all of it.
 type writer struct {
 	*appender
-	queue chan []*pending
+	queue chan *parcel
 	// roomyAt is when the disk was last found far from full.
 	roomyAt time.Time
-	batch   []*pending
+	batch   []*parcel
 	mayRest bool // after the last batch
 	entries []entry
 }
@@ -62,34 +49,27 @@ func startAppender(d *disk, x *index, last segmentID) *appender {
 	a := &appender{disk: d, index: x, tails: newTails(d, last)}
 	a.together.Store(new(func(send func()) { send() }))
 	for i := range a.queues {
-		w := &writer{appender: a, queue: make(chan []*pending, maxQueuedPuts)}
+		w := &writer{appender: a, queue: make(chan *parcel, maxQueuedPuts)}
 		a.queues[i] = w.queue
 		a.writers.Go(func() { w.run(&a.tails.ends[i]) })
 	}
 	return a
 }
 
-// add never blocks. The records are for one end, and share a batch. The caller holds the claim on each name until done.
-func (a *appender) add(records ...*pending) {
-	bytes := 0
-	for _, p := range records {
-		bytes += len(p.data)
-	}
-	if a.queuedBytes.Add(int64(bytes)) <= maxQueuedBytes {
+// add never blocks. The caller holds the claim on each new name until the parcel is done.
+func (a *appender) add(p *parcel) {
+	if a.queuedBytes.Add(p.shardBytes()) <= maxQueuedBytes {
 		select {
-		case a.queues[records[0].life] <- records:
+		case a.queues[p.life] <- p:
 			return
 		default:
 		}
 	}
-	for _, p := range records {
-		a.finish(p, errs.New(errs.Overloaded, "too many shards wait for the store's disk"))
-	}
+	a.finish(p, errs.New(errs.Overloaded, "too many shards wait for the store's disk"))
 }
 
-func (a *appender) finish(p *pending, err error) {
-	a.queuedBytes.Add(-int64(len(p.data)))
-	p.stored = err == nil
+func (a *appender) finish(p *parcel, err error) {
+	a.queuedBytes.Add(-p.shardBytes())
 	p.done(err)
 }
 
@@ -103,7 +83,7 @@ func (a *appender) stop() {
 
 func (w *writer) run(t *tail) {
 	for first := range w.queue {
-		w.batch = append(w.batch[:0], first...)
+		w.batch = append(w.batch[:0], first)
 		began := time.Now()
 		t.inTurn(w.writeBatch)
 		if clear(w.batch); w.mayRest && w.disk.busy.Load() {
@@ -116,14 +96,14 @@ func (w *writer) run(t *tail) {
 func (w *writer) writeBatch(t *tail) {
 	bytes := 0
 	for counted := 0; counted < len(w.batch); counted++ {
-		bytes += w.batch[counted].recordBytes()
+		bytes += len(w.batch[counted].records)
 		if counted == len(w.batch)-1 && bytes < maxBatchBytes && len(w.queue) > 0 {
-			w.batch = append(w.batch, <-w.queue...)
+			w.batch = append(w.batch, <-w.queue)
 		}
 	}
 	var newest segmentID
 	for _, p := range w.batch {
-		newest = max(newest, p.from.segment)
+		newest = max(newest, p.entries[0].from.segment)
 	}
 	if newest > t.end.segment {
 		t.closeSegment() // A start must meet a record before its copy.
@@ -132,16 +112,16 @@ func (w *writer) writeBatch(t *tail) {
 	w.writeAll(t, w.sift(bytes))
 }
 
-func (w *writer) writeAll(t *tail, records []*pending) {
-	for len(records) > 0 {
-		n, err := w.write(t, records)
-		written := records[:n]
+func (w *writer) writeAll(t *tail, parcels []*parcel) {
+	for len(parcels) > 0 {
+		n, err := w.write(t, parcels)
+		written := parcels[:n]
 		(*w.together.Load())(func() {
 			for _, p := range written {
 				w.finish(p, coded(err))
 			}
 		})
-		records = records[n:]
+		parcels = parcels[n:]
 	}
 }
 
@@ -159,15 +139,12 @@ func (w *writer) admit(bytes int) error {
 	return w.disk.writable()
 }
 
-// sift finishes the records that are not to be written, and returns the others. A copy may use the disk's
-// reserve, since it is how room is made.
-func (w *writer) sift(batchBytes int) []*pending {
+// sift finishes the parcels that are not to be written, and returns the others. Copies may use the disk's
+// reserve, since they are how room is made.
+func (w *writer) sift(batchBytes int) []*parcel {
 	err := w.index.edit(func(e *edit) error {
 		for _, p := range w.batch {
-			var taken bool
-			if _, taken, p.refusal = e.findUnchanged(p.name); taken {
-				p.refusal = errTaken(p.name)
-			}
+			p.refusal = checkNew(e, p)
 		}
 		return nil
 	})
@@ -177,7 +154,7 @@ func (w *writer) sift(batchBytes int) []*pending {
 		if p.makesRoom && noRoom != nil {
 			refusal = w.disk.admitShards(batchBytes, true)
 		}
-		if refusal = cmp.Or(p.refusal, refusal, err); refusal != nil && p.from == (position{}) {
+		if refusal = cmp.Or(p.refusal, refusal, err); refusal != nil && !p.copies() {
 			w.finish(p, refusal)
 		} else {
 			wanted = append(wanted, p)
@@ -186,44 +163,43 @@ func (w *writer) sift(batchBytes int) []*pending {
 	return wanted
 }
 
-// write stores as many records as fit one segment, and returns how many its result is for.
-func (w *writer) write(t *tail, batch []*pending) (int, error) {
-	if err := w.disk.failure(); err != nil {
-		return len(batch), err
-	}
-	if t.room() < batch[0].recordBytes() {
-		if err := t.advance(); err != nil {
-			return len(batch), err
+func checkNew(e *edit, p *parcel) error {
+	for _, next := range p.entries {
+		if _, taken, err := e.findUnchanged(next.name); taken || err != nil {
+			return cmp.Or(err, errTaken(next.name))
 		}
 	}
-	records := w.encode(t, batch)
-	if t.life != Enduring {
-		w.disk.churnBytes.Add(int64(len(records)))
+	return nil
+}
+
+// write stores as many records as fit one segment, and returns how many parcels its result is for.
+func (w *writer) write(t *tail, parcels []*parcel) (int, error) {
+	err := w.disk.failure()
+	if p := parcels[0]; err == nil && t.room() < p.entries[p.written].recordBytes() {
+		err = t.advance()
 	}
-	err := t.write(records)
-	if recycle.Put(records); err == nil {
+	whole := 0
+	for w.entries = w.entries[:0]; err == nil && whole < len(parcels); whole++ {
+		p := parcels[whole]
+		entries, ended := p.take(t.end, t.room())
+		if w.entries = append(w.entries, entries...); !p.copies() {
+			w.disk.churnBytes.Add(int64(len(ended) - endBytes))
+		}
+		if err = t.write(ended); p.written < len(p.entries) {
+			break
+		}
+	}
+	if err == nil {
+		err = t.sync()
+	}
+	if err == nil {
 		t.prepare()
 		err = w.addToIndex(t)
 	}
-	return len(w.entries), err
-}
-
-// encode makes the entries of the records that fit, and returns those followed by endBytes.
-func (w *writer) encode(t *tail, batch []*pending) []byte {
-	bytes := 0
-	w.entries = w.entries[:0]
-	for _, p := range batch {
-		if bytes+p.recordBytes() > t.room() {
-			break
-		}
-		w.entries = append(w.entries, entry{header: p.header, at: position{t.end.segment, t.end.offset + uint32(bytes)}, from: p.from})
-		bytes += p.recordBytes()
+	if err != nil {
+		return len(parcels), err
 	}
-	records := recycle.Get(bytes + endBytes)[:0]
-	for i, p := range batch[:len(w.entries)] {
-		records = append(append(p.append(records, w.entries[i].at), p.sums...), p.data...)
-	}
-	return append(records, make([]byte, endBytes)...)
+	return whole, nil
 }
 
 func (w *writer) addToIndex(t *tail) error {

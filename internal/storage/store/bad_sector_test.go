@@ -122,11 +122,7 @@ func TestABadSectorThatACopyMeetsHasTheIndexRebuiltAndLeavesTheStoreAlive(t *tes
 	p, _, err := r.store.lookUp(nameOf(0))
 	fs.before(failing("read", ".sst", syscall.EIO))
 	must(t, errors.Join(err, r.store.index.flushAndForget()))
-	done, body := make(chan error, 1), content(0, small)
-	r.store.appender.add(&pending{
-		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, life: Enduring,
-		done: func(err error) { done <- err },
-	})
+	done := r.startCopy(0, p)
 	if <-done == nil || r.store.Dead() || !r.store.disk.failedByIndex() {
 		t.Fatalf("the store is dead: %v; its error is %v", r.store.Dead(), r.store.Err())
 	}

@@ -84,17 +84,8 @@ type Put struct {
 // StartAll is Start for shards of at most SmallBytes, which share one message and one sync. The receipt is for all of
 // them, and an error says nothing of any. Their bytes are copied before it returns.
 func (c *Client) StartAll(to transport.Peer, shards []Put, timeout time.Duration, done func(error)) {
-	puts, memory := make([]*storepb.Put, len(shards)), make([]storepb.Put, len(shards))
-	fronts := make([]byte, 0, len(shards)*(block.ShardNameBytes+2*sumBytes))
-	for i, s := range shards {
-		put, start := &memory[i], len(fronts)
-		fronts = s.Name.Append(fronts)
-		put.Name = fronts[start:]
-		fronts = seedOf(s.Name).appendSums(fronts, 0, s.Data)
-		puts[i], put.Size, put.Sums, put.Data = put, uint32(len(s.Data)), fronts[start+block.ShardNameBytes:], s.Data
-	}
-	puts[0].Format, puts[0].More, puts[0].MakesRoom, puts[0].Life = wireFormat, puts[1:], c.makesRoom, uint32(c.life)
-	c.net.Go(to, transport.Calls, kindPut, puts[0], timeout, func(response []byte, err error) {
+	put := &putAll{storepb.Put{Format: wireFormat, Name: encodeName(shards[0].Name), MakesRoom: c.makesRoom, Life: uint32(c.life)}, shards}
+	c.net.Go(to, transport.Calls, kindPut, put, timeout, func(response []byte, err error) {
 		if err == nil {
 			err = parseAnswer(response, &storepb.Receipt{})
 		}

@@ -36,12 +36,7 @@ func TestACopyWhoseRowCannotBeLookedUpForLackOfAFileDescriptorWaitsForOne(t *tes
 	p, _, err := r.store.lookUp(nameOf(0))
 	must(t, errors.Join(err, r.store.index.flushAndForget())) // Its row is now in a table that has not been opened.
 	disk.Out.Store(true)
-	done := make(chan error, 1)
-	body := content(0, small)
-	r.store.appender.add(&pending{
-		header: header{kindBytes, small, nameOf(0)}, sums: seedOf(nameOf(0)).sums(body), data: body, from: p.at, life: Enduring,
-		done: func(err error) { done <- err },
-	})
+	done := r.startCopy(0, p)
 	eventually(t, "the lookup is refused a file", func() bool { return disk.Refused.Load() > 2 || len(done) > 0 })
 	disk.Out.Store(false)
 	must(t, errors.Join(<-done, r.store.Err(), r.put(1, small), r.read(0, small)))

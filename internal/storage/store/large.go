@@ -164,7 +164,10 @@ func (u *upload) place() error {
 	}
 	defer s.leave()
 	logged := make(chan error, 1)
-	s.appender.add(&pending{header: header{kindFile, u.size, u.name}, life: Lasting, makesRoom: u.makesRoom, done: func(err error) { logged <- err }})
+	s.appender.add(&parcel{
+		entries: []entry{{header: header{kindFile, u.size, u.name}}}, records: make([]byte, headerBytes+endBytes),
+		life: Lasting, makesRoom: u.makesRoom, done: func(err error) { logged <- err },
+	})
 	if err := <-logged; err != nil {
 		return err
 	}

@@ -93,11 +93,14 @@ func (o *openSegments) open(name block.ShardName, p place) (sh shard, err error)
 }
 
 func (o *openSegments) openSegment(id segmentID) error {
-	if shared := o.disk.joinReaders(id); shared != nil {
-		o.close()
-		if o.last = (shard{file: shared.file, disk: o.disk, segment: shared}); o.disk.stillNamed(shared) {
-			return nil
-		}
+	o.close()
+	wasOpen := o.disk.readers.inUse(id)
+	shared, err := o.disk.openSegment(id)
+	if err != nil {
+		return err
+	}
+	if o.last = (shard{file: shared.file, disk: o.disk, segment: shared}); !wasOpen || o.disk.stillNamed(shared) {
+		return nil
 	}
 	o.close()
 	file, err := o.disk.fs.Open(o.disk.segmentPath(id))

@@ -37,15 +37,6 @@ func (d *disk) stillNamed(s *openSegment) bool {
 	return err == nil && s.identity != nil && sameFile(s.identity, now)
 }
 
-// joinReaders is openSegment for one that is open already. It returns nil for any other.
-func (d *disk) joinReaders(id segmentID) *openSegment {
-	if !d.readers.inUse(id) {
-		return nil
-	}
-	s, _ := d.openSegment(id) // The caller then opens it, and gets the error.
-	return s
-}
-
 // openSegment counts its caller in before it opens the file. Give the segment back with closeSegment.
 func (d *disk) openSegment(id segmentID) (*openSegment, error) {
 	r := &d.readers

@@ -152,26 +152,22 @@ func (t *tidier) copyAll(ctx context.Context, file vfs.File, entries []entry) er
 	return nil
 }
 
-func (t *tidier) copyBatch(file vfs.File, entries []entry, bytes int) (err error) {
-	records := recycle.Get(bytes)
+func (t *tidier) copyBatch(file vfs.File, entries []entry, bytes int) error {
+	records := recycle.Get(bytes + endBytes)
 	defer recycle.Put(records)
 	if err := readRecords(file, entries, records); err != nil {
 		return err
 	}
-	done, copies, memory := make(chan error, len(entries)), make([]*pending, len(entries)), make([]pending, len(entries))
-	finish := func(err error) { done <- err }
+	rest := records
 	for i, e := range entries {
-		memory[i] = pending{header: e.header, data: records[headerBytes:e.recordBytes()], from: e.at, life: Enduring, done: finish}
-		if err := t.noteDamage(e, memory[i].data); err != nil {
+		if err := t.noteDamage(e, rest[headerBytes:e.recordBytes()]); err != nil {
 			return err
 		}
-		copies[i], records = &memory[i], records[e.recordBytes():]
+		entries[i].from, rest = e.at, rest[e.recordBytes():]
 	}
-	t.appender.add(copies...)
-	for range copies {
-		err = cmp.Or(<-done, err)
-	}
-	return err
+	done := make(chan error, 1)
+	t.appender.add(&parcel{entries: entries, records: records, life: Enduring, done: func(err error) { done <- err }})
+	return <-done
 }
 
 // readRecords lays records end to end, with one read for those that lie so already. It takes them as they are, so that damage

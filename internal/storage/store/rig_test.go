@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -212,4 +213,17 @@ func (x *index) flushAndForget() error {
 	x.recent.trim(0)
 	x.editing.Unlock()
 	return errors.Join(err, x.db.Flush())
+}
+
+// startCopy gives the appender a copy of a record, as the tidier would.
+func (r *rig) startCopy(serial int, p place) chan error {
+	done, body, e := make(chan error, 1), content(serial, p.size), p.entry(nameOf(serial))
+	e.from = p.at
+	records := endedRecord(e.header, seedOf(e.name).sums(body), body)
+	r.store.appender.add(&parcel{entries: []entry{e}, records: records, life: Enduring, done: func(err error) { done <- err }})
+	return done
+}
+
+func endedRecord(h header, sums, data []byte) []byte {
+	return slices.Concat(h.append(nil, position{}), sums, data, make([]byte, endBytes))
 }

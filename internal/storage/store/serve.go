@@ -78,55 +78,40 @@ func (s *Store) servePut(_ transport.Peer, request []byte, reply transport.Reply
 	if reply == nil {
 		return
 	}
-	records, err := s.acceptPuts(request)
+	p, err := s.acceptPuts(request)
 	if err != nil {
 		reply(nil, err)
 		return
 	}
 	s.pacing.noteSmall()
-	// The records of one message are finished by one goroutine.
-	left, failure := len(records), error(nil)
-	done := func(err error) {
-		if failure, left = cmp.Or(failure, err), left-1; left == 0 {
-			s.unclaimAll(records)
-			reply(&storepb.Receipt{Format: wireFormat}, failure)
-			recycle.Put(request)
-			s.leave()
-		}
+	p.done = func(err error) {
+		s.unclaimAll(p.entries, err == nil)
+		reply(&storepb.Receipt{Format: wireFormat}, err)
+		recycle.Put(request)
+		s.leave()
 	}
-	for _, p := range records {
-		p.done = done
-	}
-	s.appender.add(records...)
+	s.appender.add(p)
 }
 
 // acceptPuts checks a message's small shards. If it succeeds, it has entered the store and claimed their names.
-func (s *Store) acceptPuts(request []byte) ([]*pending, error) {
-	var first storepb.Put
-	_, err := parseRequest(request, &first)
+func (s *Store) acceptPuts(request []byte) (*parcel, error) {
+	var put storepb.Put
+	_, err := parseRequest(request, &put)
 	if err = cmp.Or(err, s.refusal()); err != nil {
 		return nil, err
 	}
-	records, memory := make([]*pending, 1+len(first.More)), make([]pending, 1+len(first.More))
-	for i, put := range append([]*storepb.Put{&first}, first.More...) {
-		name, ok := block.ParseShardName(put.Name)
-		if !ok || len(put.Data) != int(put.Size) || put.Size > SmallBytes {
-			return nil, errs.New(errs.Invalid, "shard %v has %d bytes in a call, of %d announced", name, len(put.Data), put.Size)
-		}
-		if !sound(name, put.Sums, put.Data) {
-			return nil, errUnsound(name)
-		}
-		memory[i] = pending{header: header{kindBytes, len(put.Data), name}, sums: put.Sums, data: put.Data, makesRoom: first.MakesRoom, life: min(Life(first.Life), Enduring)}
-		records[i] = &memory[i]
+	entries, err := parseRecords(put.Records)
+	if err != nil {
+		return nil, err
 	}
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
-	if err := s.claimAll(records); err != nil {
+	if err := s.claimAll(entries); err != nil {
 		s.leave()
 		return nil, err
 	}
-	return records, nil
+	return &parcel{entries: entries, records: put.Records, life: min(Life(put.Life), Enduring), makesRoom: put.MakesRoom}, nil
 }
 
 func (s *Store) servePutStream(ctx context.Context, _ transport.Peer, header []byte, body io.Reader, w io.Writer) error {

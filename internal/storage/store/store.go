@@ -243,11 +243,11 @@ func (s *Store) lookUp(name block.ShardName) (place, bool, error) {
 
 // claim keeps other puts away from a name. It is held until the index has the name, or the put has failed.
 func (s *Store) claim(name block.ShardName) error {
-	return s.claimAll([]*pending{{header: header{name: name}}})
+	return s.claimAll([]entry{{header: header{name: name}}})
 }
 
 // claimAll is claim for all of a message's names, or none.
-func (s *Store) claimAll(records []*pending) error {
+func (s *Store) claimAll(records []entry) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, p := range records {
@@ -262,11 +262,11 @@ func (s *Store) claimAll(records []*pending) error {
 	return nil
 }
 
-func (s *Store) unclaimAll(records []*pending) {
+func (s *Store) unclaimAll(records []entry, stored bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range records {
-		if delete(s.putting, p.name); p.stored {
+		if delete(s.putting, p.name); stored {
 			s.countFresh(p.name)
 		}
 	}

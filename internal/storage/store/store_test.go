@@ -204,7 +204,7 @@ func TestABodyThatIsCutShortOrCorruptStoresNothing(t *testing.T) {
 			if size > SmallBytes {
 				err = r.client.putStream(t.Context(), r.to, put, body[0], body[1])
 			} else {
-				put.Sums, put.Data = body[0], body[1]
+				put.Records = endedRecord(header{kindBytes, size, nameOf(1)}, body[0], body[1])
 				_, err = r.net.Call(t.Context(), r.to, transport.Calls, kindPut, put)
 			}
 			if !errs.Is(err, errs.Invalid) {
@@ -231,7 +231,7 @@ func TestMalformedRequestsAreRefused(t *testing.T) {
 	name := encodeName(nameOf(1))
 	for _, m := range []transport.Message{
 		transport.Raw{0xff}, &storepb.Get{Format: wireFormat + 1, Name: name}, &storepb.Get{Format: wireFormat, Name: name[1:]},
-		&storepb.Put{Format: wireFormat, Name: name, Size: 1 << 31, Sums: []byte{1}},
+		&storepb.Put{Format: wireFormat, Name: name, Size: 1 << 31, Records: []byte{1}},
 	} {
 		for _, kind := range []transport.Kind{kindPut, kindGet} {
 			_, err := r.net.Call(t.Context(), r.to, transport.Calls, kind, m)

@@ -22,8 +22,8 @@ type tail struct {
 	grows bool       // it began empty
 	next  chan blank // nil unless a blank is ready or on its way
 	named chan error // nil once the segment's name is synced
-	// typicalBytes is a moving average of the writes.
-	typicalBytes int
+	// typicalBytes is a moving average of what a sync is for.
+	typicalBytes, unsyncedBytes int
 }
 
 func (t *tail) inTurn(work func(*tail)) {
@@ -49,9 +49,12 @@ func (t *tail) room() int {
 	return t.size - int(t.end.offset)
 }
 
-// write appends records that were encoded for t.end and are followed by endBytes, and syncs them.
+// write appends records that were encoded for t.end and are followed by endBytes.
 func (t *tail) write(ended []byte) error {
 	records := ended[:len(ended)-endBytes]
+	if len(records) == 0 {
+		return nil
+	}
 	if t.grows {
 		ended = records
 		// Before the write, since one that fails may still lengthen the file.
@@ -64,6 +67,12 @@ func (t *tail) write(ended []byte) error {
 		}
 		return err
 	}
+	t.end.offset += uint32(len(records))
+	t.unsyncedBytes += len(records)
+	return nil
+}
+
+func (t *tail) sync() error {
 	if err := t.disk.sync(t.file.SyncData); err != nil {
 		return err
 	}
@@ -71,8 +80,7 @@ func (t *tail) write(ended []byte) error {
 		t.closeSegment()
 		return err
 	}
-	t.end.offset += uint32(len(records))
-	t.typicalBytes += (len(records) - t.typicalBytes) / 16
+	t.typicalBytes, t.unsyncedBytes = t.typicalBytes+(t.unsyncedBytes-t.typicalBytes)/16, 0
 	return nil
 }
 

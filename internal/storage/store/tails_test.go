@@ -128,3 +128,21 @@ func TestACheckpointDoesNotPassASegmentThatAnotherEndHasJustBegun(t *testing.T) 
 	must(t, <-lasting)
 	newRig(t, fs.afterPowerLoss(0, nil)).readAll([]int{0, 1}, small)
 }
+
+func TestAMessageThatSpansSegmentsHasItsReceiptOnceAllOfItIsSynced(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	r, serials, done := newRig(t, fs), serialsTo(3*minSegmentBytes/2/small, nil), make(chan error, 1)
+	var shards []Put
+	for _, serial := range serials {
+		shards = append(shards, Put{nameOf(serial), content(serial, small)})
+	}
+	r.client.StartAll(r.to, shards, patience, func(err error) { done <- err })
+	if must(t, <-done); r.segmentOf(0) == r.segmentOf(len(serials)-1) {
+		t.Fatal("all lie in one segment")
+	}
+	newRig(t, fs.afterPowerLoss(0, nil)).readAll(serials, small)
+	if r.restart().store.Losses() != 0 {
+		t.Fatal("a segment does not end cleanly")
+	}
+}
