@@ -3,7 +3,6 @@ package read
 import (
 	"context"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,10 +13,9 @@ import (
 )
 
 const (
-	// AheadBytes is how far a download keeps ahead of its reader, to hide the stores' delay. While they are prompt, a large block's
-	// slices take only nearBytes of that, and so stay in the processor's cache (journal 210).
-	AheadBytes, nearBytes = 4 * block.SliceBytes, 2 * block.SliceBytes
-	fetchesAtOnce         = 16
+	// AheadBytes is how far a download keeps ahead of its reader: enough to hide the stores' delay, and little enough to stay in the processor's cache.
+	AheadBytes    = 4 * block.SliceBytes
+	fetchesAtOnce = 16
 	// UnheldTimeout is when one that has no hold on its version fetches all the rest, before it can be collected.
 	UnheldTimeout = time.Second
 )
@@ -79,45 +77,18 @@ type readAhead struct {
 	window   *semaphore.Weighted
 	fetching errgroup.Group
 	fetches  chan fetch
-	// slow is set once the reader has waited for the stores several times as long as they for it.
-	slow             atomic.Bool
-	waiting, writing time.Duration
-}
-
-// await returns how a fetch has ended.
-func (a *readAhead) await(f fetch) error {
-	const factor, least = 3, 20 * time.Millisecond
-	began := time.Now()
-	err := <-f.done
-	if a.waiting += time.Since(began); a.waiting > least+factor*a.writing {
-		a.slow.Store(true)
-	}
-	return err
-}
-
-func (a *readAhead) write(w io.Writer, data []byte) error {
-	began := time.Now()
-	_, err := w.Write(data)
-	a.writing += time.Since(began)
-	return err
 }
 
 // fetch is a piece on its way from the stores.
 type fetch struct {
-	data   []byte
-	weight int64
+	data []byte
 	// probe says that it is only to be read, and not sent.
 	probe bool
 	done  chan error
 }
 
 // weightOf counts a tiny piece as more than its bytes, and lets a block that has no slices pass.
-func (a *readAhead) weightOf(p piece) int64 {
-	if p.bytes == block.SliceBytes && !a.slow.Load() {
-		return block.SliceBytes * AheadBytes / nearBytes
-	}
-	return int64(min(max(p.bytes, AheadBytes/fetchesAtOnce), AheadBytes))
-}
+func weightOf(bytes int) int64 { return int64(min(max(bytes, AheadBytes/fetchesAtOnce), AheadBytes)) }
 
 func (d *Download) sendAhead(ctx context.Context, w io.Writer) (err error) {
 	// The most pieces that a download can have which fits at once, and room for them however small some are.
@@ -127,10 +98,7 @@ func (d *Download) sendAhead(ctx context.Context, w io.Writer) (err error) {
 	a.fetching.SetLimit(fetchesAtOnce)
 	a.window.TryAcquire(restBytes)
 	if d.atOnce {
-		defer time.AfterFunc(UnheldTimeout, func() {
-			a.slow.Store(true)
-			a.window.Release(restBytes)
-		}).Stop()
+		defer time.AfterFunc(UnheldTimeout, func() { a.window.Release(restBytes) }).Stop()
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -140,17 +108,17 @@ func (d *Download) sendAhead(ctx context.Context, w io.Writer) (err error) {
 		aheadErr = d.eachPiece(ctx, func(p piece) error { return a.startSlices(ctx, p) })
 	}()
 	for f := range a.fetches {
-		if fetchErr := a.await(f); err == nil {
+		if fetchErr := <-f.done; err == nil {
 			err = fetchErr
 		}
 		if err == nil && !f.probe {
-			err = a.write(w, f.data)
+			_, err = w.Write(f.data)
 		}
 		if err != nil {
 			stop(err)
 		}
 		d.giveBack(f.data)
-		a.window.Release(f.weight)
+		a.window.Release(weightOf(len(f.data)))
 	}
 	if err != nil {
 		return err
@@ -198,15 +166,14 @@ func (p piece) after(bytes int) piece {
 }
 
 func (a *readAhead) start(ctx context.Context, p piece, probe bool) error {
-	weight := a.weightOf(p)
-	if err := a.window.Acquire(ctx, weight); err != nil {
+	if err := a.window.Acquire(ctx, weightOf(p.bytes)); err != nil {
 		return err
 	}
 	data, err := a.borrow(ctx, p.bytes)
 	if err != nil {
 		return err
 	}
-	f := fetch{data, weight, probe, make(chan error, 1)}
+	f := fetch{data, probe, make(chan error, 1)}
 	a.fetches <- f
 	a.fetching.Go(func() error {
 		f.done <- a.read(ctx, p, data)
