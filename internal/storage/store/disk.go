@@ -52,7 +52,7 @@ type disk struct {
 
 	faults     faults
 	accounts   accounts
-	readers    segmentReaders
+	readers    sharedFiles
 	spent      spentFiles
 	churnBytes atomic.Int64 // of records that were put or purged
 	quiet      atomic.Bool  // there has been little of that lately
@@ -65,7 +65,7 @@ func newDisk(c Config) *disk {
 		fs: c.FS, dir: c.Dir, reserveBytes: c.ReserveBytes,
 		log: cmp.Or(c.Log, slog.Default()), closing: make(chan struct{}),
 		spent:    spentFiles{reading: map[block.ShardName]int{}},
-		readers:  segmentReaders{open: map[segmentID]*openSegment{}},
+		readers:  sharedFiles{open: map[fileID]*sharedFile{}},
 		accounts: accounts{bySegment: map[segmentID]account{}}, faults: faults{shards: map[block.ShardName]struct{}{}},
 	}
 }

@@ -77,7 +77,7 @@ func (p *pacing) remove(d *disk, path string) error {
 // reader is readData for a stream. Beside small shards it takes a turn for what must come from the disk, and the
 // kernel reads nothing ahead.
 func (p *pacing) reader(ctx context.Context, sh *shard) func(b []byte, offset int) error {
-	if sh.segment != nil || !p.shared() {
+	if sh.shared != nil || !p.shared() {
 		return sh.readData
 	}
 	vfs.RandomReadsOption.Apply(sh.file)

@@ -94,12 +94,12 @@ func (o *openSegments) open(name block.ShardName, p place) (sh shard, err error)
 
 func (o *openSegments) openSegment(id segmentID) error {
 	o.close()
-	wasOpen := o.disk.readers.inUse(id)
-	shared, err := o.disk.openSegment(id)
+	wasOpen := o.disk.readers.inUse(fileID{segment: id})
+	shared, err := o.disk.openShared(fileID{segment: id})
 	if err != nil {
 		return err
 	}
-	if o.last = (shard{file: shared.file, disk: o.disk, segment: shared}); !wasOpen || o.disk.stillNamed(shared) {
+	if o.last = (shard{file: shared.file, disk: o.disk, shared: shared}); !wasOpen || o.disk.stillNamed(shared) {
 		return nil
 	}
 	o.close()

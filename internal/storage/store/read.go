@@ -25,14 +25,17 @@ type shard struct {
 	offset int64 // of the record in the file
 	size   int
 	disk   *disk
-	// segment is nil if the file is the shard's own to close.
-	segment *openSegment
-	own     bool // it is from openOwn
+	// shared is nil if the file is the shard's own to close.
+	shared *sharedFile
+	own    bool // it is from openOwn
 }
 
 // openShard follows a record that moves. A segment is removed only after its rows have changed, so one that
 // is gone although the row has stayed the same is lost. Once it is open, its removal does no harm.
-func (s *Store) openShard(name block.ShardName) (*shard, error) {
+func (s *Store) openShard(name block.ShardName) (*shard, error) { return s.openFor(name, false) }
+
+// openFor shares even a large shard's file if it is for one small block, which costs less to read than the file does to open.
+func (s *Store) openFor(name block.ShardName, smallBlock bool) (*shard, error) {
 	var tried position
 	for {
 		p, found, err := s.lookUp(name)
@@ -42,6 +45,11 @@ func (s *Store) openShard(name block.ShardName) (*shard, error) {
 		case !found:
 			// A large shard outlives the loss of its record in the log, so the index does not have the last word.
 			return s.disk.openLarge(name, unknownSize)
+		case p.kind == kindFile && smallBlock:
+			if sh, err := s.disk.openAt(name, p); err == nil {
+				return &sh, nil
+			}
+			fallthrough
 		case p.kind == kindFile:
 			return s.disk.openLarge(name, p.size)
 		case p.at == tried:
@@ -56,19 +64,19 @@ func (s *Store) openShard(name block.ShardName) (*shard, error) {
 	}
 }
 
-// openAt opens the record that a row points to.
+// openAt opens the record that a row points to, in a shared file. That may have been removed a moment ago.
 func (d *disk) openAt(name block.ShardName, p place) (shard, error) {
+	id := fileID{segment: p.at.segment}
 	if p.kind == kindFile {
-		sh, err := d.openOwn(name, p.size)
-		return sh, d.suspect(err)
+		id, p.at = fileID{large: name}, position{}
 	}
-	segment, err := d.openSegment(p.at.segment)
+	shared, err := d.openShared(id)
 	if errors.Is(err, fs.ErrNotExist) {
 		return shard{}, err
 	} else if err != nil {
 		return shard{}, d.suspect(err)
 	}
-	return shard{segment.file, name, int64(p.at.offset), p.size, d, segment, false}, nil
+	return shard{shared.file, name, int64(p.at.offset), p.size, d, shared, false}, nil
 }
 
 func errNoShard(name block.ShardName) error {
@@ -95,8 +103,8 @@ func (d *disk) openLarge(name block.ShardName, size int) (*shard, error) {
 }
 
 func (sh *shard) close() {
-	if sh.segment != nil {
-		sh.disk.closeSegment(sh.segment)
+	if sh.shared != nil {
+		sh.disk.closeShared(sh.shared)
 	} else {
 		_ = sh.file.Close() // it was only read
 	}

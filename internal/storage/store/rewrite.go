@@ -38,7 +38,7 @@ func (t *tidier) removeDead(recycle bool) error {
 		if err := t.disk.failure(); err != nil {
 			return err
 		}
-		t.disk.readers.closeIdleIf(func(id segmentID) bool { return id == a.id })
+		t.disk.readers.letGo(fileID{segment: a.id})
 		if recycle && !a.missing && t.appender.tails.recycle(a) {
 			t.disk.accounts.forget(a.id)
 			continue

@@ -198,7 +198,7 @@ func (s *Store) beginGet(request []byte, maxBytes uint32) (sh *shard, p *storepb
 	if get.Length > maxBytes {
 		return nil, nil, 0, 0, errs.New(errs.Invalid, "%d bytes are too many to ask for in this way", get.Length)
 	}
-	if sh, err = s.openShard(name); err != nil {
+	if sh, err = s.openFor(name, get.Bare && get.Length <= SmallBytes); err != nil {
 		return nil, nil, 0, 0, s.disk.verdict(err)
 	}
 	if start, end = int(get.Offset), int(get.Offset)+int(get.Length); get.Bare && end <= sh.size {

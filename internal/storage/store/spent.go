@@ -90,6 +90,7 @@ type spentFile struct {
 // retire takes a large shard's name away, and returns its file if that is worth keeping beside so many more.
 func (s *Store) retire(name block.ShardName, size, others int) (kept []spentFile, err error) {
 	d := s.disk
+	d.readers.letGo(fileID{large: name})
 	if !d.spent.wants(size, others, d.spaceBytes()/freeParts) {
 		return nil, s.pacing.remove(d, d.largePath(name))
 	}
@@ -98,7 +99,8 @@ func (s *Store) retire(name block.ShardName, size, others int) (kept []spentFile
 		return nil, s.pacing.remove(d, d.largePath(name))
 	}
 	info, err := d.fs.Stat(path)
-	if err != nil || info.Size() != int64(header{kind: kindBytes, size: size}.recordBytes()) || linkedElsewhere(info) || d.spent.countReader(name, 0) > 0 {
+	if err != nil || info.Size() != int64(header{kind: kindBytes, size: size}.recordBytes()) || linkedElsewhere(info) ||
+		d.spent.countReader(name, 0) > 0 || d.readers.inUse(fileID{large: name}) {
 		_ = s.pacing.remove(d, path) // or else the next start does
 		return nil, nil
 	}

@@ -82,7 +82,7 @@ func (t *tails) recycle(a account) bool {
 	switch {
 	case err != nil:
 		_ = d.fs.Remove(path) // or else the next start does
-	case d.readers.inUse(a.id):
+	case d.readers.inUse(fileID{segment: a.id}):
 		d.discard(tempFile{file, path})
 	default:
 		t.mu.Lock()
