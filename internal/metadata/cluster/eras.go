@@ -118,6 +118,9 @@ func relist(replicaSet *clusterpb.ReplicaSet, voters []uint64) bool {
 		}
 	}
 	replicaSet.Replicas = slices.DeleteFunc(replicaSet.Replicas, func(r *clusterpb.Replica) bool { return r.Stage == Voter && !slices.Contains(voters, r.Id) })
+	for _, replica := range replicaSet.Replicas {
+		replica.Backup = nil
+	}
 	due := replicaSet.Unconfirmed && replicaSet.Generation >= replicaSet.EraGeneration
 	replicaSet.Unconfirmed, replicaSet.Generation = false, generation+generationsPerRelist
 	return due && len(voters) > 0 && len(replicaSet.Replicas) <= maxReplicas && replicaSet.Generation < maxGeneration

@@ -39,7 +39,13 @@ func TestTheLargestMapFitsOneMessage(t *testing.T) {
 	const retriedBytes = maxAllRetriedBytes * 17 / 12
 	namespace := fullest(&clusterpb.Namespace{}, nameBytes)
 	namespace.Founders, namespace.Replicas, namespace.Tombstone = make([]uint64, rootSize), make([]uint64, maxReplicas), nil
-	namespace.ReplicaSet.Replicas = slices.Repeat([]*clusterpb.Replica{fullest(&clusterpb.Replica{}, 0)}, maxReplicas)
+	// Only an heir names a backup, and only while it is its group's one replica.
+	heir, replica := fullest(&clusterpb.Replica{}, 0), fullest(&clusterpb.Replica{}, 0)
+	replica.Stage = Leaving
+	if relist(&clusterpb.ReplicaSet{Replicas: []*clusterpb.Replica{replica}}, []uint64{replica.Id}); heir.SizeVT() > maxReplicas*replica.SizeVT() {
+		t.Fatal("a lone heir takes more than a full list")
+	}
+	namespace.ReplicaSet.Replicas = slices.Repeat([]*clusterpb.Replica{replica}, maxReplicas)
 	home := fullest(&clusterpb.Home{}, 0)
 	home.Nodes, home.Gateways = slices.Repeat([]uint32{maxNodes}, HomeSize), slices.Repeat([]uint32{maxNodes}, MaxHomeGateways)
 	home.Cells = slices.Repeat([]uint32{maxNodes}, MaxHomeCells)
