@@ -7,8 +7,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-imaging/varve/client"
 )
+
+// seldomPressedFS is like a disk of terabytes, which counts as pressed only in its last thousandths.
+type seldomPressedFS struct{ sizedFS }
+
+func (f seldomPressedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.sizedFS.GetDiskUsage(path)
+	usage.TotalBytes, usage.UsedBytes = 1<<20, uint64(f.sizeBytes)-usage.AvailBytes
+	return usage, err
+}
 
 func TestANearlyFullClusterRefusesItsLargestNamespaceFirst(t *testing.T) {
 	const reserveBytes, roomBytes, fileBytes = 16 << 20, 96 << 20, 1 << 20
@@ -16,7 +27,7 @@ func TestANearlyFullClusterRefusesItsLargestNamespaceFirst(t *testing.T) {
 	var nodes []*process
 	for i, zone := range []string{"a", "b", "c"} {
 		config := blank(fmt.Sprint("n", i+1), zone, "n1:1")
-		config.FS, config.ReserveBytes, config.LeaseLife = sizedFS{config.FS, reserveBytes + roomBytes}, reserveBytes, 2*time.Second
+		config.FS, config.ReserveBytes, config.LeaseLife = seldomPressedFS{sizedFS{config.FS, reserveBytes + roomBytes}}, reserveBytes, 2*time.Second
 		nodes = append(nodes, s.start(config))
 	}
 	c := s.client(nodes[0])

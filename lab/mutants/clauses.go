@@ -129,6 +129,7 @@ func storeClauses() []clause {
 	pass := edit{"internal/storage/store/tails.go", "\tt.indexed[life] = position{segment: t.newest}\n", ""}
 	forget := edit{"internal/storage/store/edit.go", "slices.Clone(rows)", "slices.Clone(rows[:0])"}
 	return []clause{
+		inFile("believe-the-map-about-a-failed-store", "TestAFailedStoreCountsBeforeTheRootHasHeardOfIt", "fleet/admin/failed_stores.go", "if !news {", "if !news || true {"),
 		{mutant: mutant{name: "start-skips-the-older-tail", edits: []edit{skip}}, test: "TestPowerLossKeepsWhatAllEndsOfTheLogHaveTakenSinceAnyCheckpoint"},
 		{mutant: mutant{name: "checkpoint-passes-a-new-segment", edits: []edit{pass}}, test: "TestACheckpointDoesNotPassASegmentThatAnotherEndHasJustBegun"},
 		{mutant: mutant{name: "edit-forgets-a-saved-run", edits: []edit{forget}}, test: "TestTheShardsOfARunComeAndGoInAnyOrderWhereverTheRunIs"},

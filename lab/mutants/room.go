@@ -14,5 +14,7 @@ func roomClauses() []clause {
 		inFile("keep-spare-under-a-lower-quota", "TestAQuotaCountsEachStoredAndStagedByteOnce", quota, "isShared(lease) && ", "false && "),
 		inFile("leave-large-jobs-out-of-the-quota", "TestAJobThatIsBeingWrittenIsBoundedOnlyByTheQuota", quota, "+s.leases.uncapped.unstored()", ""),
 		inFile("uncap-whatever-is-abandoned", "TestJobsThatVanishFillTheCapAndNoMore", uncapped, "idle <= s.mostIdleBytes()", "true"),
+		inCluster("keep-the-trash-of-a-refused-namespace", "TestANearlyFullClusterRefusesItsLargestNamespaceFirst",
+			"storage/store/tidy.go", "usedForEachFree = 14", "usedForEachFree = 1 << 40"),
 	}
 }

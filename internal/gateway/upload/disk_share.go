@@ -9,7 +9,7 @@ import (
 // are refused in the order of their sizes, and none needs to know of another (journal 216).
 const heldForEachFree = 15
 
-// checkDiskShare comes before so many more bytes are taken. A cluster with no room at all is left to placement.
+// checkDiskShare comes before an upload, and before each of its packs. A cluster with no room at all is left to placement.
 func (u *Upload) checkDiskShare(bytes int64) error {
 	if bytes == 0 || bytes == unbounded || u.lease.Settings.GetQuotaBytes() != 0 {
 		return nil
@@ -18,7 +18,7 @@ func (u *Upload) checkDiskShare(bytes int64) error {
 	overhead := float64(block.Width(scheme)) / float64(scheme.GetData())
 	held, added := float64(u.lease.RawBytes())+float64(u.writtenBytes)*overhead, float64(bytes)*overhead
 	free := u.up.Packs.FreeBytes()
-	if free == 0 || held+added <= heldForEachFree*(free-added) {
+	if free == 0 || held+added <= heldForEachFree*free {
 		return nil
 	}
 	u.lease.Retire() // The next try then learns of deletions, or of a quota.

@@ -111,8 +111,9 @@ func (u *Upload) nearKeysShare() bool {
 	return u.flow.Key != "" && u.to.Transaction != "" && u.lease.FreeBytes() < limit/namespace.KeptShare+limit/namespace.KeyShare+uint64(u.leftBytes)
 }
 
+// take comes before each pack.
 func (u *Upload) take(bytes int64) error {
-	if err := u.checkDiskShare(bytes); err != nil {
+	if err := u.checkDiskShare(bytes); err != nil || u.sized {
 		return err
 	}
 	return u.up.countStaging(u.takeFromLease(bytes))

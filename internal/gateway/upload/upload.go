@@ -352,10 +352,8 @@ func (u *Upload) buffer(scheme *block.Scheme, packBytes int) (room []byte, err e
 
 // write makes a pack of what has been put in that room.
 func (u *Upload) write(data []byte, scheme, stripe *block.Scheme, describe func([]byte) []*blockpb.Block) error {
-	if !u.sized {
-		if err := u.take(int64(len(data))); err != nil {
-			return err
-		}
+	if err := u.take(int64(len(data))); err != nil {
+		return err
 	}
 	u.writtenBytes += int64(len(data))
 	b := &u.burst

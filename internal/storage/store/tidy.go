@@ -171,6 +171,6 @@ func (s *Store) Overdue(trashFor time.Duration) time.Duration {
 // That is so a little before gateways would refuse a namespace for its share of the disks (journal 216).
 func (s *Store) Pressed() bool {
 	const usedForEachFree = 14
-	free, err := s.disk.freeBytes()
-	return s.disk.pressed() || err == nil && s.Usage().SegmentBytes/usedForEachFree > free
+	usage, err := s.disk.fs.GetDiskUsage(s.disk.dir)
+	return s.disk.pressed() || err == nil && int64(usage.UsedBytes/usedForEachFree) > int64(usage.AvailBytes)-s.disk.reserveBytes
 }
