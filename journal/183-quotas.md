@@ -21,7 +21,13 @@ Only the last option was built. None was timed.
 - A small write into a transaction asks the shared lease first. It now turns to what the transaction has reserved on `full` too.
 - An owner may send back the quota that it has read, since programs read settings, change one and write all.
 
+## How it is checked
+
+A quarter of the simulation's seeds have a namespace that reaches its quota. The checker sums the distinct contents of its versions from the clients' record, and so trusts no count of the server's.
+A mutant that gives leases their usual spare was caught by both such seeds among the first eight. The first quotas chosen, of 200 and 400 KiB, were smaller than the load's first version, so those runs never began.
+
+In a profile of the main job (12 nodes, 9,600 commits a second, no quota set), `checkQuota` had 0.01% of the servers' time. [Journal 216](216-the-largest-first.md) has namespaces without a quota.
+
 ## Not built
 
-A cluster that is nearly full does not refuse its largest users first. The map has each store's free bytes, but neither its size nor any namespace's.
 History is one sum of file sizes, with no separate part for snapshots.

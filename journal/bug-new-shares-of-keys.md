@@ -27,10 +27,10 @@ Once seven eighths of the cap are taken, a small write to a transaction takes tw
 
 **Attacked.** One key ran 1 to 20 S3 multipart uploads at once, of up to three times a cap of 64 MiB in all, through several gateways. None waited for ever: the youngest got 507, the others completed with the right bytes, and no small PUT was refused.
 
-**Open (one-job-takes-all).** A single job can still take it all. It cannot be known that a second key will come. To make room for it then would take back a reservation (P82), end a live transaction (P7), or pass the cap (P53).
-To keep room in advance is only a lower cap, which the owner can set, and at which a job that fits today fails. `TestALoneJobMayHaveAllTheRoom` shows it.
+**Left open then (one-job-takes-all), and closed by [journal 215](215-a-version-of-any-size.md).** A single job can still take it all. It cannot be known that a second key will come. To make room for it then would take back a reservation (P82), end a live transaction (P7), or pass the cap (P53).
+To keep room in advance is only a lower cap, which the owner can set, and at which a job that fits today fails.
 
 ## Several keys
 
-**Open (several-keys-take-all).** Each key leaves only a part of what it finds. So five keys together can take all of a namespace's holds or transactions, and a few all of its staging room for large uploads (P81). `TestSeveralKeysLeaveAHoldToAnother` shows it for holds.
+**Left open then (several-keys-take-all), and closed by [journal 215](215-a-version-of-any-size.md).** Each key leaves only a part of what it finds. So five keys together can take all of a namespace's holds or transactions, and a few all of its staging room for large uploads (P81). `TestSeveralKeysLeaveAHoldToAnother` shows it for holds.
 To keep one hold for each key that a cluster may have would take half of them from a key that is alone, and staging room cannot be kept for 4,000 at all. A node's [requests](bug-new-requests-of-one-key.md) are many enough, and there it is done.
