@@ -20,6 +20,7 @@ Only the last option was built. None was timed.
   The price is that leases are renewed more often near the quota, at last with each commit.
 - A small write into a transaction asks the shared lease first. It now turns to what the transaction has reserved on `full` too.
 - An owner may send back the quota that it has read, since programs read settings, change one and write all.
+- The map has each namespace's first settings, and the largest had 5 KB to spare in a message. The new fields add 225 KB, so a message may now have 17 MiB, not 16.
 
 ## How it is checked
 
