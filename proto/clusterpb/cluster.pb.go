@@ -418,6 +418,8 @@ type Home struct {
 	Standby uint32 `protobuf:"varint,6,opt,name=standby,proto3" json:"standby,omitempty"`
 	// The cells that its namespaces write to. None means all.
 	Cells []uint32 `protobuf:"varint,7,rep,packed,name=cells,proto3" json:"cells,omitempty"`
+	// Namespaces are hashed into 64 buckets. Those of a bucket whose bit is set all keep to one of the gateways.
+	Pinned uint64 `protobuf:"fixed64,180,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	// The epoch of the last change.
 	Epoch         uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -494,6 +496,13 @@ func (x *Home) GetCells() []uint32 {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *Home) GetPinned() uint64 {
+	if x != nil {
+		return x.Pinned
+	}
+	return 0
 }
 
 func (x *Home) GetEpoch() uint64 {
@@ -2897,14 +2906,15 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tmeta_full\x18K \x01(\bR\bmetaFull\x12#\n" +
 	"\rsetting_aside\x18\x19 \x01(\bR\fsettingAside\x12\x14\n" +
 	"\x05cores\x18( \x01(\rR\x05cores\x12\x12\n" +
-	"\x04cell\x18) \x01(\rR\x04cell\"\xa0\x01\n" +
+	"\x04cell\x18) \x01(\rR\x04cell\"\xb9\x01\n" +
 	"\x04Home\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1a\n" +
 	"\bgateways\x18\x03 \x03(\rR\bgateways\x12\x10\n" +
 	"\x03hot\x18\x04 \x01(\bR\x03hot\x12\x18\n" +
 	"\astandby\x18\x06 \x01(\rR\astandby\x12\x14\n" +
-	"\x05cells\x18\a \x03(\rR\x05cells\x12\x14\n" +
+	"\x05cells\x18\a \x03(\rR\x05cells\x12\x17\n" +
+	"\x06pinned\x18\xb4\x01 \x01(\x06R\x06pinned\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\"M\n" +
 	"\n" +
 	"LoadReport\x12)\n" +

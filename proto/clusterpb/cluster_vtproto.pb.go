@@ -69,6 +69,7 @@ func (m *Home) CloneVT() *Home {
 	r.Id = m.Id
 	r.Hot = m.Hot
 	r.Standby = m.Standby
+	r.Pinned = m.Pinned
 	r.Epoch = m.Epoch
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
@@ -1192,6 +1193,14 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pinned != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Pinned))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.Cells) > 0 {
 		var pksize2 int
@@ -3659,6 +3668,9 @@ func (m *Home) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Pinned != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5485,6 +5497,16 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cells", wireType)
 			}
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pinned", wireType)
+			}
+			m.Pinned = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Pinned = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

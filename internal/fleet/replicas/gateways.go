@@ -197,8 +197,8 @@ func (p *pool) note(at *home) {
 		if g := p.byID[on.Id]; g != nil {
 			g.follows, g.leads = true, g.leads || i == 0
 			g.leadsBusy = g.leadsBusy || i == 0 && at.peak >= busyRate
-			// A follower applies every commit, which takes about a third of what a gateway spends on it.
-			g.followsHot = g.followsHot || at.peak >= 3*g.capacity
+			// A follower applies every commit, which takes about a fifth of what a gateway spends on it.
+			g.followsHot = g.followsHot || at.peak >= 5*g.capacity
 		}
 	}
 	for _, id := range at.Gateways {

@@ -42,7 +42,7 @@ func (h *draft) home(id uint32) *home {
 
 func (h *draft) changedHomes() (changed []*clusterpb.Home) {
 	for _, at := range h.homes {
-		if at.was == nil || at.Hot != at.was.Hot || at.Standby != at.was.Standby ||
+		if at.was == nil || at.Hot != at.was.Hot || at.Standby != at.was.Standby || at.Pinned != at.was.Pinned ||
 			!slices.Equal(at.Nodes, at.was.Nodes) || !slices.Equal(at.Gateways, at.was.Gateways) || !slices.Equal(at.Cells, at.was.Cells) {
 			changed = append(changed, at.Home)
 		}

@@ -70,6 +70,7 @@ func plan(m *cluster.Map, f facts) *clusterpb.ChangeReplicas {
 		p.offer(p.uncrowd)
 	}
 	p.assignGateways(m, f.review)
+	p.divideHomes(m, f.loads)
 	p.assignCells(m)
 	return &clusterpb.ChangeReplicas{Changes: p.changes[:min(len(p.changes), maxChanges)], Homes: p.changedHomes()}
 }

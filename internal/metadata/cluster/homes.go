@@ -3,14 +3,12 @@ package cluster
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const (
@@ -36,14 +34,6 @@ func (m *Map) Home(id uint32) *clusterpb.Home {
 		return nil
 	}
 	return m.homes[id-1]
-}
-
-// GatewaysOf returns the addresses to which a namespace's small requests should go, as the value of a header. It may be nil.
-func (m *Map) GatewaysOf(namespace string) []string {
-	if home := m.Home(m.Namespace(namespace).GetReplicaSet().GetHome()); home != nil {
-		return m.homeGateways()[home.Id-1]
-	}
-	return nil
 }
 
 // CellsOf returns the IDs of the cells that a namespace writes to now. Nil means all.
@@ -146,25 +136,6 @@ func (m *Map) listLeaders() map[uint32]bool {
 		}
 	}
 	return leaders
-}
-
-func (m *Map) listGateways() [][]string {
-	lists := make([][]string, len(m.homes))
-	for i, home := range m.homes {
-		var addresses []string
-		for _, id := range home.Gateways {
-			if node := m.Node(id); isOpen(node) {
-				addresses = append(addresses, node.Address)
-			}
-		}
-		if node := m.Node(home.Standby); isOpen(node) {
-			addresses = append(addresses, varvepb.StandbyMark+node.Address)
-		}
-		if len(addresses) > 0 {
-			lists[i] = []string{strings.Join(addresses, " ")}
-		}
-	}
-	return lists
 }
 
 // WantedVoters is a group's size, but a root stays at three voters if they can survive the loss of any zone and five could not.

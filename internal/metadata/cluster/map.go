@@ -48,7 +48,7 @@ type Map struct {
 
 	// homes are in the order of their IDs, and so are the addresses of their gateways.
 	homes        []*clusterpb.Home
-	homeGateways func() [][]string
+	homeGateways func() []gatewayLists
 	homeLeaders  func() map[uint32]bool
 
 	// sums is nil in a map that no cache has made.
