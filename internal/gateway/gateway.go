@@ -43,6 +43,8 @@ type Config struct {
 	SmallCluster int
 	// MemoryBytes bounds what requests in flight may hold. 0 means admit.DefaultMemoryBytes.
 	MemoryBytes int64
+	// FixedCacheBytes is that of admit.Limits.
+	FixedCacheBytes int64
 	// Spool, if not nil, takes the large blocks that would be refused while others are arriving.
 	Spool *upload.Spool
 	// LeaseLife is how long a lease outlives a gateway that has died. 0 means a minute.
@@ -81,6 +83,7 @@ func New(c Config) *Gateway {
 		Limits: admit.NewLimits(c.MemoryBytes, c.QueueDelay), Records: admit.NewRecords(c.Log),
 		net: c.Net, maps: c.Maps, meta: c.Meta, meter: newMeter(), smallCluster: c.SmallCluster, deposit: c.Deposit,
 	}
+	g.Limits.FixedCacheBytes = int(c.FixedCacheBytes)
 	stores, leaseLife := packs.New(c.Net, c.Maps, g.Limits.Buffers), cmp.Or(c.LeaseLife, DefaultLeaseLife)
 	g.Namespaces = bind.New(c.Maps, c.Meta, leaseLife, g.meter.count)
 	g.Reads = read.New(g.Namespaces, c.Meta, stores, g.Limits, g.Records)

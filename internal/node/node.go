@@ -107,7 +107,7 @@ func (n *node) prepare() (*membershippb.Identity, error) {
 }
 
 func (n *node) memoryLimitBytes() int64 {
-	limit := n.GatewayMemoryBytes + collect.MemoryBytes + otherMemoryBytes
+	limit := n.GatewayMemoryBytes + n.fixedCacheBytes() + collect.MemoryBytes + otherMemoryBytes
 	if n.record.Meta {
 		limit += n.TableMemoryBytes + n.TableMemoryBytes/4 // Full tables must not make collections frequent.
 	}
@@ -115,6 +115,12 @@ func (n *node) memoryLimitBytes() int64 {
 		limit += repair.MemoryBytes
 	}
 	return limit
+}
+
+// fixedCacheBytes goes by the tables' memory, which follows the machine's. A small machine has none to spare.
+func (n *node) fixedCacheBytes() int64 {
+	const smallTableBytes, mostBytes = 2 << 30, 1 << 30
+	return min(max(n.TableMemoryBytes-smallTableBytes, 0)/4, mostBytes)
 }
 
 func (n *node) openStore(identity *membershippb.Identity) (err error) {
@@ -223,7 +229,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	n.startKeeper(running)
 	if n.record.Gateway {
 		door := gateway.New(gateway.Config{
-			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
+			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, FixedCacheBytes: n.fixedCacheBytes(), SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
 			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,
 			Spool: &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})

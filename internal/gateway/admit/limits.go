@@ -45,7 +45,8 @@ type Limits struct {
 	MostFillingBytes int64
 	Buffers          *block.Buffers
 	// CacheBytes is for the small files that a busy gateway keeps, beside the memory of its requests.
-	CacheBytes int
+	// So is FixedCacheBytes, for those of snapshots and numbered versions. It may be 0.
+	CacheBytes, FixedCacheBytes int
 
 	// Refused counts the refusals that none of those counts by itself.
 	Refused struct{ Buffers, Staging, Stalled atomic.Uint64 }

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -51,7 +53,6 @@ type slot struct {
 // So files that are read once soon go, and push no popular one out (journal 198).
 type cache struct {
 	limitBytes int
-	finding    atomic.Int32
 
 	mu    sync.Mutex
 	slots map[cacheKey]*slot
@@ -60,14 +61,37 @@ type cache struct {
 	bytes         int
 	moves         int // of the hand, in this lap
 	lastPut       time.Time
+}
+
+// caches are a gateway's. Files of snapshots and numbered versions stay good, and so have more room if the machine does.
+type caches struct {
+	moving, fixed *cache
+	finding       atomic.Int32
+
+	mu sync.Mutex
 	// reads came since countedFrom, and wasBusy is about the second before.
 	reads       int
 	countedFrom time.Time
 	wasBusy     bool
 }
 
+func newCaches(limits *admit.Limits) *caches {
+	c := &caches{moving: &cache{limitBytes: limits.CacheBytes}}
+	if c.fixed = c.moving; limits.FixedCacheBytes > limits.CacheBytes {
+		c.fixed = &cache{limitBytes: limits.FixedCacheBytes}
+	}
+	return c
+}
+
+func (c *caches) of(ref string) *cache {
+	if names.IsMoving(ref) || names.IsTransaction(ref) {
+		return c.moving
+	}
+	return c.fixed
+}
+
 // enter counts a read until leave is called. Only one that has company on a busy gateway may use the cache.
-func (c *cache) enter() (busy bool) {
+func (c *caches) enter() (busy bool) {
 	company, now := c.finding.Add(1) > 1, time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -78,7 +102,7 @@ func (c *cache) enter() (busy bool) {
 	return company && (c.wasBusy || c.reads >= busyReads)
 }
 
-func (c *cache) leave() { c.finding.Add(-1) }
+func (c *caches) leave() { c.finding.Add(-1) }
 
 func (c *cache) get(key cacheKey) *cached {
 	c.mu.Lock()
@@ -101,7 +125,7 @@ func (c *cache) put(entry *cached) {
 		c.slots = map[cacheKey]*slot{}
 		time.AfterFunc(cacheLife, c.clearIfQuiet)
 	}
-	for len(c.slots) > 0 && c.bytes+bytes > c.limitBytes {
+	for len(c.slots) > 0 && (c.bytes+bytes > c.limitBytes || entry.readAt.Sub(c.ahead[0].readAt) > cacheLife) {
 		c.moveHand()
 	}
 	s := c.slots[entry.key]

@@ -9,7 +9,7 @@ import (
 
 func TestOnlyAReadInCompanyOnABusyGatewayUsesTheCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cache{}
+		c := &caches{}
 		last := func(reads int) (busy bool) {
 			for range reads {
 				busy = c.enter()

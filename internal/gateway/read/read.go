@@ -42,12 +42,12 @@ type Reader struct {
 	packs      *packs.Packs
 	limits     *admit.Limits
 	records    *admit.Records
-	cache      *cache
+	cache      *caches
 }
 
 // New returns a gateway's reader.
 func New(namespaces *bind.Namespaces, meta *route.Client, stores *packs.Packs, limits *admit.Limits, records *admit.Records) *Reader {
-	return &Reader{namespaces: namespaces, meta: meta, packs: stores, limits: limits, records: records, cache: &cache{limitBytes: limits.CacheBytes}}
+	return &Reader{namespaces: namespaces, meta: meta, packs: stores, limits: limits, records: records, cache: newCaches(limits)}
 }
 
 // Address is a range of a file.

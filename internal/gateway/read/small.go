@@ -17,7 +17,7 @@ import (
 // or a numbered version it must be, as long as that exists.
 func (d *Download) findCached(ctx context.Context) error {
 	a := &d.address
-	entry := d.rd.cache.get(cacheKey{d.ns.Id, a.Ref, a.Path, a.Detail})
+	entry := d.rd.cache.of(a.Ref).get(cacheKey{d.ns.Id, a.Ref, a.Path, a.Detail})
 	if d.mayCache = true; entry == nil || !entry.fixed {
 		return d.find(ctx, a.Ref, entry)
 	}
@@ -68,6 +68,6 @@ func (d *Download) fetchWhole(ctx context.Context) ([]byte, error) {
 	if err := d.read(ctx, piece{place: d.first.Places[0], bytes: len(entry.data)}, entry.data); err != nil {
 		return nil, err
 	}
-	d.rd.cache.put(entry)
+	d.rd.cache.of(a.Ref).put(entry)
 	return entry.data, nil
 }
