@@ -65,6 +65,9 @@ type DB struct {
 	filterBytes atomic.Int64
 	warming     atomic.Bool // some group's tables are being loaded, or its filter built
 
+	// recentGroups spare most readers the four waits for memory that finding a group in the map takes.
+	recentGroups [1021]atomic.Pointer[group]
+
 	mu     sync.RWMutex
 	closed bool
 	users  sync.WaitGroup // views, batches and calls that are inside Pebble

@@ -49,10 +49,15 @@ type group struct {
 
 // groupOf never drops a group, since a view or a batch may be about to use it.
 func (db *DB) groupOf(id uint64) *group {
+	recent := &db.recentGroups[id%uint64(len(db.recentGroups))]
+	if g := recent.Load(); g != nil && g.id == id {
+		return g
+	}
 	g, found := db.groups.Load(id)
 	if !found {
 		g, _ = db.groups.LoadOrStore(id, &group{db: db, id: id, present: &pin{}, generation: db.writer.now(), forest: newForest(false)})
 	}
+	recent.Store(g.(*group))
 	return g.(*group)
 }
 

@@ -69,9 +69,10 @@ func (t *table) sortSome() {
 		}
 		o.from = max(o.from, p.start)
 		rest := p.records[o.from-p.start:]
-		prefetch(rest[:min(len(rest), 2*cacheLineBytes*fetchKeys)], true)
+		prefetch(rest[:min(len(rest), aheadBytes)], true)
 		for o.from < p.end() && len(keys) < min(fetchKeys, o.unlisted) {
 			r := record(p.records[o.from-p.start:])
+			prefetchAhead(r, true)
 			if o.from += position(r.roomBytes()); r.state() == stateNew && r.isRow() {
 				r.setState(stateListed)
 				keys = append(keys, r.key())

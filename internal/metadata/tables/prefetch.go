@@ -24,6 +24,16 @@ func prefetchRow(room []byte, toWrite bool) {
 	prefetchBytes(unsafe.Pointer(unsafe.SliceData(room)), usualRecordBytes, toWrite)
 }
 
+// aheadBytes take a walk about as long as a miss of the cache does.
+const aheadBytes = 2 << 10
+
+// prefetchAhead is for each step of a walk from record to record.
+func prefetchAhead(rest []byte, toWrite bool) {
+	if len(rest) > aheadBytes {
+		prefetchRow(rest[aheadBytes:], toWrite)
+	}
+}
+
 func prefetchBytes(first unsafe.Pointer, bytes uintptr, toWrite bool) {
 	if toWrite {
 		prefetchToWrite(first, bytes)

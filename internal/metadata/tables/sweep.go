@@ -56,9 +56,8 @@ func (s *sweep) appendPage(to []record) (_ []record, more bool) {
 	p := &t.pages.numbered[later[i]]
 	s.next = min(p.end(), then.end)
 	records := p.records[:s.next-p.start]
-	prefetch(records[:min(len(records), maxPageBytes)], false)
 	for _, each := range eachRecord(records) {
-		if !each.dead() && each.stamp().changed() >= s.since {
+		if prefetchAhead(each, false); !each.dead() && each.stamp().changed() >= s.since {
 			to = append(to, each)
 		}
 	}

@@ -52,7 +52,7 @@ func (t *table) findBefore(end position, key []byte, of tag) record {
 	return nil
 }
 
-// put gives a key another record, in the place of the old one if no reader has that.
+// put gives a key another record.
 func (t *table) put(old *entry, made stamp, key, value []byte) {
 	t.newest = max(t.newest, made.changed())
 	isNewRow := !old.record.isRow() && len(value) > 0
@@ -65,13 +65,15 @@ func (t *table) put(old *entry, made stamp, key, value []byte) {
 		t.index.add(old.tag.at(t.pages.add(made, key, value)))
 		return
 	}
-	at := old.place()
-	if n := len(t.pasts); !isNewRow && (n == 0 || t.pages.position(at) >= t.pasts[n-1].end) && old.record.overwrite(made, value) {
-		in := &t.pages.numbered[at.page()]
-		in.newest = max(in.newest, made.changed())
-		return
+	if isNewRow || !t.mayOverwrite(old.place(), made) || !old.record.overwrite(made, value) {
+		t.move(old, made, value)
 	}
-	t.move(old, made, value)
+}
+
+// mayOverwrite reports whether no reader has a record, and the next flush will read its page anyway.
+func (t *table) mayOverwrite(at place, made stamp) bool {
+	n := len(t.pasts)
+	return t.pages.numbered[at.page()].newest == made.changed() && (n == 0 || t.pages.position(at) >= t.pasts[n-1].end)
 }
 
 // move appends a record in the place of another.
@@ -108,10 +110,10 @@ func (t *table) kill(old *entry) {
 func (t *table) visit(number uint32, wanted func(record) bool, change func(entry)) {
 	var slots [fetchKeys]slot
 	records := t.pages.numbered[number].records
-	prefetch(records[:min(len(records), maxPageBytes)], true)
 	for offset := 0; offset < len(records); {
 		count := 0
 		for ; offset < len(records) && count < fetchKeys; offset += record(records[offset:]).roomBytes() {
+			prefetchAhead(records[offset:], true)
 			if r := record(records[offset:]); !r.dead() && wanted(r) {
 				slots[count] = tagOf(hashOf(r.key())).at(placeOf(number, offset))
 				t.prefetchSlot(slots[count].tag(), true)
