@@ -27,6 +27,8 @@ const (
 	fewCores   = 2
 	sliceBytes = 128 << 10
 	restPause  = 2 * time.Millisecond
+	// The Raft log fills while its trimming waits for a flush.
+	maxRestfulWait = 2 * time.Second
 )
 
 // disk stands between Pebble and the file system. Pebble would end the process when its manifest meets
@@ -40,6 +42,8 @@ type disk struct {
 
 	// While compactions or flushes are behind, background work may not rest.
 	compactionsBehind, flushesBehind atomic.Bool
+	// Nor may it once somebody has waited for maxRestfulWait since awaitedSince, which is otherwise nil.
+	awaitedSince atomic.Pointer[time.Time]
 
 	slowReads       atomic.Uint64 // of tables, which took diskTime
 	opened, closing atomic.Bool
@@ -223,6 +227,9 @@ func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // rest follows a slice of background writes.
 func (d *disk) rest() {
+	if since := d.awaitedSince.Load(); since != nil && time.Since(*since) > maxRestfulWait {
+		return
+	}
 	if !d.compactionsBehind.Load() && !d.flushesBehind.Load() && !d.closing.Load() {
 		time.Sleep(restPause)
 	}

@@ -1,9 +1,11 @@
 package tables
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -42,4 +44,20 @@ func TestARowThatIsOverwrittenBetweenFlushesIsLoggedOnce(t *testing.T) {
 	if must(t, addToRedoLog(db)); db.writer.flushes[0].bytes > 20 {
 		t.Fatalf("the log has %d bytes", db.writer.flushes[0].bytes)
 	}
+}
+
+func TestALongFlushStopsRestingForThoseWhoWait(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T) {
+		db, large := open(t, Options{FS: disktest.New(), MemoryBytes: 4 << 30}), row(strings.Repeat("x", sliceBytes))
+		write(t, db, func(b *Batch) {
+			for i := range int(maxRestfulWait / restPause * 5 / 4) {
+				b.Put(name(i), large)
+			}
+		})
+		began := time.Now()
+		must(t, db.Flush(t.Context()))
+		if took := time.Since(began); took < maxRestfulWait || took > maxRestfulWait+2*restPause {
+			t.Fatalf("it rested for %v", took)
+		}
+	})
 }

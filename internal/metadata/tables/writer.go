@@ -97,6 +97,7 @@ func (w *writer) want() <-chan struct{} {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.wanted = true
+	w.db.disk.awaitedSince.CompareAndSwap(nil, new(time.Now()))
 	w.signal()
 	return w.next
 }
@@ -178,7 +179,16 @@ func (w *writer) run() {
 		if !w.keepSaving() {
 			return
 		}
-		close(done)
+		w.answer(done)
+	}
+}
+
+// answer tells those who have waited for a flush.
+func (w *writer) answer(done chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if close(done); !w.wanted {
+		w.db.disk.awaitedSince.Store(nil)
 	}
 }
 
