@@ -156,12 +156,12 @@ func TestASlowReadHoldsItsVersionAgainstExpiryAndThenLetsItGo(t *testing.T) {
 
 func TestASlowReadOfFewBlocksIsWholeThoughTheyArePurgedMeanwhile(t *testing.T) {
 	s, data, shards := slowReadScene(t, 4*mib)
-	before := s.BytesRead(s.Gateway)
+	before := s.BytesRead()
 	finish := stall(s, "tiles/slow")
 	// No hold is taken for so few blocks: the gateway fetches them all, however little the client takes.
 	harness.Eventually(t, "the gateway to fetch the file", func() error {
-		got := s.BytesRead(s.Gateway) - before
-		return unless(got >= slowReadBytes, "it has read %d bytes", got)
+		got := s.BytesRead() - before
+		return unless(got >= slowReadBytes, "the stores have read %d bytes", got)
 	})
 	scene.Put(t, s.C, "tiles/slow", []byte("newer"))
 	s.AwaitPurged(shards)

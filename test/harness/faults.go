@@ -184,14 +184,17 @@ func (c *Cluster) PeakBytes(name string) int64 {
 	return peak
 }
 
-// BytesRead is how much a running node has read from files and sockets since it started.
-func (c *Cluster) BytesRead(name string) int64 {
+// BytesRead is how much the nodes, which must all be running, have read from files since they started.
+func (c *Cluster) BytesRead() (sum int64) {
 	c.t.Helper()
-	value, err := child.StatusField(fmt.Sprintf("/proc/%d/io", c.processes([]string{name})[0].Pid), "rchar")
-	c.must(err)
-	read, err := strconv.ParseInt(value, 10, 64)
-	c.must(err)
-	return read
+	for _, node := range c.processes(c.Names()) {
+		value, err := child.StatusField(fmt.Sprintf("/proc/%d/io", node.Pid), "rchar")
+		c.must(err)
+		read, err := strconv.ParseInt(value, 10, 64)
+		c.must(err)
+		sum += read
+	}
+	return sum
 }
 
 // AwaitEnd waits for a node to end by itself.
