@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -231,5 +232,25 @@ func TestRotInAnIdleBackupIsFoundAndMended(t *testing.T) {
 		r.awaitHeld(index, node)
 		r.awaitQuiet()
 		r.expectRestored(node)
+	}
+}
+
+func TestAHomesKeepersAreInTwoZonesAndOnNoMachineOfAReplica(t *testing.T) {
+	whole := &clusterpb.Delta{Epoch: 1}
+	for node := uint32(1); node <= 40; node++ {
+		machine := (node + 1) / 2
+		whole.Nodes = append(whole.Nodes, &clusterpb.Node{Id: node, Incarnation: 1, Store: true, Machine: fmt.Sprint(machine), Zone: fmt.Sprint(machine % 4)})
+	}
+	for home := uint32(1); home <= 30; home++ {
+		replicas := []*clusterpb.Replica{{Id: uint64(replicaOn(home))}}
+		whole.Namespaces = append(whole.Namespaces, &clusterpb.Namespace{Id: tiles + uint64(home), ReplicaSet: &clusterpb.ReplicaSet{Home: home, Replicas: replicas}})
+	}
+	m := cluster.NewMap(whole)
+	var known placements
+	for _, ns := range whole.Namespaces {
+		keepers, replica := known.preferred(m, ns.Id), m.Node(ns.ReplicaSet.Home)
+		if keepers[0].Zone == keepers[1].Zone || cluster.SameMachine(keepers[0], replica) || cluster.SameMachine(keepers[1], replica) {
+			t.Errorf("beside a replica on %v, the keepers are %v", replica, keepers)
+		}
 	}
 }

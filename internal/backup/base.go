@@ -26,6 +26,8 @@ const (
 	maxAwaitedBases = 12
 	// restFactor is how many times as long as it has worked a job rests that nobody waits for, or a base that has failed.
 	restFactor = 3
+	// longestWork is the most that one record counts for. More than that was a pause.
+	longestWork = 20 * time.Millisecond
 	// laggingRecords is how far one keeper of a base may fall behind before it holds up the other.
 	laggingRecords = 16
 )
@@ -53,13 +55,13 @@ func (s *Source) considerBase(g *group) {
 		limit = maxNeededBases
 	}
 	if s.bases < limit {
-		s.beginBase(g, takers, needed)
+		s.beginBase(g, takers, !slices.ContainsFunc(g.copies, (*remoteCopy).keepsUp))
 	} else if needed && !g.inLine {
 		g.inLine, s.needBases = true, append(s.needBases, g)
 	}
 }
 
-func (s *Source) beginBase(g *group, takers []*remoteCopy, needed bool) {
+func (s *Source) beginBase(g *group, takers []*remoteCopy, urgent bool) {
 	rows, err := s.replicas.Export(g.id)
 	if err != nil {
 		s.Log.Debug("a namespace's rows cannot be backed up yet", "group", g.id, "error", err)
@@ -76,7 +78,7 @@ func (s *Source) beginBase(g *group, takers []*remoteCopy, needed bool) {
 		sendings.Go(func() { s.sendBase(g, c, outlets[i]) })
 	}
 	s.helpers.Go(func() {
-		if err := s.readBase(g.id, rows, outlets, needed); err != nil {
+		if err := s.readBase(g.id, rows, outlets, urgent); err != nil {
 			s.Log.Debug("a base of a namespace's backup has failed", "group", g.id, "error", err)
 		}
 		rows.Close()
@@ -103,15 +105,15 @@ func (o outlet) refuses(record []byte) bool {
 	}
 }
 
-func (s *Source) readBase(id uint64, rows consensus.Export, outlets []outlet, needed bool) error {
+func (s *Source) readBase(id uint64, rows consensus.Export, outlets []outlet, urgent bool) error {
 	h, began, outlets := header{someRows, id, 0, rows.Index, rows.Term}, time.Now(), slices.Clone(outlets)
 	contents := pairs(recycle.Get(2 * rowsBytes)[:0])
 	defer recycle.Put(contents)
 	var slice background.Slice
 	flush := func() error {
 		record := h.seal(contents)
-		if slice.GiveWay(); !needed {
-			background.Sleep(s.ctx, restFactor*min(time.Since(began), 20*time.Millisecond)) // More was a pause, and no work.
+		if slice.GiveWay(); !urgent {
+			s.rest(time.Since(began))
 		}
 		if outlets = slices.DeleteFunc(outlets, func(o outlet) bool { return o.refuses(record) }); len(outlets) == 0 {
 			return errors.New("no keeper takes it")
@@ -129,6 +131,13 @@ func (s *Source) readBase(id uint64, rows consensus.Export, outlets []outlet, ne
 		return err
 	}
 	return flush()
+}
+
+// rest takes turns with the other bases that nobody waits for, so that together they use a third of a core at most.
+func (s *Source) rest(worked time.Duration) {
+	s.resting <- struct{}{}
+	background.Sleep(s.ctx, restFactor*min(worked, longestWork))
+	<-s.resting
 }
 
 func (s *Source) sendBase(g *group, c *remoteCopy, o outlet) {

@@ -72,9 +72,17 @@ func (p *placements) of(m *cluster.Map, group uint64) []*clusterpb.Node {
 	stores, known := p.byHome[string(p.key)]
 	if !known {
 		stores = slices.DeleteFunc(Candidates(m, group), func(node *clusterpb.Node) bool { return !cluster.InService(node) })
+		partZones(stores)
 		p.byHome[string(p.key)] = stores
 	}
 	return stores
+}
+
+// partZones puts a store of another zone second, so that a zone which is away leaves one keeper.
+func partZones(stores []*clusterpb.Node) {
+	if i := slices.IndexFunc(stores, func(node *clusterpb.Node) bool { return node.Zone != stores[0].Zone }); i > 1 {
+		stores[1], stores[i] = stores[i], stores[1]
+	}
 }
 
 func (p *placements) preferred(m *cluster.Map, group uint64) []*clusterpb.Node {

@@ -39,6 +39,7 @@ type Source struct {
 	marks     marks
 	figures   atomic.Pointer[Figures]
 	sentBytes atomic.Uint64
+	resting   chan struct{}
 
 	mu    sync.Mutex
 	inbox []func()
@@ -63,7 +64,7 @@ type Source struct {
 // NewSource returns one that takes note of changes, and does nothing about them until Run.
 func NewSource(config SourceConfig) *Source {
 	s := &Source{
-		SourceConfig: config, wake: make(chan struct{}, 1), homeless: map[uint64]bool{},
+		SourceConfig: config, wake: make(chan struct{}, 1), resting: make(chan struct{}, 1), homeless: map[uint64]bool{},
 		marks:  marks{byGroup: map[uint64]uint64{}, waiters: map[uint64][]*waiter{}},
 		groups: map[uint64]*group{}, unsettled: map[uint64]*group{}, lanes: map[transport.Peer]*lane{}, news: map[transport.Peer]*backuppb.Marks{},
 	}
