@@ -259,3 +259,20 @@ func TestAChangeOfNamesIsNotAcknowledgedWhileOnlyTheRootHasIt(t *testing.T) {
 	_, err = s.client(voters[0]).CreateNamespace(t.Context(), "later", copiesOn(2))
 	must(t, err)
 }
+
+func TestARootThatHasLostAVoterAndItsNotariesIsRecoveredByForce(t *testing.T) {
+	s := newSalvaging(t, "abcdefg", 7)
+	voters, notaries := s.byRoot(s.nodes)
+	gone := append(notaries, voters[0])
+	s.partition(func(from, to string) bool {
+		return slices.ContainsFunc(gone, func(p *process) bool { return p.Advertise == from || p.Advertise == to })
+	})
+	s.lose(gone...)
+	c := s.client(voters[1])
+	_, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	s.expectConflict(err, "--force")
+	_, err = c.RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
+	must(t, err)
+	_, err = c.CreateNamespace(t.Context(), "later", copiesOn(2))
+	must(t, err)
+}

@@ -201,6 +201,10 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 		operator = r.connect(r.nodesBut(victims...), r.TokenHolder, func(url string) string { return strings.TrimPrefix(url, "https://") })
 	}
 	recovered, err := operator.RecoverRoot(ctx, client.RecoverRootOptions{})
+	// In a small cluster, a namespace's replicas may be a voter of the root and its notaries.
+	if r.Total && len(victims) > 0 && client.Code(err) == client.Conflict && strings.Contains(err.Error(), "If it waits for") {
+		recovered, err = operator.RecoverRoot(ctx, client.RecoverRootOptions{Force: true})
+	}
 	if r.Log.Info("root recover", "result", fmt.Sprintf("%+v", recovered), "error", err); err == nil {
 		r.rootRecoveries.Add(1)
 	}

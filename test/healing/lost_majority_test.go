@@ -16,12 +16,9 @@ import (
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
-// bearingThreeLosses are nodes enough for the root to have a wide set of notaries. With fewer, a voter and two notaries can stop it.
-const bearingThreeLosses = 12
-
 // newDrill has a snapshot of a file that outlasts three nodes, and a root that outlasts two.
-func newDrill(t *testing.T, nodes int) (o operator, root, replicas []string) {
-	o = newOperator(t, nodes, client.Settings{Protection: "replicated", Copies: 4})
+func newDrill(t *testing.T) (o operator, root, replicas []string) {
+	o = newOperator(t, 9, client.Settings{Protection: "replicated", Copies: 4})
 	o.must(o.put("a", []byte("a")))
 	o.Varve("snapshot", "create", "varve://tiles", "paper").OK(t)
 	o.awaitProblem("", "")
@@ -72,7 +69,7 @@ func (o operator) expectRoutineWork() {
 }
 
 func TestTheDrillForANamespaceWhoseMajorityIsGone(t *testing.T) {
-	o, _, replicas := newDrill(t, 9)
+	o, _, replicas := newDrill(t)
 	o.Varve("ns", "recover", "tiles").Fails(t, "invalid")
 	o.Varve("ns", "recover", "tiles", "--yes").Fails(t, "conflict")
 	o.destroy(replicas[:2]...)
@@ -129,15 +126,15 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 	o.must(o.check("", "kept", []byte("kept")))
 }
 
-// recoverRootIfLost follows the loss of nodes on which the root may have had its majority.
+// recoverRootIfLost follows the loss of nodes on which the root may have had its majority, or a voter and its notaries.
 func (o operator) recoverRootIfLost() {
-	if result := o.Varve("root", "recover", "--yes"); result.Exit != 0 {
+	if result := o.Varve("root", "recover", "--yes", "--force"); result.Exit != 0 {
 		result.Fails(o.t, "conflict")
 	}
 }
 
 func TestTheDrillForANamespaceWithNoReplicaLeft(t *testing.T) {
-	o, _, replicas := newDrill(t, bearingThreeLosses)
+	o, _, replicas := newDrill(t)
 	o.wantWords(o.Varve("status").OK(t).Stdout, "backup_lag_seconds")
 	o.must(o.put("b", []byte("b")))
 	o.Varve("snapshot", "create", "varve://tiles", "erratum").OK(t)
@@ -154,7 +151,7 @@ func TestTheDrillForANamespaceWithNoReplicaLeft(t *testing.T) {
 }
 
 func TestTheDrillForANamespaceWithNoBackupEither(t *testing.T) {
-	o, _, replicas := newDrill(t, bearingThreeLosses)
+	o, _, replicas := newDrill(t)
 	o.destroy(replicas...)
 	o.destroyBackups()
 	o.recoverRootIfLost()
@@ -167,7 +164,7 @@ func TestTheDrillForANamespaceWithNoBackupEither(t *testing.T) {
 }
 
 func TestTheDrillForARootWhoseMajorityIsGone(t *testing.T) {
-	o, root, replicas := newDrill(t, 9)
+	o, root, replicas := newDrill(t)
 	o.Varve("root", "recover", "--yes").Fails(t, "conflict")
 	o.Run(harness.Command{Args: []string{"--json", "root", "recover", "--yes"}, Env: []string{"VARVE_TOKEN="}}).Fails(t, "denied")
 	slices.SortStableFunc(root, func(a, b string) int { return slices.Index(replicas, a) - slices.Index(replicas, b) })

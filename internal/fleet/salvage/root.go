@@ -69,8 +69,8 @@ func (all findings) promisedEra() (promised uint32) {
 // checkRootLost refuses a recovery that is not needed, or not safe. One that has fenced any node must be finished, whoever answers.
 func checkRootLost(m *cluster.Map, found findings, force bool) error {
 	voters := m.Leaders(cluster.RootGroup)
-	if found.promisedEra() <= m.Era() && (found.majority(voters) != nil || slices.ContainsFunc(found, finding.GetRootAnswers)) {
-		return errs.New(errs.Conflict, "a majority of the root's replicas answers, so it needs no recovery; if it does not serve, `varve status` says why")
+	if err := checkRootStopped(voters, found, force); err != nil && found.promisedEra() <= m.Era() {
+		return err
 	}
 	// Two recoveries on two sides of a cut cannot both have most of these.
 	outside := found.where(func(f finding) bool { return !holdsOneOf(f.node, voters) })
@@ -85,6 +85,21 @@ func checkRootLost(m *cluster.Map, found findings, force bool) error {
 		return errs.New(errs.Conflict, "no node with the meta role answers")
 	case m.NextEra(found.promisedEra()) > era.Last:
 		return errs.New(errs.Invalid, "the root has no era left")
+	}
+	return nil
+}
+
+// checkRootStopped fails while a majority runs. But one that has lost a voter and its notaries decides nothing, not even to remove them,
+// so that can be given up by force.
+func checkRootStopped(voters []uint64, found findings, force bool) error {
+	serves := slices.ContainsFunc(found, finding.GetRootAnswers)
+	lacksVoter := slices.ContainsFunc(found.where(silent), func(f finding) bool { return holdsOneOf(f.node, voters) })
+	const refusal = "a majority of the root's replicas answers, so it needs no recovery; if it does not serve, `varve status` says why"
+	switch {
+	case serves || found.majority(voters) != nil && !lacksVoter:
+		return errs.New(errs.Conflict, refusal)
+	case found.majority(voters) != nil && !force:
+		return errs.New(errs.Conflict, refusal+". If it waits for %v, and they are gone for good, give --force", found.where(silent))
 	}
 	return nil
 }
