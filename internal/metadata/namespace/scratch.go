@@ -43,11 +43,13 @@ type applying struct {
 // scratches are shared by all namespaces, so that the one which an entry gets is in the processor's cache.
 var scratches = sync.Pool{New: func() any { return &scratch{arena: arena.Arena{Brief: true}} }}
 
-func (s *scratch) giveBack() {
+func (s *scratch) giveBack(last bool) {
 	s.touched.reset()
 	s.arena.Reset()
 	s.answered.reset()
 	s.small.reset()
 	s.applying, s.decoded, s.unsaved.Versions = applying{}, decoded{}, nil
-	scratches.Put(s)
+	if !last || !lastScratch.CompareAndSwap(nil, s) {
+		scratches.Put(s)
+	}
 }
