@@ -11,12 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -169,53 +166,9 @@ type step struct {
 
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
-	switch time.Now().UnixMilli() / 96 % 4 {
-	case 0:
-		return m.applyPooled(batch, index, data)
-	case 1:
-		return m.applyPooledFetched(batch, index, data)
-	case 2:
-		return m.applyLast(batch, index, data)
-	}
-	return m.applyLastFetched(batch, index, data)
-}
-
-var lastScratch atomic.Pointer[scratch]
-
-//go:noinline
-func (m *Machine) applyPooled(batch *tables.Batch, index uint64, data []byte) *pb.Result {
-	return m.apply(batch, index, data, false, false)
-}
-
-//go:noinline
-func (m *Machine) applyPooledFetched(batch *tables.Batch, index uint64, data []byte) *pb.Result {
-	return m.apply(batch, index, data, false, true)
-}
-
-//go:noinline
-func (m *Machine) applyLast(batch *tables.Batch, index uint64, data []byte) *pb.Result {
-	return m.apply(batch, index, data, true, false)
-}
-
-//go:noinline
-func (m *Machine) applyLastFetched(batch *tables.Batch, index uint64, data []byte) *pb.Result {
-	return m.apply(batch, index, data, true, true)
-}
-
-func (m *Machine) apply(batch *tables.Batch, index uint64, data []byte, last, fetched bool) *pb.Result {
 	m.expectHeader(data)
-	var memory *scratch
-	if last {
-		memory = lastScratch.Swap(nil)
-	}
-	if memory == nil {
-		memory = scratches.Get().(*scratch)
-	}
-	if fetched {
-		prefetch.Object(memory)
-		memory.arena.ExpectBatch()
-	}
-	defer memory.giveBack(last)
+	memory := scratches.Get().(*scratch)
+	defer memory.giveBack()
 	d := memory.decoded.read(&memory.arena, data, m.header.StagedCommit)
 	m.expectSettings()
 	entry, command := &d.entry, &d.command

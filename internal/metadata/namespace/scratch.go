@@ -43,13 +43,11 @@ type applying struct {
 // scratches are shared by all namespaces, so that the one which an entry gets is in the processor's cache.
 var scratches = sync.Pool{New: func() any { return &scratch{arena: arena.Arena{Brief: true}} }}
 
-func (s *scratch) giveBack(last bool) {
+func (s *scratch) giveBack() {
 	s.touched.reset()
 	s.arena.Reset()
 	s.answered.reset()
 	s.small.reset()
 	s.applying, s.decoded, s.unsaved.Versions = applying{}, decoded{}, nil
-	if !last || !lastScratch.CompareAndSwap(nil, s) {
-		scratches.Put(s)
-	}
+	scratches.Put(s)
 }
