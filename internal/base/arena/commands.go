@@ -1,6 +1,8 @@
 package arena
 
 import (
+	"encoding/binary"
+
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -73,6 +75,8 @@ func request(m *varvepb.RequestId, data []byte) error {
 	f := fields{rest: data}
 	for f.next() {
 		switch f.tag {
+		case 1<<3 | fixed:
+			m.NamespaceId = binary.LittleEndian.Uint64(f.whole[1:])
 		case 2<<3 | number:
 			m.BirthMs = f.number
 		case 3<<3 | counted:

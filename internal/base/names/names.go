@@ -85,6 +85,9 @@ func reservedByS3(bucket string) bool {
 
 // CheckPath reports why path cannot name a file.
 func CheckPath(path string) error {
+	if isPlainPath(path) {
+		return nil
+	}
 	if err := CheckPrefix(path); err != nil {
 		return err
 	}
@@ -94,6 +97,19 @@ func CheckPath(path string) error {
 		}
 	}
 	return nil
+}
+
+// isPlainPath takes one pass to accept the usual path: ASCII, with no part that is empty or begins with a dot.
+func isPlainPath(path string) bool {
+	last := byte('/')
+	for i := range len(path) {
+		b := path[i]
+		if b == 0 || b >= utf8.RuneSelf || last == '/' && (b == '/' || b == '.') {
+			return false
+		}
+		last = b
+	}
+	return last != '/' && len(path) <= MaxPathBytes
 }
 
 // CheckFolder reports why folder is neither the top ("") nor a path and a slash.

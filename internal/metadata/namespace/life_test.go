@@ -149,7 +149,7 @@ func warmLife(t *testing.B, m traffic) *life {
 // BenchmarkLocate is a replica's share of reading a small file, with the view that the query needs.
 func BenchmarkLocate(t *testing.B) {
 	l := warmLife(t, publishTraffic())
-	for name, ref := range map[string]string{"head": "", "snapshot": "preloaded", "version": "~90"} {
+	for name, ref := range map[string]string{"head": "", "snapshot": "preloaded"} {
 		t.Run(name, func(t *testing.B) {
 			for t.Loop() {
 				if answer := l.spaces[l.zipf(len(l.spaces), 0.6)].locate(ref, lifePath(l.zipf(l.files, 0.9))); answer.Error != nil {
@@ -158,6 +158,18 @@ func BenchmarkLocate(t *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkListOverwritten lists a folder at a version that no snapshot has, after most of its files have been overwritten several times.
+func BenchmarkListOverwritten(t *testing.B) {
+	m := hottestTraffic()
+	m.files, m.commitsPerSecond, m.retainMs = 20_000, 20_000, 8000
+	n, files := warmLife(t, m).spaces[0], 0
+	for i := 0; t.Loop(); i++ {
+		list := &pb.List{Prefix: fmt.Sprintf("d%02d/d%02d/", i%10, i/10%10), Recursive: true}
+		files += len(n.ask(&pb.Query{Ref: "~100000", Op: &pb.Query_List{List: list}}).Listing.Files)
+	}
+	t.ReportMetric(float64(t.Elapsed().Nanoseconds())/float64(files), "ns/file")
 }
 
 func lifePath(file int) string {
