@@ -177,8 +177,16 @@ func TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent(t *testing.T) {
 			node.Down = node.Id > 3
 		}
 	})
+	if r.backedUpWithin(30*round, r.leader, index) {
+		t.Fatal("replicas that are cut off together with the root would do without their backup")
+	}
+	r.changeMap(func(m *clusterpb.Delta) {
+		for _, node := range m.Nodes {
+			node.Zone = fmt.Sprint(node.Down)
+		}
+	})
 	if !r.backedUpWithin(patience, r.follower, index) || r.leader.Figures().Lag < behindRounds*round {
-		t.Errorf("with every store marked down, something still waits, or the figures are %+v", r.leader.Figures())
+		t.Errorf("with just one zone down, something still waits, or the figures are %+v", r.leader.Figures())
 	}
 }
 

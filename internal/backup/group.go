@@ -106,8 +106,7 @@ func (s *Source) listen(g *group, status consensus.Status) (settled bool) {
 
 // lead is a leader's visit. It reports whether every keeper has all.
 func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settled bool) {
-	candidates := s.placements.of(m, g.id)
-	g.choose(m, candidates)
+	g.choose(m, s.placements.of(m, g.id))
 	for _, c := range g.copies {
 		s.feed(g, c)
 	}
@@ -117,13 +116,13 @@ func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settle
 	for _, c := range g.copies {
 		held = max(held, c.held.GetIndex())
 	}
-	if g.unmet = slices.DeleteFunc(g.unmet, func(one goal) bool { return one.index <= held }); len(candidates) == 0 {
+	homeless, excused := g.excuse(m)
+	if g.unmet = slices.DeleteFunc(g.unmet, func(one goal) bool { return one.index <= held }); homeless {
 		g.unmet, s.homeless[g.id] = nil, true
 	} else if len(g.unmet) == 0 && held < g.goal {
 		g.unmet = append(g.unmet, goal{g.goal, time.Now()})
 	}
-	// If no store can take a backup, then to wait for one would stop snapshots, and keep a full cluster from freeing room.
-	if !slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.failure().GetFull() }) {
+	if excused {
 		held = g.goal
 	}
 	rises := s.marks.raise(g.id, held)
@@ -135,6 +134,18 @@ func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settle
 		}
 	}
 	return len(g.unmet) == 0 && !slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.sure || c.held.Index < g.goal || c.outgrown(1) })
+}
+
+// excuse reports whether no store could ever take the backup, and whether nothing should wait for it.
+//
+// A full cluster must be able to free room, and a small one must outlast the loss of a zone. But that stores are marked down is no
+// excuse otherwise: the replicas may be cut off together with the root, while an operator recovers on the other side.
+func (g *group) excuse(m *cluster.Map) (homeless, excused bool) {
+	if len(g.copies) > 0 {
+		return false, !slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.failure().GetFull() })
+	}
+	away := slices.DeleteFunc(Candidates(m, g.id), func(node *clusterpb.Node) bool { return node.Draining || node.StoreDead })
+	return len(away) == 0, failTogether(m, g.id, away)
 }
 
 // choose takes the preferred keepers that are up, and further candidates until one works.

@@ -52,6 +52,17 @@ func Candidates(m *cluster.Map, group uint64) []*clusterpb.Node {
 	return stores
 }
 
+// failTogether reports whether some stores are all on one machine, or in one zone that does not have all the replicas too.
+func failTogether(m *cluster.Map, group uint64, stores []*clusterpb.Node) bool {
+	if !slices.ContainsFunc(stores, func(node *clusterpb.Node) bool { return !cluster.SameMachine(node, stores[0]) }) {
+		return true
+	}
+	elsewhere := func(node *clusterpb.Node) bool { return node.GetZone() != stores[0].Zone }
+	return !slices.ContainsFunc(stores, elsewhere) && slices.ContainsFunc(m.ReplicaSet(group).GetReplicas(), func(r *clusterpb.Replica) bool {
+		return elsewhere(m.Node(consensus.ReplicaID(r.Id).Peer().Node))
+	})
+}
+
 // placements spares ranking the stores anew for each namespace of a home. It is for one goroutine.
 type placements struct {
 	m      *cluster.Map

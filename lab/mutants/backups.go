@@ -30,6 +30,8 @@ func backupClauses() []clause {
 			"backup/tidy.go", "!holdings[i].GetPreferred()", "holdings[i] == nil"),
 		inFile("give-a-backup-up-on-an-old-map", twoMaps,
 			"backup/tidy.go", " && k.Maps.Map() == m", ""),
+		inFile("do-without-keepers-that-are-marked-down", "TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent",
+			"backup/group.go", "failTogether(m, g.id, away)", "true"),
 		inFile("do-without-silent-keepers", "TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent",
 			"backup/group.go", "!c.failure().GetFull()", "c.failure() == nil"),
 	}
