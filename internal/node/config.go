@@ -70,7 +70,7 @@ type Config struct {
 	LeaseLife   time.Duration
 	// ReadPatience is that of host.Server.Rebuild.
 	ReadPatience time.Duration
-	// Beat is how long a busy gateway gathers small publishes; 0 means commit.DefaultBeat. A leader gathers for half as long.
+	// Beat is how long a busy gateway gathers small publishes; 0 means commit.DefaultBeat. A leader's is half as long.
 	Beat time.Duration
 	// QueueDelay is that of gateway.Config.
 	QueueDelay time.Duration
