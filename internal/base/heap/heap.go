@@ -44,9 +44,9 @@ func (s sizes) roomBytes(spareBytes int64) int64 {
 // Collect does so whenever it is due, until the context ends. The runtime's own rules stay in force, for garbage that comes faster.
 // Garbage may take spareBytes, if as much lives.
 func Collect(ctx context.Context, spareBytes int64) {
-	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	timer, last := time.NewTimer(maxPause), readSizes()
 	defer timer.Stop()
+	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	for pause := maxPause; ; timer.Reset(pause) {
 		select {
 		case <-timer.C:
@@ -54,6 +54,9 @@ func Collect(ctx context.Context, spareBytes int64) {
 			return
 		}
 		now := readSizes()
+		if now.live == last.live {
+			now.scanned = last.scanned // The runtime adds all that has been allocated since the last collection.
+		}
 		if now.roomBytes(spareBytes) <= 0 && now.used-now.live >= leastGarbageBytes/8 {
 			runtime.GC()
 			last = readSizes()

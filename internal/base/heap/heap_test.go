@@ -28,8 +28,11 @@ func TestGarbageIsCollectedBeforeTheRuntimeWould(t *testing.T) {
 	collecting.Go(func() { Collect(ctx, spareBytes) })
 	defer collecting.Wait()
 	defer cancel()
+	for readSizes().goal < 2500*mib { // It has not begun yet.
+		time.Sleep(time.Millisecond)
+	}
 	before := readSizes()
-	runtime.KeepAlive(make([]byte, spareBytes+10*mib))
+	runtime.KeepAlive(make([]*byte, (spareBytes+10*mib)/8))
 	for deadline := time.Now().Add(time.Minute); readSizes().used > before.used+spareBytes/2; time.Sleep(leastPause) {
 		if time.Now().After(deadline) {
 			t.Fatal("the garbage is still there")

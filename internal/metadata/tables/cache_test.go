@@ -220,3 +220,16 @@ func TestAFlushThatHasNoRoomToWriteBackStillAddsToTheRedoLog(t *testing.T) {
 	}
 	wantRows(t, open(t, Options{FS: fs.PowerLoss(0, 0)}), 2, "small=1")
 }
+
+func TestADigestIsNoReasonToLoadATable(t *testing.T) {
+	db, rows := reopened(t, 20, 0, 0), 0
+	must(t, db.writer.alone(func() error { _, err := db.groupOf(1).findPartial(); return err }))
+	r := db.View(1)
+	defer r.Close()
+	for range r.Unsorted(1) {
+		rows++
+	}
+	if rows != 20 || r.rows.demand.wasScanned(tableOf(name(0))) {
+		t.Fatalf("it has read %d rows, or counts as a scan", rows)
+	}
+}

@@ -97,13 +97,18 @@ func (r *Reader) cursor(lower, upper []byte, reuse bool) *Cursor {
 		}
 	}
 	if !whole {
-		bounds := pebble.IterOptions{LowerBound: appendKey(nil, r.group, lower), UpperBound: appendKey(nil, r.group, upper)}
-		iter, err := r.cursorIter(&bounds, reuse)
-		if r.Fail(err); err == nil {
-			c.cold = &cold{iter: iter, reuse: reuse}
-		}
+		c.openCold(reuse)
 	}
 	return c
+}
+
+func (c *Cursor) openCold(reuse bool) {
+	r := c.reader
+	bounds := pebble.IterOptions{LowerBound: appendKey(nil, r.group, c.bounds.lower), UpperBound: appendKey(nil, r.group, c.bounds.upper)}
+	iter, err := r.cursorIter(&bounds, reuse)
+	if r.Fail(err); err == nil {
+		c.cold = &cold{iter: iter, reuse: reuse}
+	}
 }
 
 // Valid reports whether the cursor is at a row.

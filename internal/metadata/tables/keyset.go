@@ -123,8 +123,9 @@ func (s *keySet) split(parent *branch, i int, atEnd bool) {
 		}
 		parent.bounds.insert(i, b.bounds.at(middle))
 		b.bounds.truncate(middle)
-		b.children = slices.Delete(b.children, middle+1, len(b.children))
-		s.sizeBytes += second.branch.sizeBytes()
+		// If keys come in order, the first half will not grow again.
+		first.branch = &branch{keyList{slices.Clone(b.bounds.bytes), slices.Clone(b.bounds.ends)}, slices.Clone(b.children[:middle+1])}
+		s.sizeBytes += first.branch.sizeBytes() + second.branch.sizeBytes() - b.sizeBytes()
 	}
 	parent.children = slices.Insert(parent.children, i+1, second)
 	s.sizeBytes += parent.sizeBytes()

@@ -90,10 +90,9 @@ func (r *Reader) Unsorted(firstTable byte) iter.Seq2[[]byte, []byte] {
 
 // onlyStored yields the rows that Pebble has, and of which memory knows nothing. It reports whether it came to their end.
 func (r *Reader) onlyStored(all span, yield func(key, raw []byte) bool) bool {
-	work := r.work
-	c := r.cursor(all.lower, all.upper, false)
+	c := &Cursor{reader: r, bounds: all} // It is no reason to load the table, as a scan would be.
 	defer c.Close()
-	if r.work = work; c.cold == nil {
+	if c.openCold(false); c.cold == nil {
 		return false
 	}
 	var some []byte
