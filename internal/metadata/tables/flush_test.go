@@ -61,3 +61,23 @@ func TestALongFlushStopsRestingForThoseWhoWait(t *testing.T) {
 		}
 	})
 }
+
+func TestAnImportOfManyRowsIsWrittenBackInSmallSteps(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T) {
+		db := open(t, Options{FS: disktest.New(), MemoryBytes: 8 << 20})
+		large, before := row(strings.Repeat("x", int(db.writer.generationBytes)/4)), uint64(0)
+		for i := range 100 {
+			write(t, db, func(b *Batch) { b.Put(name(i), large) })
+			must(t, db.Flush(t.Context()))
+			_, writes := db.Operations()
+			if writes-before > 2*4+1 {
+				t.Fatalf("%d rows were written back at once", writes-before)
+			}
+			before = writes
+			time.Sleep(time.Second)
+		}
+		if before < 50 {
+			t.Fatalf("only %d rows were written back", before)
+		}
+	})
+}

@@ -226,20 +226,23 @@ func (w *writer) emptyRedo() {
 
 // dueForWriteBack returns the last generation whose changes Pebble's rows should have after this flush.
 func (w *writer) dueForWriteBack(all bool) generation {
-	redoBytes := w.unsavedBytes.Load()
+	redoBytes, oldBytes := w.unsavedBytes.Load(), int64(0)
 	for _, f := range w.flushes {
-		redoBytes += f.bytes
+		if redoBytes += f.bytes; time.Since(f.at) >= youth {
+			oldBytes += f.bytes
+		}
 	}
 	// The log would save nothing on changes that are few, or old already.
 	if all || redoBytes < w.generationBytes/leastRedoShare || time.Since(w.lastFlush) >= 2*youth {
 		return w.now()
 	}
-	upTo := w.written
-	if len(w.flushes) == 0 || redoBytes <= w.maxRedoBytes && time.Since(w.flushes[0].at) < 2*youth {
+	// No flush can begin during a write-back, so commits would have to wait for one much larger than this.
+	upTo, stepBytes := w.written, maxUnsavedGenerations/2*w.generationBytes
+	if len(w.flushes) == 0 || redoBytes <= w.maxRedoBytes && oldBytes < stepBytes && time.Since(w.flushes[0].at) < 2*youth {
 		return upTo
 	}
 	for _, f := range w.flushes {
-		if redoBytes > w.maxRedoBytes*2/3 || time.Since(f.at) >= youth {
+		if redoBytes > w.maxRedoBytes-min(stepBytes, w.maxRedoBytes/3) || time.Since(f.at) >= youth {
 			upTo, redoBytes = f.upTo, redoBytes-f.bytes
 		}
 	}
