@@ -98,7 +98,8 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 	if uneven && len(from) == 0 && !anyLost(rows, &stores) {
 		return page
 	}
-	order := []byte{tableFiles, tableDeadFiles, tableVersions, tableIntents}
+	// A file moves through the first three in this order, so none slips behind the pages.
+	order := []byte{tableFiles, tableVersions, tableDeadFiles, tableIntents}
 	if len(from) == 0 || !slices.Contains(order, from[0]) {
 		from = tableKey(tableFiles)
 	}

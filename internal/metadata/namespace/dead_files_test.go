@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -71,5 +72,28 @@ func TestALostFileThatLiesInlineIsListed(t *testing.T) {
 	}
 	if fmt.Sprint(lost) != "[a3-0 a1-2 a2-3]" {
 		t.Errorf("%v are listed", lost)
+	}
+}
+
+func TestASnapshotsLostFileIsListedWheneverItGetsItsRow(t *testing.T) {
+	for expiresBefore := range 4 {
+		b := newRig(t)
+		b.overwrite("a", 3)
+		b.snapshot("cited", "v1")
+		for _, node := range three() {
+			b.tell(node, 2, false)
+		}
+		listed := false
+		for i, page := 0, (&varvepb.ListLostResponse{}); i == 0 || len(page.Next) > 0; i++ {
+			if i == expiresBefore {
+				b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(1))}}})
+				b.apply(advancing())
+			}
+			page = b.ask(&pb.Query{Op: &pb.Query_ListLost{ListLost: &varvepb.ListLostRequest{From: page.Next}}}).Lost
+			listed = listed || slices.ContainsFunc(page.Files, func(file *varvepb.LostFile) bool { return file.FromVersion == 1 })
+		}
+		if !listed {
+			t.Errorf("it is left out if its version expires before page %d", expiresBefore)
+		}
 	}
 }
