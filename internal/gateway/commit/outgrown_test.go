@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -36,14 +37,45 @@ func TestAnUploadOfUnknownSizeThatOutgrowsTheCapIsNotToldToTryAgain(t *testing.T
 // The pieces that it has spilled are no longer its lease's, but it would need their room again at every try.
 func TestAStreamOfManyFilesThatOutgrowsTheCapIsNotToldToTryAgain(t *testing.T) {
 	t.Parallel()
-	r := newSmallCapRig(t)
-	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, upload.UnknownSize)
-	must(t, err)
-	defer p.Close()
-	for i := 0; i < 2000 && err == nil; i++ {
-		err = p.Add(putOf(strconv.Itoa(i)), upload.Whole{Reader: bytes.NewReader(random(20 << 10))})
+	for range 3 {
+		r := newSmallCapRig(t)
+		// On a crowded machine a store may be late, which is the next test's case.
+		if rewritten, err := r.streamManyFiles(func(*Publish) {}); !rewritten {
+			r.wantCode("39 MiB in small files", err, errs.Full)
+			return
+		}
 	}
-	r.wantCode("39 MiB in small files", err, errs.Full)
+	t.Fatal("every stream had its packs written again")
+}
+
+// Both copies of those packs are staged, so it runs out of room while another try might still fit.
+func TestAStreamWhosePacksAreWrittenAgainIsToldToTryAgain(t *testing.T) {
+	t.Parallel()
+	r := newSmallCapRig(t)
+	rewritten, err := r.streamManyFiles(func(p *Publish) {
+		r.editNode(r.written(p)[0].Shards[0].Node, func(n *clusterpb.Node) { n.Incarnation++ })
+	})
+	if r.wantCode("a stream that has lost a store", err, errs.Overloaded); !rewritten {
+		t.Error("no pack was written again")
+	}
+}
+
+// streamManyFiles goes on until it is refused.
+func (r *rig) streamManyFiles(beforeFirstPiece func(*Publish)) (rewritten bool, _ error) {
+	p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, upload.UnknownSize)
+	must(r.t, err)
+	defer p.Close()
+	add := func(i int) error {
+		return p.Add(putOf(strconv.Itoa(i)), upload.Whole{Reader: bytes.NewReader(random(20 << 10))})
+	}
+	must(r.t, add(0))
+	first := p.upload.Lease()
+	for i := 1; i < 2000 && err == nil; i++ {
+		if err = add(i); i == 900 {
+			beforeFirstPiece(p)
+		}
+	}
+	return p.upload.Lease() != first, err
 }
 
 func TestAnUploadOfUnknownSizeWaitsForRoomThatOthersHold(t *testing.T) {
