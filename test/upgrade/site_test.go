@@ -29,9 +29,9 @@ type site struct {
 	facts   []fact
 }
 
-func start(t *testing.T, first build, nodes int) *site {
+func start(t *testing.T, first build, nodes int, flags ...string) *site {
 	// A checkpoint would flush the tables, and a replaced replica would hide what became of the old one.
-	flags := []string{"--compare-every=1h", "--replace-after=1h", "--txn-ttl=1h"}
+	flags = append(flags, "--compare-every=1h", "--replace-after=1h", "--txn-ttl=1h")
 	s := &site{t: t, build: first, gateway: "n1", http: &http.Client{Transport: harness.Keyless(), Timeout: scene.AnswerBound}}
 	s.Cluster = harness.Start(t, harness.Options{Nodes: nodes, Binary: first.path(), ServeArgs: flags})
 	t.Cleanup(s.http.CloseIdleConnections)
