@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -135,6 +136,29 @@ func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing
 	s.strike(via, replicas...)
 	s.recoverAt(via)
 	s.expectFile(c)
+}
+
+func TestWhileTheBackupStallsACommitIsSettledAndASnapshotIsNot(t *testing.T) {
+	s, stores := newBackedUp(t)
+	s.cite(s.nodes[0], "mark")
+	for _, store := range stores {
+		store.FS.(*refusingFS).refuses.Store(true)
+	}
+	id := func(nonce string) string {
+		return fmt.Sprintf(`"request_id": {"namespace_id": %d, "birth_ms": 1, "nonce": "%sAAAAAAAAAAAAAAAAAAAAA=="}`, s.mapAt(s.nodes[0]).Namespace("tiles").Id, nonce)
+	}
+	for _, step := range []struct{ method, fields, want string }{
+		{"CreateSnapshot", `"name": "paper", ` + id("S"), `"unknown"`},
+		{"Commit", `"changes": [{"path": "b", "put": {}}], "options": {` + id("C") + `}`, `"version"`},
+		{"Settle", id("C"), `"version"`},
+		{"Settle", id("N"), "is now cancelled"},
+		{"Settle", id("S"), `"unknown"`},
+	} {
+		got := door{site: s.site, node: s.nodes[0]}.ask("POST /v1/"+step.method, `{"namespace": "tiles", `+step.fields+`}`)
+		if !strings.Contains(got.body, step.want) {
+			t.Errorf("%s %s gives %s, want %s", step.method, step.fields, got.body, step.want)
+		}
+	}
 }
 
 func TestADeletedNamespacesBackupIsErased(t *testing.T) {

@@ -14,6 +14,8 @@ func backupClauses() []clause {
 			"metadata/host/backups.go", "answer.ProvedAt = 0; backedUp", "answer.ProvedAt = 0; true"),
 		inCluster("acknowledge-a-snapshot-before-the-backup", stalled,
 			"metadata/host/backups.go", "err != nil || index == 0", "true"),
+		inCluster("settle-a-snapshot-before-the-backup", "TestWhileTheBackupStallsACommitIsSettledAndASnapshotIsNot",
+			"metadata/namespace/cited.go", " || hasField(encoded, settleField)", ""),
 		inCluster("recover-without-a-keeper", noReplica,
 			"fleet/salvage/backups.go", "len(b.unheard) > 0 && !force", "false"),
 		inCluster("prefer-a-survivor-to-a-newer-backup", "TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt",

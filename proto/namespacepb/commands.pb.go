@@ -2435,8 +2435,10 @@ type Result struct {
 	HeldBack bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// For DeleteSnapshot: the name, if that snapshot is removed, now or since before. Settle must not say so until every replica has heard.
 	RemovedSnapshot string `protobuf:"bytes,275,opt,name=removed_snapshot,json=removedSnapshot,proto3" json:"removed_snapshot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It answers a CreateSnapshot or a DeleteSnapshot, and so waits for the backup, also when a Settle finds it.
+	OfSnapshot    bool `protobuf:"varint,230,opt,name=of_snapshot,json=ofSnapshot,proto3" json:"of_snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -2600,6 +2602,13 @@ func (x *Result) GetRemovedSnapshot() string {
 		return x.RemovedSnapshot
 	}
 	return ""
+}
+
+func (x *Result) GetOfSnapshot() bool {
+	if x != nil {
+		return x.OfSnapshot
+	}
+	return false
 }
 
 type Refusal struct {
@@ -6102,7 +6111,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04Seal\x12\x19\n" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
-	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xdd\x05\n" +
+	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xff\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -6124,7 +6133,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tlogged_ms\x18\n" +
 	" \x01(\x04R\bloggedMs\x12\x1c\n" +
 	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
-	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\"G\n" +
+	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\x12 \n" +
+	"\vof_snapshot\x18\xe6\x01 \x01(\bR\n" +
+	"ofSnapshot\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xc5\n" +

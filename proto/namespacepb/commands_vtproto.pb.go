@@ -1005,6 +1005,7 @@ func (m *Result) CloneVT() *Result {
 	r.LoggedMs = m.LoggedMs
 	r.HeldBack = m.HeldBack
 	r.RemovedSnapshot = m.RemovedSnapshot
+	r.OfSnapshot = m.OfSnapshot
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -5027,6 +5028,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x11
 		i--
 		dAtA[i] = 0x9a
+	}
+	if m.OfSnapshot {
+		i--
+		if m.OfSnapshot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.HeldBack {
 		i--
@@ -10196,6 +10209,9 @@ func (m *Result) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HeldBack {
+		n += 3
+	}
+	if m.OfSnapshot {
 		n += 3
 	}
 	l = len(m.RemovedSnapshot)
@@ -17625,6 +17641,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeldBack = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfSnapshot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OfSnapshot = bool(v != 0)
 		case 275:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedSnapshot", wireType)

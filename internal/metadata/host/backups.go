@@ -42,11 +42,11 @@ func (c call) answerOnceBackedUp(answer *pb.Answer, leader consensus.ReplicaID) 
 	})
 }
 
-// onceSnapshotsAreBackedUp holds a result back until every change of the snapshots before it is.
+// onceSnapshotsAreBackedUp holds a result that tells of a snapshot back until every change of the snapshots before it is.
 func (s *Server) onceSnapshotsAreBackedUp(r *replica, done func(any, error)) func(any, error) {
 	return func(result any, err error) {
 		index := r.snapshotsIndex.Load()
-		if err != nil || index == 0 {
+		if err != nil || index == 0 || !result.(*pb.Result).GetOfSnapshot() {
 			done(result, err)
 			return
 		}

@@ -241,9 +241,9 @@ func (s step) serve(command *pb.Command) *pb.Result {
 	case *pb.Command_Abort:
 		return s.abort(op.Abort)
 	case *pb.Command_CreateSnapshot:
-		return s.createSnapshot(op.CreateSnapshot)
+		return s.ofSnapshot(s.createSnapshot(op.CreateSnapshot))
 	case *pb.Command_DeleteSnapshot:
-		return s.deleteSnapshot(op.DeleteSnapshot)
+		return s.ofSnapshot(s.deleteSnapshot(op.DeleteSnapshot))
 	case *pb.Command_Configure:
 		return s.configure(op.Configure, command.IfRetention)
 	case *pb.Command_Settle:
