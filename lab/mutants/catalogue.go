@@ -116,7 +116,7 @@ func noIncarnationCheck() mutant {
 func eraseOnNoAnswer() mutant {
 	return mutant{"erase-on-no-answer", slices.Concat(lostBytes(), lostShard()), []edit{
 		{"internal/upkeep/collect/verdicts.go", "time.Now().Add(shunFor)\n\t}\n\treturn nil, late\n",
-			"time.Now().Add(shunFor)\n\t}\n\treturn slices.Repeat([]pb.Verdict{verdictErase}, len(names)), false\n"},
+			"time.Now().Add(shunFor)\n\t}\n\treturn slices.Repeat([]pb.Verdict{verdictErase}, len(judge.Names)/block.ShardNameBytes), false\n"},
 	}}
 }
 
