@@ -16,6 +16,8 @@ const (
 	maxAdded = 1024
 	// A client uses one of a home's gateways for each so many operations that it has under way.
 	inFlightPerGateway = 16
+	// A small change of a home's gateways is taken up at some time within moveSpread, so that not all its jobs connect at once.
+	moveSpread = 4 * time.Second
 )
 
 // home is the gateways that a reply has named for a namespace. They are few, so that batches form.
@@ -27,13 +29,16 @@ type home struct {
 	named []int
 	// standby takes the place of one that fails, or is -1.
 	standby int
+	// leaveAt is set once replies have begun to name others.
+	leaveAt time.Time
 }
 
 func (g *gateways) hear(namespace, header string) {
 	hash := hashString(header)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if old := g.homes.get(namespace); old != nil && old.header == hash {
+	old := g.homes.get(namespace)
+	if old != nil && (old.header == hash || time.Now().Before(old.leaveAt)) {
 		return
 	}
 	h := home{header: hash, standby: -1}
@@ -47,9 +52,18 @@ func (g *gateways) hear(namespace, header string) {
 		}
 		h.count++
 	}
+	if old != nil && old.leaveAt.IsZero() && h.resembles(old) {
+		old.leaveAt = time.Now().Add(rand.N(moveSpread))
+		return
+	}
 	// With one order for all its namespaces a client needs few connections, and few clients move when a list changes.
 	slices.SortFunc(h.named, func(a, b int) int { return cmp.Compare(mix(g.hashes[b]^g.salt), mix(g.hashes[a]^g.salt)) })
 	g.homes.set(namespace, h)
+}
+
+// resembles is false of a home that has moved, or has twice the gateways, which its load will need.
+func (h *home) resembles(old *home) bool {
+	return h.count < 2*old.count && slices.ContainsFunc(h.named, func(i int) bool { return i == old.standby || slices.Contains(old.named, i) })
 }
 
 // find returns the gateway at an address, or -1. One that it adds counts as mute until a probe has reached it, since

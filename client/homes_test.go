@@ -125,6 +125,8 @@ func TestEachClientKeepsToOneNamedGatewayAndFewMoveWhenAnotherIsNamed(t *testing
 			before := only(t, asked)
 			s.change(func() { s.named += " g7:1" })
 			s.publish(t, c, 1)
+			time.Sleep(moveSpread)
+			s.publish(t, c, 1)
 			asked, _ = s.publish(t, c, 3)
 			if counts[only(t, asked)]++; only(t, asked) != before {
 				moved++

@@ -5,7 +5,7 @@
 A fresh read took two round trips at its leader, one after the other: Raft's ReadIndex, and then a follower's check of the answer. A copy makes such a read before it can be proposed.
 On 16 crowded cores at 8,900 commits a second, the first had ended after a median of 8 ms and the second after 12, with p99s of 55 and 78.
 
-It also cost about 270 µs. Some 55 of that, and 60 allocations, were Raft's: a request, two heartbeats, two responses and four `Ready`s, for what is one number each way.
+It also cost about 270 µs. By the profile, roughly 55 of that were Raft's: a request, two heartbeats, two responses and four `Ready`s, for what is one number each way.
 Each replica's part then had two timers, and woke one of 16 workers.
 
 ## What changed
@@ -27,7 +27,7 @@ In the profiles on 16 cores, the leader's and the follower's lookups are now 3.4
 ## What went wrong
 
 - Five tests whose clocks stand still had used fresh reads to make a leader send heartbeats. Their helper now sends those itself.
-- Raft sent its heartbeats to learners too. Rounds went only to voters, so a read that was out during a promotion could lack the newcomer's echo until the next tick. A test without ticks hung on that, about once in twenty runs.
+- Raft sent its heartbeats to learners too. Rounds went only to voters, so a read that was out during a promotion could lack the newcomer's echo until the next tick. A test without ticks hung on that, in 2 runs of about 20.
   The leader now asks again when its members change.
 
 ## Set aside

@@ -44,21 +44,21 @@ it comes in bursts too: answers, fetches from stores and replies to clients. So 
 
 | 32 cores | commits a second | publish: median, p90, p99 | of that, at the leader's beat | servers' cores |
 | --- | --- | --- | --- | --- |
-| as before | 31,400 | 25, 35, 44 | 5, 11, 14 | 17.9 |
-| one beat of 16 ms, with reads sent at once | | 22, 28, 35 | 1.2, 4, 11 | 17.7 |
-| and reads held for it | | 22, 28, 35 | 1.4, 4, 11 | 17.3 |
-| the same at 24 ms | | 28, 39, 44 | 1.2, 5, 12 | 16.7 |
+| as before | 31,400 | 25, 35, 44 | 5, 11, 14 | |
+| one beat of 16 ms, with reads sent at once | | 22, 28, 35 | 1.2, 4, 11 | |
+| and reads held for it | | 22, 28, 35 | 1.4, 4, 11 | |
+| the same at 24 ms | | 28, 39, 44 | 1.2, 5, 12 | |
 | as before | 36,800, saturated | 39, 62, 87 | 7, 12, 17 | 22.8 |
 | one beat of 16 ms, and reads held | | 35, 62, 98 | 3, 6, 11 | 22.9 |
 
-So it takes 9 ms off the p99 at no cost in CPU. **At saturation it does nothing for the tail.** Threads then wait for a core, 0.5 ms on average at each wake-up.
-The last three points of the design came after these runs. On 16 crowded cores the round in between took a copy's median from 31 to 25 ms, and the appliers took applying from 1.7 to 1.4. Their tails were lost in the noise.
+So it takes 9 ms off the p99. The first run's samples took in its read-back, so its cores are left out. On 16 cores the CPU was the same within 3%. **At saturation it does nothing for the tail.** Threads then wait for a core, 0.5 ms on average at each wake-up.
+The last three points of the design came after these runs. On 16 crowded cores the round in between took a copy's median from 28 to 25 ms, for 2% of the CPU, and the appliers took applying from 1.5 to 1.2. The p99s of that run were between 87 and 139 ms, and lowest with the old beats.
 
 ## Two ways to hold reads
 
-The first, in "Have gateways beat together, and hold their reads until the beat", woke each query's goroutine at the beat. That is the table's. It made a ninth fewer queries, but they left before the batch, many in writes of their own,
-and a read that came while the stores were writing missed the round: the median rose from 12 to 15 ms.
-"Send a busy gateway's reads with its batch, and wake appliers by the size of a beat" replaced it. The batch's sender sends them, and a reader is woken once. Its median was that of reads that are sent at once, 8 ms on 16 cores.
+The first, in "Have gateways beat together, and hold their reads until the beat", woke each query's goroutine at the beat. That is the table's. On 16 cores it made a fifth fewer queries, but they left before the batch, many in writes of their own,
+and a read that came while the stores were writing missed the round: the median rose from 19 to 28 ms.
+"Send a busy gateway's reads with its batch, and wake appliers by the size of a beat" replaced it. The batch's sender sends them, and a reader is woken once. In another run its median was 12 ms, against 10 with the old beats, and queries took 1,800 writes a second for 3,000.
 
 ## Tried, with no gain
 
@@ -67,4 +67,6 @@ and a read that came while the stores were writing missed the round: the median 
 | The kernel's time slice at 0.3 ms, or 10 | The same delays, with the cores 75% and 86% busy. The short one made 12 to 25% more switches. |
 | A timer slack of 50 µs for 500 | The same delays, and 4% more CPU. |
 | Each home's beat 4 ms after the last one's, to even the load | The same delays and CPU. |
+| The links' beat on the same clock, every 2 or 4 ms | A sixth fewer writes, the same CPU, and 3 to 6 ms more for a copy. |
+| Full blocks wait for the beat | As many writes, and no less CPU. |
 | The leader tells gateways when its next beat is | Not built. It needs no clocks, but a loop of control for each pair, and stores would not share their syncs. |

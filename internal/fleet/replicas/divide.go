@@ -24,8 +24,10 @@ type bucketLoads [cluster.Buckets]float64
 // divideHomes follows assignGateways.
 func (h *draft) divideHomes(m *cluster.Map, loads map[uint64]load) {
 	busy := map[uint32]*bucketLoads{}
+	// A gateway of one core has no slack for more than its share.
+	small := func(id uint32) bool { return m.Node(id).GetCores() < 2 }
 	for _, at := range h.homes {
-		if len(at.Gateways) > 1 && (at.peak >= hotRate || at.Pinned != 0 && at.peak >= hotRate/2) {
+		if len(at.Gateways) > 1 && !slices.ContainsFunc(at.Gateways, small) && (at.peak >= hotRate || at.Pinned != 0 && at.peak >= hotRate/2) {
 			busy[at.Id] = &bucketLoads{}
 		} else {
 			at.Pinned = 0
