@@ -107,7 +107,10 @@ func (s *Source) Await(id, index uint64, timeout time.Duration, done func(backed
 	s.post(func() { s.refresh(s.unsettle(id)) })
 }
 
-func (s *Source) hearMarks(_ transport.Peer, data []byte, _ transport.Reply) {
+func (s *Source) hearMarks(_ transport.Peer, data []byte, reply transport.Reply) {
+	if reply != nil {
+		defer reply(nil, nil)
+	}
 	heard := &backuppb.Marks{}
 	if heard.UnmarshalVT(data) != nil {
 		return

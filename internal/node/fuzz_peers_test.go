@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/node"
+	"github.com/tidewater-imaging/varve/proto/backuppb"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -82,6 +83,7 @@ func (y *yard) stranger(t *testing.T) *stranger {
 	answer, _, err := route.NewClient(s.net, maps).Query(t.Context(), s.ns, &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "a", Length: 1}}})
 	check(t, err)
 	s.place = answer.Located.Places[0]
+	check(t, s.ask(t.Context(), peerRequest{kind: transport.KindBackup}, fuzztest.Encode(backedUpEntry())))
 	return s
 }
 
@@ -149,10 +151,24 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMembership + 4, message: &membershippb.Ping{Epoch: 1}},
 		{kind: transport.KindSalvage, reach: governs, message: &fleetpb.Survey{Group: cluster.RootGroup, Era: 2, Epoch: 1}},
 		{kind: transport.KindSalvage + 1, reach: governs, message: &clusterpb.BeginEra{Map: s.m.Since(0), Replica: replica, Era: 2}},
+		{kind: transport.KindBackup, reach: writes, message: backedUpEntry()},
+		{kind: transport.KindBackup + 1, message: &backuppb.Fetch{Group: backedUpGroup, File: 1}},
+		{kind: transport.KindBackup + 2, reach: governs, message: &backuppb.Marks{Marks: []*backuppb.Mark{{Group: group}, {Group: group, Index: 2}}}},
 	}...)
 }
 
-const peerRequests = 39
+const peerRequests, backedUpGroup = 42, 5
+
+// backedUpEntry has a record with one empty entry, for a namespace that the yard lacks.
+func backedUpEntry() *backuppb.Parcel {
+	body := []byte{1, 0}
+	for _, number := range []uint64{backedUpGroup, 1, 2, 1} {
+		body = binary.LittleEndian.AppendUint64(body, number)
+	}
+	body = append(body, 0)
+	frame := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(nil, uint32(8+len(body))), crc32c(0, body))
+	return &backuppb.Parcel{Items: []*backuppb.Item{{Group: backedUpGroup, Record: append(frame, body...)}}, Verify: true}
+}
 
 func (s *stranger) ask(ctx context.Context, r peerRequest, encoded []byte) error {
 	to := transport.Peer{Node: 1}
