@@ -37,6 +37,8 @@ const (
 	redoShare, redoBytesPerCore, maxRedoBytes = 2, 256 << 20, 1 << 30
 	// Changes of under one part in leastRedoShare of a generation are written back at once.
 	leastRedoShare = 16
+	// A write-back of leastStepBytes takes about a second. Many smaller ones would cost far more in compactions.
+	leastStepBytes = 96 << 20
 
 	bloomBitsPerKey = 10
 	// maxSublevels is how deep level 0 may be before writing back waits for compactions.

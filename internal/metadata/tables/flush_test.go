@@ -65,6 +65,7 @@ func TestALongFlushStopsRestingForThoseWhoWait(t *testing.T) {
 func TestAnImportOfManyRowsIsWrittenBackInSmallSteps(t *testing.T) {
 	onSimulatedTime(t, func(t *testing.T) {
 		db := open(t, Options{FS: disktest.New(), MemoryBytes: 8 << 20})
+		db.writer.stepBytes = 2 * db.writer.generationBytes
 		large, before := row(strings.Repeat("x", int(db.writer.generationBytes)/4)), uint64(0)
 		for i := range 100 {
 			write(t, db, func(b *Batch) { b.Put(name(i), large) })

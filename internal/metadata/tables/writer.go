@@ -22,6 +22,8 @@ type writer struct {
 	// A flush is due when unsavedBytes reach generationBytes, and is behind when they reach twice that.
 	generationBytes, maxRedoBytes int64
 	unsavedBytes                  atomic.Int64
+	// stepBytes is about the most that is written back at once. No flush can begin meanwhile, so with more, commits would wait.
+	stepBytes int64
 	// generation is that of the next flush. A group goes on to it when the last one takes its changes.
 	generation atomic.Uint32
 
@@ -51,8 +53,9 @@ type flushed struct {
 }
 
 func newWriter(db *DB, memoryBytes int64, parts []string) *writer {
+	generationBytes := min(memoryBytes/generationShare, maxGenerationBytes)
 	return &writer{
-		db: db, parts: parts, generationBytes: min(memoryBytes/generationShare, maxGenerationBytes),
+		db: db, parts: parts, generationBytes: generationBytes, stepBytes: max(maxUnsavedGenerations/2*generationBytes, leastStepBytes),
 		maxRedoBytes: min(memoryBytes/redoShare, int64(runtime.GOMAXPROCS(0))*redoBytesPerCore, maxRedoBytes),
 		wake:         make(chan struct{}, 1), token: make(chan struct{}, 1), stop: make(chan struct{}), next: make(chan struct{}), lastFlush: time.Now(),
 	}
@@ -236,13 +239,12 @@ func (w *writer) dueForWriteBack(all bool) generation {
 	if all || redoBytes < w.generationBytes/leastRedoShare || time.Since(w.lastFlush) >= 2*youth {
 		return w.now()
 	}
-	// No flush can begin during a write-back, so commits would have to wait for one much larger than this.
-	upTo, stepBytes := w.written, maxUnsavedGenerations/2*w.generationBytes
-	if len(w.flushes) == 0 || redoBytes <= w.maxRedoBytes && oldBytes < stepBytes && time.Since(w.flushes[0].at) < 2*youth {
+	upTo := w.written
+	if len(w.flushes) == 0 || redoBytes <= w.maxRedoBytes && oldBytes < w.stepBytes && time.Since(w.flushes[0].at) < 2*youth {
 		return upTo
 	}
 	for _, f := range w.flushes {
-		if redoBytes > w.maxRedoBytes-min(stepBytes, w.maxRedoBytes/3) || time.Since(f.at) >= youth {
+		if redoBytes > w.maxRedoBytes-min(w.stepBytes, w.maxRedoBytes/3) || time.Since(f.at) >= youth {
 			upTo, redoBytes = f.upTo, redoBytes-f.bytes
 		}
 	}
