@@ -32,7 +32,9 @@ func TestGarbageIsCollectedBeforeTheRuntimeWould(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	before := readSizes()
-	runtime.KeepAlive(make([]*byte, (spareBytes+10*mib)/8))
+	for range spareBytes/mib + 10 { // One large piece could be taken for alive, by a collection that began while it was made.
+		runtime.KeepAlive(make([]*byte, mib/8))
+	}
 	for deadline := time.Now().Add(time.Minute); readSizes().used > before.used+spareBytes/2; time.Sleep(leastPause) {
 		if time.Now().After(deadline) {
 			t.Fatal("the garbage is still there")
