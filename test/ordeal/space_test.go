@@ -67,10 +67,12 @@ func TestSmallFilesShrinkToStripesAndAreNeverLessProtectedOnTheWay(t *testing.T)
 	awaitHealed(t, cluster)
 }
 
-// putSmallFiles commits one to three files at a time, of 1 to 16 KiB.
+// putSmallFiles commits one to three files at a time, of 1 to 16 KiB. A commit that is to be watched goes alone,
+// since in a large batch it would be a stripe from the start.
 func putSmallFiles(t *testing.T, c *client.Client, w *watch) (files history, size int) {
 	files = history{}
 	var commits errgroup.Group
+	var turns sync.RWMutex
 	commits.SetLimit(smallWriters)
 	for i := range smallCommits {
 		var changes []client.Change
@@ -80,6 +82,12 @@ func putSmallFiles(t *testing.T, c *client.Client, w *watch) (files history, siz
 			files[client.Address{Namespace: "small", Path: path}], size = data, size+len(data)
 		}
 		commits.Go(func() error {
+			turn := turns.RLocker()
+			if i%watchedEvery == 0 {
+				turn = &turns
+			}
+			turn.Lock()
+			defer turn.Unlock()
 			_, err := c.Publish(t.Context(), "small", changes, client.PublishOptions{})
 			if err == nil && i%watchedEvery == 0 {
 				w.add(changes[0].Path())
