@@ -23,6 +23,7 @@ const (
 
 // Poller watches parked connections. The zero value is ready, and it holds nothing while none is parked.
 type Poller struct {
+	Quick bool
 	mu    sync.Mutex
 	watch *watch
 }
@@ -106,6 +107,8 @@ func (p *Poller) run(w *watch) {
 		}
 		switch {
 		case n == len(events):
+		case busy && p.Quick:
+			time.Sleep(beat / 2)
 		case busy:
 			time.Sleep(beat)
 		case !w.await():
