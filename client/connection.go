@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
 	"syscall"
@@ -25,12 +24,6 @@ const usualHeadBytes = 512
 
 // errSpoiled means that the gateway closed a connection, or spoke on it, while it was idle. A request written into it would be in doubt.
 var errSpoiled = errors.New("the idle connection cannot be used")
-
-// A trial: all of a process's connections share a poller (journal 201).
-var (
-	parks  = os.Getenv("VARVE_PARK") != ""
-	poller = socket.Poller{Quick: true}
-)
 
 // connection is one of the pool's.
 type connection struct {
@@ -84,12 +77,6 @@ func (c *Client) dial(ctx context.Context, gateway string) (*connection, error) 
 		s.CoverTLS(secured)
 	}
 	conn.in.Reset(conn.Conn)
-	if parks {
-		s.Footprint = prefetch.Set{}
-		s.CoverTLS(conn.Conn.(*tls.Conn))
-		s.Footprint.Add(conn, "client")
-		s.Park(&poller)
-	}
 	return conn, nil
 }
 
@@ -103,13 +90,6 @@ func (c *connection) send(m *message) error {
 	buffer := recycle.Get(usualHeadBytes + len(m.path) + len(m.body))
 	c.text, c.err = c.appendRequest(buffer[:0], m), nil
 	if !c.used {
-		c.write()
-		return c.err
-	}
-	if parks {
-		if !c.socket.Quiet() {
-			return errSpoiled
-		}
 		c.write()
 		return c.err
 	}

@@ -117,11 +117,3 @@ func (c *Conn) hear(hungUp bool, next *Conn) bool {
 	c.waiting, c.next = false, next
 	return true
 }
-
-// Quiet is IsQuiet for a parked connection.
-func (c *Conn) Quiet() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.readable = false
-	return c.poller != nil && IsQuiet(c.fd)
-}

@@ -23,7 +23,6 @@ const (
 
 // Poller watches parked connections. The zero value is ready, and it holds nothing while none is parked.
 type Poller struct {
-	Quick bool
 	mu    sync.Mutex
 	watch *watch
 }
@@ -107,8 +106,6 @@ func (p *Poller) run(w *watch) {
 		}
 		switch {
 		case n == len(events):
-		case busy && p.Quick:
-			time.Sleep(beat / 2)
 		case busy:
 			time.Sleep(beat)
 		case !w.await():
