@@ -162,9 +162,11 @@ func (j *job) reach() []int {
 	return g.namespaces.Between(at(j.local-reach), at(j.local+1+reach), j.global)
 }
 
-// homesInReach counts the homes of those, since the job needs a connection for each.
-func (j *job) homesInReach() int {
-	return len(slices.CompactFunc(j.reach(), func(a, b int) bool { return j.homes[a] == j.homes[b] }))
+// connectionsNeeded is one for each of those, since each may keep to another of its home's gateways.
+func (j *job) connectionsNeeded() int {
+	const gatewaysPerHome = 3
+	homes := slices.CompactFunc(j.reach(), func(a, b int) bool { return j.homes[a] == j.homes[b] })
+	return min(len(j.reach()), gatewaysPerHome*len(homes))
 }
 
 // shareOut meets the needs as evenly as a total allows, and spreads what is left. It gives each at least one.

@@ -130,7 +130,7 @@ func (t *trial) connect(ctx context.Context, load float64) error {
 			g.namespaces.Arrange(func(a, b int) int { return strings.Compare(t.homes[a], t.homes[b]) })
 		}
 		for _, j := range g.jobs {
-			jobs, needs = append(jobs, j), append(needs, j.homesInReach())
+			jobs, needs = append(jobs, j), append(needs, j.connectionsNeeded())
 		}
 	}
 	warming, ctx := errgroup.WithContext(ctx)

@@ -8,7 +8,7 @@ import (
 const (
 	// At most so many arrivals for each job are drawn, and wait for one. Later ones take no memory.
 	waitingPerJob = 256
-	// A job takes the oldest of those that wait within this many places of its own.
+	// A job takes the oldest of those that wait within this many places of its own, or the nearest once there is one for each job.
 	neighbours = 4
 	// A job stands in for others within this many places, or for any once the most arrivals wait.
 	reach = 32
@@ -154,7 +154,11 @@ func (c *crew) next(job int, w *worker) (a Arrival, found bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	oldest, open := -1, c.backlog > 0 && c.open.Err() == nil
-	for distance := 0; open && (distance <= neighbours || oldest < 0 && distance <= c.reach()); distance++ {
+	near := neighbours
+	if c.backlog > c.Jobs {
+		near = 0
+	}
+	for distance := 0; open && (distance <= near || oldest < 0 && distance <= c.reach()); distance++ {
 		for _, place := range [2]int{job - distance, job + distance} {
 			if place >= 0 && place < c.Jobs && len(c.waiting[place]) > 0 && (oldest < 0 || c.waiting[place][0].Due.Before(a.Due)) {
 				oldest, a = place, c.waiting[place][0]
