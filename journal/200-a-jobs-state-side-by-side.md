@@ -43,7 +43,9 @@ Three clusters of three nodes ran at the same time on 16 cores, so that all met 
 | all but fetching together, and the larger bodies | 250 | 44 |
 | and fetching together | 239 | 47 |
 
-BENCH
+On 32 quiet cores, at 26,200 commits a second against one cluster, it went from **184 µs and 55 allocations to 158 and 33**, in runs of 5 s. Other runs gave 136 to 156, and 137 at 37,600 a second. **The aim of 70 is missed.**
+
+With 5 processors in place of 10 it took 123 µs against 148, with the same tail. That is still not the default: at 40,000 a second it keeps five busy, and so needs most of the ten.
 
 ## Wrong guesses, and what is left
 

@@ -33,6 +33,12 @@ Three clusters of three nodes at the same time on 16 cores, with 3,900 commits a
 | `recvfrom` and `sendto` | 997 | 249 | 86 |
 | and the poller, and fetching together | 928 | 238, with 22 for first-touched memory | 68 |
 
-BENCH
+On 32 quiet cores at 26,500 commits a second, the servers took 650 and 692 µs without parking. With it they took 609 and 610, and 666 and 663 as the machine's first cluster, which pays for new memory.
+The median publish took 12 to 13 ms without, and 13 to 14 with, or 20 in that first cluster.
 
 It costs a parked request 1 ms on average. **The budget of 50 µs is missed.** What is left beside the kernel is flat: no function has 4 µs.
+
+## Not kept
+
+The same for the generator's end, with a beat of 1 ms ("client: try one poller for all of a process's connections"), took it from 136 µs to 122, and added 1.2 ms to the median. On 16 crowded cores it showed nothing.
+Only a process with thousands of clients would gain, and the generator would no longer wait as a separate program does.

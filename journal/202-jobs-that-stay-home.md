@@ -14,7 +14,9 @@ A real job has one namespace and one connection. [148](148-jobs-behind-a-backlog
 | Each job kept a descriptor in reserve, since the pool dialled before it closed. | It closes first. One job in four has a reserve. |
 | An arrival took the nearest idle job, however far. After a stall few are idle, and all of those connected to other homes. | A job stands in only within 32 places, until 255 arrivals wait for each job. |
 
-The last makes some arrivals wait while a distant job is idle. The workloads allow jobs to be bound, and the wait is counted. It needs 65 busy jobs in a row, so a group of under 34 jobs is as it was.
+Behind a long backlog a job now takes its own place's arrivals first.
+
+The last row makes some arrivals wait while a distant job is idle. The workloads allow jobs to be bound, and the wait is counted. It needs 65 busy jobs in a row, so a group of under 34 jobs is as it was.
 It was first lifted as soon as one arrival waited for each job. That left overload as it had been.
 
 ## What it gained
@@ -28,6 +30,9 @@ One process runs the 10,000 jobs of `--load 10`. With three times the load that 
 
 The second run also had more paths, so fewer conflicts, the second change of the table, and [204](204-pacing-handshakes.md). **This is mostly a gain in the measurement, and not in the store.**
 Under lasting overload the namespaces' shares now follow their jobs, so a quick one can get more than its share.
+
+**Descriptors still bind a lone generator under overload.** With 1.6 for each job, those at the border of two gateways connect again and again: four dials in five were such repeats.
+Taking their own place's arrivals first, with descriptors shared by the namespaces in reach, brought 74 allocations a commit down to 58. With descriptors enough it is 50. Above load 7, use `--part`.
 
 ## Two bugs on the way
 

@@ -32,4 +32,12 @@ On real nodes, in single runs, while jobs still left their homes:
 **So reads give way, but by itself it showed no gain in commits.** The generator's handshakes bound those runs. The first guess, that admission was the cause, was wrong for the second time.
 The cluster of the last figure had just stalled for 7 s at `--load 4`, with 309 elections. The cause of that was not found.
 
-BENCH
+## Where it stands
+
+| three times the load | best seen | under overload | |
+| --- | --- | --- | --- |
+| 16 cores, four descriptors for each job | 14,138 | 15,049 | met |
+| 32 cores, one generator with 1.6 for each, before the last change of 202 | 37,577 | 24,887 | **66%: missed** |
+| 16 crowded cores, 1.6 for each, after it | 10,084 | 7,653 | **76%** |
+
+None of these had an election. The 32 cores have not been tried with several generators.
