@@ -24,6 +24,9 @@ The rule is that of ReadIndex, as before, so no model changed. A deposed leader 
 These were not timed one by one. On 32 cores at 27,000 commits a second, with a leader's beat of 2 ms, a read spends a median of 3 ms at its leader, and 11 at the p99.
 In the profiles on 16 cores, the leader's and the follower's lookups are now 3.4% of the servers' CPU, where they were 3.8%, and Raft's library has no part in a read.
 
+`reads.json` at 30,000 a second took 171 µs a read, where journal 158 has 268. That is one run, on cores that other work crowded (p99 334 ms), and with the other layers' changes. Crowding makes batches larger.
+The aim of 150 is missed. What is left is the client's connection, cold rows on two replicas, and the call to a store.
+
 ## What went wrong
 
 - Five tests whose clocks stand still had used fresh reads to make a leader send heartbeats. Their helper now sends those itself.
