@@ -26,4 +26,4 @@ Twelve simulated runs made 27 recoveries of namespaces among 11,953 acknowledged
 - The gateway could remove a namespace with no replica, and no client could: each first asked the namespace for its ID. Only the drill, run as it is written, showed that.
 - Notaries were counted by halves. With wide sets the question is whether the silent ones could have taken a note by themselves.
 
-**Left.** Backup (step 4) fits between the fence and the first entry: it gives the heir a longer log. Until then a lost snapshot's name can be given again.
+**Left.** Backup (step 4) fits between the fence and the first entry: it gives the heir a longer log. [Journal 221](221-backup.md) adds it.

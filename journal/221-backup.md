@@ -22,7 +22,7 @@ Only the first column was built. The rest were set aside by reading and arithmet
 ## What it costs
 
 An entry must be read, compressed, sent twice and written twice. At about 600 bytes a commit and 1 to 2 ns a byte for each step, that is 4 to 7 µs.
-The figures are the share of the servers' profiles under `internal/backup`, on 12 nodes and 16 cores of a crowded machine, with data in memory. They leave out what the receiving links spend, and the garbage collector.
+The figures are the share of the servers' profiles under `internal/backup`, on 12 nodes and 16 cores of a crowded machine, with data in memory but for the last. They leave out what the receiving links spend, and the garbage collector.
 
 | run | commits a second | share | µs a commit | bytes sent a commit, both copies |
 | --- | --- | --- | --- | --- |
@@ -30,8 +30,11 @@ The figures are the share of the servers' profiles under `internal/backup`, on 1
 | the same, after the changes below | 13,853 | 1.03% | 9.1 | |
 | the same for 55 s, on a twentieth of the data | 5,789 | 1.76% | 22 | 790 |
 | `hot.json` for 45 s, with several bases | 20,724 | 0.73% | 2.0 | 490 |
+| the same again | 20,663 | 1.18% | 3.6 | 640 |
+| `publish.json` for 30 s, all on one disk | 9,441 | 2.03% | 17 | 720 |
 
-The main job's 200 namespaces took 0.12 of a core at either rate, so they pay mostly by the second. After the last two runs the backups were 3% and 4% of the nodes' folders.
+The main job's 200 namespaces took 0.12 of a core at either rate, and 0.15 on the disk, so they pay mostly by the second. The aim is met from about 13,000 commits a second, and missed below that.
+After the runs the backups were 3 to 4% of the nodes' folders. On the one shared disk the lag reached 1.8 s, so more than 2 s of commits were then at stake.
 
 Three changes were measured in one run, so each one's gain is from its functions' share:
 
