@@ -34,4 +34,5 @@ Rows grow by 400 to 630 bytes a commit on each replica, and those are live data.
 A table takes about 1.45 times its living records: a quarter is dead records, and the rest index and order.
 So five minutes at 40,000 a second should end at 25 to 33 GiB, and **the aim of 24 is missed**; memory levels off only at `--table-memory`, which is 3.3 GiB a node on that machine.
 With 1.75 GiB it levelled off at 2.9 a node, before the mistake was mended ([entry 193](193-thirty-million-files.md)). We left the default, since a hot namespace's one applier cannot afford cold rows.
+Eviction does begin with the right tables: with 1.2 GiB, after about 7 million commits of `BenchmarkLife/hottest`, files and blocks had gone on growing in memory, and most outcomes and traces had left it.
 The meta folders had 9.6 GiB after those 170 s, of which 1.6 were Raft logs. So the aim of 8 is missed too.
