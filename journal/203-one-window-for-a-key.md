@@ -41,3 +41,6 @@ The cluster of the last figure had just stalled for 7 s at `--load 4`, with 309 
 | 16 crowded cores, 1.6 for each, after it | 10,084 | 7,653 | **76%** |
 
 None of these had an election. The 32 cores have not been tried with several generators.
+
+A last series, on cores whose other work came and went, has useless rates: 8,407 at `--load 1.7`, and then 12,699 and 18,471 at 4.8, with ample and with scarce descriptors.
+But a commit cost no more under overload: 597, 506 and 469 µs in the servers, and 114, 120 and 116 in the generator.
