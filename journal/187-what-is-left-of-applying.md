@@ -16,7 +16,7 @@ Shares are of applying, from profiles of 8 s near saturation. They were taken wh
 | The index of requests keeps 8 bytes for each, in one array for a span. It was a map of spans, and in each a map of 24-byte IDs. | 2.3% | 1.2% |
 | The gate reads the stores from one flat array, and not from a map of messages. | 3.7% | 1.7% |
 | A replica looks at the node's four lists of groups only when its own state has changed. | 2.4% | 0.6% |
-| A batch and the files that it reads are decoded in memory that is used again. Expiry reads history in place. | 262 MB allocated in 8 s | not among the largest |
+| A batch and the files that it reads are decoded in memory that is used again. Expiry reads history in place. | 262 MB allocated in 8 s | 50 MB, for a tenth fewer commits |
 | The header, the settings and the requests' slots are fetched while the entry is decoded. | not timed by itself | |
 
 In the benchmark, where all of this is warm, the first three together with a plan without a map took an entry of `hottest` from 964 to 903 µs, and left `busy` as it was (35 and 37 µs). The last two took them from 595 to 582, and from 32.7 to 31.6.
