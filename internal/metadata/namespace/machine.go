@@ -33,6 +33,7 @@ type Machine struct {
 	stores   stores
 	pins     pins
 	outcomes outcomes
+	prepared [2]prepared
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
 	garbage   Garbage
@@ -167,9 +168,9 @@ type step struct {
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
 	m.expectHeader(data)
-	memory := scratches.Get().(*scratch)
+	memory := m.decode(index, data)
 	defer memory.giveBack()
-	d := memory.decoded.read(&memory.arena, data, m.header.StagedCommit)
+	d := &memory.decoded
 	m.expectSettings()
 	entry, command := &d.entry, &d.command
 	if err := d.checkRules(); err != nil {
