@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Header struct {
@@ -1641,51 +1641,6 @@ func (x *History) GetVersions() []*Version {
 	return nil
 }
 
-// HistoryTime reads a History without decoding its versions.
-type HistoryTime struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LoggedMs      uint64                 `protobuf:"varint,1,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HistoryTime) Reset() {
-	*x = HistoryTime{}
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistoryTime) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistoryTime) ProtoMessage() {}
-
-func (x *HistoryTime) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistoryTime.ProtoReflect.Descriptor instead.
-func (*HistoryTime) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *HistoryTime) GetLoggedMs() uint64 {
-	if x != nil {
-		return x.LoggedMs
-	}
-	return 0
-}
-
 type Version struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	UnixMs  int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
@@ -1705,7 +1660,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1672,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[13]
+	mi := &file_namespacepb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1685,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Version) GetUnixMs() int64 {
@@ -1811,7 +1766,7 @@ type Changed struct {
 
 func (x *Changed) Reset() {
 	*x = Changed{}
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1778,7 @@ func (x *Changed) String() string {
 func (*Changed) ProtoMessage() {}
 
 func (x *Changed) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[14]
+	mi := &file_namespacepb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1791,7 @@ func (x *Changed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changed.ProtoReflect.Descriptor instead.
 func (*Changed) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Changed) GetPath() string {
@@ -1901,7 +1856,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1868,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[15]
+	mi := &file_namespacepb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1881,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Snapshot) GetVersion() uint64 {
@@ -1972,7 +1927,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +1939,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[16]
+	mi := &file_namespacepb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +1952,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pin) GetCount() uint64 {
@@ -2033,7 +1988,7 @@ type Cleanup struct {
 
 func (x *Cleanup) Reset() {
 	*x = Cleanup{}
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2000,7 @@ func (x *Cleanup) String() string {
 func (*Cleanup) ProtoMessage() {}
 
 func (x *Cleanup) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2013,7 @@ func (x *Cleanup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cleanup.ProtoReflect.Descriptor instead.
 func (*Cleanup) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cleanup) GetFrom() []byte {
@@ -2084,7 +2039,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2051,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2064,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
 }
 
 type Lease struct {
@@ -2139,7 +2094,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2106,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2119,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2313,7 +2268,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2280,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2293,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2581,7 +2536,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2548,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2561,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2650,7 +2605,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2617,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2630,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Source) GetRef() string {
@@ -2718,7 +2673,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2685,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2698,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2809,7 +2764,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2776,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2789,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -2897,7 +2852,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2864,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +2877,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Intent) GetFile() *File {
@@ -3031,7 +2986,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +2998,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3011,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -3133,7 +3088,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3100,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3113,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3286,7 +3241,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3253,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3266,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3348,7 +3303,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3315,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3328,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3443,7 +3398,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3410,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3423,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3512,7 +3467,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3479,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3492,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3570,7 +3525,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3537,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3550,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Gap) GetRecovery() *varvepb.Recovery {
@@ -3802,9 +3757,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\\\n" +
 	"\aHistory\x12\x1b\n" +
 	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\x124\n" +
-	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"*\n" +
-	"\vHistoryTime\x12\x1b\n" +
-	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\"\x9d\x02\n" +
+	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\x9d\x02\n" +
 	"\aVersion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
@@ -3997,7 +3950,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -4012,77 +3965,76 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Layout)(nil),                // 10: varve.namespace.Layout
 	(*Contents)(nil),              // 11: varve.namespace.Contents
 	(*History)(nil),               // 12: varve.namespace.History
-	(*HistoryTime)(nil),           // 13: varve.namespace.HistoryTime
-	(*Version)(nil),               // 14: varve.namespace.Version
-	(*Changed)(nil),               // 15: varve.namespace.Changed
-	(*Snapshot)(nil),              // 16: varve.namespace.Snapshot
-	(*Pin)(nil),                   // 17: varve.namespace.Pin
-	(*Cleanup)(nil),               // 18: varve.namespace.Cleanup
-	(*Mark)(nil),                  // 19: varve.namespace.Mark
-	(*Lease)(nil),                 // 20: varve.namespace.Lease
-	(*Transaction)(nil),           // 21: varve.namespace.Transaction
-	(*Sources)(nil),               // 22: varve.namespace.Sources
-	(*Source)(nil),                // 23: varve.namespace.Source
-	(*Job)(nil),                   // 24: varve.namespace.Job
-	(*Waiter)(nil),                // 25: varve.namespace.Waiter
-	(*Intent)(nil),                // 26: varve.namespace.Intent
-	(*Fate)(nil),                  // 27: varve.namespace.Fate
-	(*Store)(nil),                 // 28: varve.namespace.Store
-	(*Outcomes)(nil),              // 29: varve.namespace.Outcomes
-	(*Key)(nil),                   // 30: varve.namespace.Key
-	(*Attempt)(nil),               // 31: varve.namespace.Attempt
-	(*Turn)(nil),                  // 32: varve.namespace.Turn
-	(*Gap)(nil),                   // 33: varve.namespace.Gap
-	(*varvepb.Settings)(nil),      // 34: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 35: varve.block.PackId
-	(*blockpb.Block)(nil),         // 36: varve.block.Block
-	(*Object)(nil),                // 37: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 38: varve.block.Pack
-	(*varvepb.Error)(nil),         // 39: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 40: varve.v1.CommitOptions
-	(*Upload)(nil),                // 41: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 42: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 43: varve.v1.RequestId
-	(*Completion)(nil),            // 44: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 45: varve.v1.Recovery
+	(*Version)(nil),               // 13: varve.namespace.Version
+	(*Changed)(nil),               // 14: varve.namespace.Changed
+	(*Snapshot)(nil),              // 15: varve.namespace.Snapshot
+	(*Pin)(nil),                   // 16: varve.namespace.Pin
+	(*Cleanup)(nil),               // 17: varve.namespace.Cleanup
+	(*Mark)(nil),                  // 18: varve.namespace.Mark
+	(*Lease)(nil),                 // 19: varve.namespace.Lease
+	(*Transaction)(nil),           // 20: varve.namespace.Transaction
+	(*Sources)(nil),               // 21: varve.namespace.Sources
+	(*Source)(nil),                // 22: varve.namespace.Source
+	(*Job)(nil),                   // 23: varve.namespace.Job
+	(*Waiter)(nil),                // 24: varve.namespace.Waiter
+	(*Intent)(nil),                // 25: varve.namespace.Intent
+	(*Fate)(nil),                  // 26: varve.namespace.Fate
+	(*Store)(nil),                 // 27: varve.namespace.Store
+	(*Outcomes)(nil),              // 28: varve.namespace.Outcomes
+	(*Key)(nil),                   // 29: varve.namespace.Key
+	(*Attempt)(nil),               // 30: varve.namespace.Attempt
+	(*Turn)(nil),                  // 31: varve.namespace.Turn
+	(*Gap)(nil),                   // 32: varve.namespace.Gap
+	(*varvepb.Settings)(nil),      // 33: varve.v1.Settings
+	(*blockpb.PackId)(nil),        // 34: varve.block.PackId
+	(*blockpb.Block)(nil),         // 35: varve.block.Block
+	(*Object)(nil),                // 36: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 37: varve.block.Pack
+	(*varvepb.Error)(nil),         // 38: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 39: varve.v1.CommitOptions
+	(*Upload)(nil),                // 40: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 41: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 42: varve.v1.RequestId
+	(*Completion)(nil),            // 43: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 44: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	34, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	33, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	33, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	35, // 5: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	36, // 6: varve.namespace.File.blocks:type_name -> varve.block.Block
-	37, // 7: varve.namespace.File.object:type_name -> varve.namespace.Object
-	35, // 8: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	38, // 9: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	38, // 10: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	38, // 11: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	36, // 12: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	14, // 13: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	15, // 14: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	14, // 15: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	21, // 16: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	32, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	34, // 5: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	35, // 6: varve.namespace.File.blocks:type_name -> varve.block.Block
+	36, // 7: varve.namespace.File.object:type_name -> varve.namespace.Object
+	34, // 8: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	37, // 9: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	37, // 10: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	37, // 11: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	35, // 12: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	13, // 13: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	14, // 14: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	13, // 15: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	20, // 16: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 17: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	24, // 18: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	39, // 19: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	40, // 20: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	41, // 21: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	37, // 22: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	31, // 23: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	22, // 24: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	23, // 25: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	42, // 26: varve.namespace.Job.change:type_name -> varve.v1.Change
-	25, // 27: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	43, // 28: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	42, // 29: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	23, // 18: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	38, // 19: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	39, // 20: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	40, // 21: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	36, // 22: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	30, // 23: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	21, // 24: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	22, // 25: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	41, // 26: varve.namespace.Job.change:type_name -> varve.v1.Change
+	24, // 27: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	42, // 28: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	41, // 29: varve.namespace.Waiter.change:type_name -> varve.v1.Change
 	5,  // 30: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	39, // 31: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	44, // 32: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	31, // 33: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	32, // 34: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	45, // 35: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	38, // 31: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	43, // 32: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	30, // 33: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	31, // 34: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	44, // 35: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
 	36, // [36:36] is the sub-list for method output_type
 	36, // [36:36] is the sub-list for method input_type
 	36, // [36:36] is the sub-list for extension type_name
@@ -4096,15 +4048,15 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[23].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[25].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[22].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

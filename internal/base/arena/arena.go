@@ -116,8 +116,6 @@ func (a *Arena) Unmarshal(m Message, data []byte) error {
 		return a.file(m, a.keepBriefly(data))
 	case *pb.Changed:
 		return ChangedInPlace(m, a.keepBriefly(data))
-	case *pb.HistoryTime:
-		return historyTime(m, data)
 	}
 	return m.UnmarshalVT(data)
 }

@@ -33,19 +33,6 @@ func (a *Arena) file(m *pb.File, data []byte) error {
 	return f.err
 }
 
-func historyTime(m *pb.HistoryTime, data []byte) error {
-	f := fields{rest: data}
-	for f.next() {
-		switch f.tag {
-		case 2<<3 | counted:
-			// The versions, of which the generated code would keep a copy.
-		default:
-			f.err = m.UnmarshalVT(f.whole)
-		}
-	}
-	return f.err
-}
-
 // ChangedInPlace decodes one whose strings and bytes point into the data.
 func ChangedInPlace(m *pb.Changed, data []byte) error {
 	f := fields{rest: data}

@@ -66,9 +66,8 @@ func (s step) raiseOldest() {
 	}
 	b, rows := s.budget(), s.rows.Scan(historyKey(h.Oldest+1), tables.After(tableKey(tableVersions)))
 	defer rows.Close()
-	for next := new(pb.HistoryTime); rows.Valid(); next.LoggedMs = 0 {
-		rows.Read(s.arena.Into(next))
-		if h.NextExpiryMs = later(next.LoggedMs, h.Settings.GetKeepForMs()); h.NextExpiryMs > h.LoggedMs {
+	for rows.Valid() {
+		if h.NextExpiryMs = later(timeOfHistory(rows.Value()), h.Settings.GetKeepForMs()); h.NextExpiryMs > h.LoggedMs {
 			return
 		}
 		if h.Oldest = min(limit, numberOf(rows.Key())); h.Oldest == limit || b.spent() {

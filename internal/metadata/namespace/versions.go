@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -137,6 +138,14 @@ func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64
 	}
 }
 
+// timeOfHistory reads the logged time of a row of history. That is the first field, unless it is 0.
+func timeOfHistory(row []byte) uint64 {
+	if f := (fields{rest: row}); f.next() && f.number == fieldLoggedMs {
+		return f.value
+	}
+	return 0
+}
+
 // changeReader reads changes where they lie.
 type changeReader struct {
 	rows    *tables.Reader
@@ -146,10 +155,11 @@ type changeReader struct {
 }
 
 // Numbers of fields in rows.proto.
-const fieldVersions, fieldListed = 2, 8
+const fieldLoggedMs, fieldVersions, fieldListed = 1, 2, 8
 
 // yieldHistory takes the row that ends with a version, and reports whether it came to its end.
 func (r *changeReader) yieldHistory(row []byte, version uint64, yield func(uint64, *pb.Changed) bool) bool {
+	prefetch.Bytes(row) // Else each field's length would be waited for in turn.
 	for range r.repeated(row, fieldVersions) {
 		version--
 	}
