@@ -222,7 +222,6 @@ func (r *replica) applyBatch(o *outcome) error {
 			batch.Fail(err)
 		case len(e.GetData()) > 0:
 			began := time.Now()
-			r.prepare(o.entries[i+1:])
 			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
 			r.headway.note(e.GetIndex(), time.Since(began))
 		}
@@ -238,14 +237,6 @@ func (r *replica) applyBatch(o *outcome) error {
 	}
 	r.machine.Applied()
 	return nil
-}
-
-func (r *replica) prepare(following []*raftpb.Entry) {
-	if len(following) > 0 && following[0].GetType() == raftpb.EntryNormal {
-		if machine, prepares := r.machine.(Preparer); prepares {
-			machine.Prepare(following[0].GetIndex(), following[0].GetData())
-		}
-	}
 }
 
 // finishBatch is the loop's part in applying.

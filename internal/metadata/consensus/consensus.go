@@ -63,11 +63,6 @@ type Machine interface {
 	Applied()
 }
 
-// Preparer is a Machine that can begin on a command while it applies the one before. It may never be asked to apply it.
-type Preparer interface {
-	Prepare(index uint64, command []byte)
-}
-
 // Config says where a host keeps its groups, and how it reaches its peers.
 type Config struct {
 	FS  vfs.FS

@@ -73,8 +73,6 @@ func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
 	return consensus.Checked{Result: result, Sum: r.sums.ofResult(result), StateSum: r.sums.ofTrouble(r.machine.Trouble())}
 }
 
-func (r *replica) Prepare(index uint64, entry []byte) { r.machine.Prepare(index, entry) }
-
 func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }
 
 func (r *replica) Applied() {

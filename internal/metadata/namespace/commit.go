@@ -12,7 +12,7 @@ import (
 
 // commit makes the next version, or nothing. Its cost follows what it changes.
 func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
-	if err := cmp.Or(s.checkForm(commit), s.checkPacks(commit.GetPacks())); err != nil {
+	if err := cmp.Or(checkCommit(commit), s.checkPacks(commit.GetPacks())); err != nil {
 		return failed(err)
 	}
 	s.fallbacksAsked = commit.Unconfirmed.GetCode() == errs.Damaged

@@ -24,8 +24,6 @@ type decoded struct {
 	entry                pb.Entry
 	command              pb.Command
 	entryErr, commandErr error
-	// wellFormed says that it is a batch, and that checkCommit has passed each of its commits.
-	wellFormed bool
 }
 
 // read leaves the command's strings in the arena's own memory if nothing will keep one, as for nearly all entries. That spares

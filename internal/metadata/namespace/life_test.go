@@ -384,9 +384,6 @@ func (l *life) drain(n *lifeSpace) {
 		if more {
 			more = l.apply(n, advance).More
 		}
-		if i+1 < len(n.queue) && !more {
-			n.machine.Prepare(n.index+2, n.queue[i+1].entry)
-		}
 		if i < len(n.queue) {
 			l.apply(n, n.queue[i])
 		}

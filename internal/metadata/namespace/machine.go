@@ -33,7 +33,6 @@ type Machine struct {
 	stores   stores
 	pins     pins
 	outcomes outcomes
-	prepared [2]prepared
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
 	garbage   Garbage
@@ -168,9 +167,9 @@ type step struct {
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
 	m.expectHeader(data)
-	memory := m.decode(index, data)
+	memory := scratches.Get().(*scratch)
 	defer memory.giveBack()
-	d := &memory.decoded
+	d := memory.decoded.read(&memory.arena, data, m.header.StagedCommit)
 	m.expectSettings()
 	entry, command := &d.entry, &d.command
 	if err := d.checkRules(); err != nil {
