@@ -42,6 +42,7 @@ What is still re-coded is about what the timed part's first 8 s wrote. Both runs
 | | stripes | 12,544 | 746 | 2.45; 0.57 | 1,527 | 16; 119 |
 
 In the fourth run leaders handed over four times, and work that had become less took longer, so the machine was probably disturbed. Two profiles at publish 1.4 had 98.2 s of CPU with copies, and 92.9 with stripes.
+A pair at publish 1.8 says nothing: beside a test suite the servers used under 3 cores, and carried 787 commits a second with copies and 1,842 with stripes.
 On 32 quiet cores, publish 3.2 for 60 s took 1,522 and 1,520 s of CPU, generator and preload included; a crash of the generator lost both reports. Hot 4 held there with stripes: 40,683 a second, 242 µs, p99 28 ms.
 
 So on the main job's mix **no gain in CPU is shown**: few of its packs are large, and they pay for more stores. It is kept for the hot namespace, and for the bytes, of which a striped one writes a third.
