@@ -16,13 +16,13 @@ We recorded every put and purge of one store over four minutes of `publish.json 
 
 Bytes copied for each byte put, with segments of 2 MiB:
 
-| the log may waste | choose by waste | by waste × age | the same, and survivors apart | by waste and its recent growth, all kinds apart |
+| the log may waste | choose by waste | by waste × age | the same, with compacted and moved shards apart | by waste and its recent growth, all kinds apart |
 | --- | --- | --- | --- | --- |
 | a half | 0.07 | 0.04 | 0.03 | 0.03 |
 | a quarter | 0.29 | 0.14 | 0.12 | 0.10 |
 | a tenth | 0.81 | 0.89 | 0.72 | 0.53 |
 
-The third column was built. The fourth needs a rate for each segment, and gains only at a tenth. We had expected separate ends to make a tenth cheap. They do not, since stripes die over a minute and a half, and must be moved in the middle of that.
+The third column was built. The fourth needs a rate for each segment, and gains little but at a tenth. We had expected separate ends to make a tenth cheap. They do not, since stripes die over a minute and a half, and must be moved in the middle of that.
 
 **A tenth costs over twenty times the copying of a half.** On one disk that would be most of what is left of its bandwidth. So neither is fixed: a log may waste a 64th of the free room, within those two.
 Twelve stores on one file system then waste a fifth of what is free. In memory the free room is what the machine has available, since the file system does not count what processes hold.
