@@ -48,6 +48,8 @@ On 32 cores whose host took up to a fifth of their time, one run each:
 | out | 4.68; 3,226 | 4.15; 3,622 |
 | `bulk.json` for 16 s: the bystanders' p99, ms | 70 | 54; over 50 only in the first second |
 
+On a second such machine, writes to the disk went from 6.83 to 6.45 s, and reads from 4.17 to 3.77. `bulk.json` had a p99 of 58 ms over 20 s. **It held on neither.**
+
 ## What is left
 
 The cipher and SHA-256 are now 31% of a write, and the cipher 24% of a read. Copies in TLS and the kernel are 18% and 24%, and waking threads 12% and 14%.

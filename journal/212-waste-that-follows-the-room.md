@@ -29,6 +29,13 @@ Twelve stores on one file system then waste a fifth of what is free. In memory t
 
 A segment is now rewritten ahead of the allowance only when a sixteenth of it is live, where it was an eighth, and only if its file is wanted.
 
+## At a tenth, under load
+
+On 32 cores, with the free room taken as nil: load 4.1 for 80 s, with half the data. The segments took 25.1 GiB for 21.2 live. That is **18% of waste**: the tenth, and 160 MiB a store for dying copies. Files waiting to be used again took 2.2 GiB more.
+The tidiers kept pace, and copied 14 KB a commit, for about 6% of the servers' CPU. The run did not hold: 34,700 commits a second. The same load was not run there with more room.
+
+1.8 of those points went in looking through all recent runs for a segment's records. Runs are now listed by segment, which was not measured.
+
 ## Set aside
 
 - **Punching holes.** It copies nothing. But a stripe's shard is 5.5 KB, so only runs of dead neighbours free pages; a purge would have to be durable first; and on a disk each hole is a discard.

@@ -44,3 +44,17 @@ Counted at the file system's interface, over the last 8 s of 30, on 32 cores.
 | **the disk** | **28,400** | |
 
 Three quarters is the payload, 4.5 times over. That run was offered load 2.1 and **did not hold**: the p99 was 52 to 89 ms for 12 s, about 150 once re-coding had begun, and 500 at the end. The disk wrote 533 MB/s, a sync took 7 to 8 ms, and the host took a fifth of the cores' time.
+
+## With all the data
+
+Later, large batches were written as stripes at once, and the backup was on. Two runs at load 2.1 for 30 s, with the whole preload and no rest:
+
+| commits a second | p99, ms | upkeep overdue, s | a store's sync, ms | the disk, MB/s | flushes a second |
+| --- | --- | --- | --- | --- | --- |
+| 19,235 | 1,701 | 1.7 | 15 | 381 | 505 |
+| 20,435 | 70 | 1.0 | 3.5 | 482 | 1,658 |
+
+**So 20,000 a second can keep pace on one disk, and does not hold.** In the second run a commit wrote 23.6 KB: shards 15.2, the tables 2.8, Raft's log 1.2 and as much in zeros, the backup 0.8 and the indexes 0.4.
+It made 0.24 syncs, two thirds of them the stores'. The time of a sync binds it now, more than the bytes.
+
+In that run a writer also waited a quarter of a sync's time for more shards. That was not kept: it did not show in the count of syncs, and the disk was plainly faster. It is worth a try on a disk that no other tenant shares.

@@ -197,7 +197,7 @@ func (e *edit) load(first block.ShardName) (*run, error) {
 
 // replace changes the row of the shard that was last looked for. The zero place stands for no row.
 func (e *edit) replace(name block.ShardName, before, after place) {
-	e.changes = append(e.changes, change{e.last, name, after})
+	e.changes = append(e.changes, change{e.last, name, after, before.at != after.at})
 	if before.at != after.at {
 		e.tally(before, -1)
 		e.tally(after, +1)

@@ -150,6 +150,7 @@ func writeDamagedMark(d *disk) error {
 func tryIndex(d *disk) (*index, error) {
 	x := &index{disk: d, fs: newIndexFS(d), broken: make(chan struct{}), recounted: map[segmentID]struct{}{}}
 	x.recent.byFirst, x.lent.live, x.novelty = map[block.ShardName]*run{}, map[segmentID]int64{}, newNovelty(x)
+	x.recent.bySegment = map[segmentID][]*run{}
 	x.editedRows.Store(shrinkAfterRows) // nobody knows what the last run left
 	db, err := pebble.Open(d.path(indexDir), x.options())
 	if err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"container/list"
+	"maps"
 	"slices"
 	"sync"
 
@@ -10,6 +11,8 @@ import (
 
 // maxRecentBytes hold about 800,000 rows, which are a minute's at the highest load.
 const maxRecentBytes, runOverheadBytes = 32 << 20, 200
+
+const maxRecentSegments = 256
 
 // recentRuns has the runs of the index that were last changed, each of them whole. Most that is asked of a shard is asked within
 // seconds of its put: it is read, re-coded or read back, and trashed. Pebble gets a run only now and then.
@@ -24,20 +27,25 @@ type recentRuns struct {
 	byAge   list.List // of *run
 	bytes   int
 	unsaved []*run
+	// bySegment has the runs that were written to each of the newest segments.
+	bySegment map[segmentID][]*run
 }
 
 type run struct {
 	rows    runRows
 	unsaved bool
-	// Its records lie within these segments.
-	lowest, highest segmentID
-	first           block.ShardName
-	age             *list.Element
+	written segmentID // last
+	first   block.ShardName
+	age     *list.Element
 }
 
-func (r *run) cover(id segmentID) {
-	if id != 0 {
-		r.lowest, r.highest = min(r.lowest, id), max(r.highest, id)
+// noteWritten lists a run under the segment that it has got a record in. It may come to be there twice.
+func (c *recentRuns) noteWritten(r *run, id segmentID) {
+	if id == 0 || id == r.written {
+		return
+	}
+	if r.written, c.bySegment[id] = id, append(c.bySegment[id], r); len(c.bySegment) > maxRecentSegments {
+		delete(c.bySegment, slices.Min(slices.Collect(maps.Keys(c.bySegment))))
 	}
 }
 
@@ -54,10 +62,7 @@ func (c *recentRuns) find(name block.ShardName) (p place, known bool, drops uint
 
 // adopt takes a run as Pebble has it.
 func (c *recentRuns) adopt(first block.ShardName, rows runRows) *run {
-	r := &run{first: first, rows: rows, lowest: ^segmentID(0)}
-	for _, p := range rows.all(first) {
-		r.cover(p.at.segment)
-	}
+	r := &run{first: first, rows: rows}
 	r.age, c.bytes = c.byAge.PushBack(r), c.bytes+cap(rows)+runOverheadBytes
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -70,6 +75,7 @@ type change struct {
 	run  *run
 	name block.ShardName
 	place
+	moved bool
 }
 
 func (c *recentRuns) apply(changes []change) {
@@ -79,7 +85,10 @@ func (c *recentRuns) apply(changes []change) {
 		r := ch.run
 		rows := r.rows.with(ch.name, ch.place)
 		r.rows, c.bytes = rows, c.bytes+cap(rows)-cap(r.rows)
-		if r.cover(ch.at.segment); !r.unsaved {
+		if ch.moved {
+			c.noteWritten(r, ch.at.segment)
+		}
+		if !r.unsaved {
 			r.unsaved, c.unsaved = true, append(c.unsaved, r)
 		}
 	}
@@ -114,23 +123,18 @@ func (c *recentRuns) drop(r *run) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.byFirst, r.first)
-	c.drops++
+	r.rows, r.age, c.drops = nil, nil, c.drops+1
 }
 
-// recentIn returns those of a segment's live records that the recent runs know of. It lets edits in between.
+// recentIn returns those of a segment's live records that the recent runs know of, some perhaps twice. It lets edits in between.
 func (x *index) recentIn(id segmentID) (live []entry) {
-	var runs []*run
 	x.editing.Lock()
-	for _, r := range x.recent.byFirst {
-		runs = append(runs, r)
-	}
+	runs := x.recent.bySegment[id]
+	delete(x.recent.bySegment, id)
 	x.editing.Unlock()
 	for some := range slices.Chunk(runs, namesPerEdit) {
 		x.editing.Lock()
 		for _, r := range some {
-			if id < r.lowest || id > r.highest {
-				continue
-			}
 			for name, p := range r.rows.all(r.first) {
 				if p.at.segment == id {
 					live = append(live, p.entry(name))

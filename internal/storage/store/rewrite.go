@@ -132,6 +132,7 @@ func (t *tidier) liveRecords(file vfs.File, id segmentID) (live []entry, err err
 // copyAll has the appender copy records. The copy of one that has been purged meanwhile gets no row.
 func (t *tidier) copyAll(ctx context.Context, file vfs.File, entries []entry) error {
 	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.at.offset, b.at.offset) })
+	entries = slices.Compact(entries)
 	for len(entries) > 0 {
 		factor, count, bytes := 1, 0, 0
 		if since := t.behindSince.Load(); since != nil && time.Since(*since) > behindAfter || t.disk.busy.Load() {

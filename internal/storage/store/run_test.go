@@ -70,3 +70,13 @@ func TestAnIndexWithARowForEachShardOpensWithoutBeingRebuilt(t *testing.T) {
 	wantCode(t, r.put(5, 10), errs.Conflict)
 	r.readAll(serialsTo(1000, nil), 10)
 }
+
+func TestARunThatAlternatesBetweenSegmentsHasEachRecordCopiedOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newFaultFS())
+	must(t, errors.Join(r.put(0, small), r.putLasting(200, small), r.put(400, small), r.tidy()))
+	if u := r.store.Usage(); u.RewrittenBytes != 2*int64(header{kind: kindBytes, size: small}.recordBytes()) || u.WasteBytes != 0 {
+		t.Fatalf("%+v", u)
+	}
+	r.readAll([]int{0, 200, 400}, small)
+}
