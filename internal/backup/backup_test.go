@@ -243,6 +243,24 @@ func TestRotInAnIdleBackupIsFoundAndMended(t *testing.T) {
 	}
 }
 
+func TestABackupWithABadSectorCanBeRecoveredFromOnceItIsMended(t *testing.T) {
+	r := newRig(t)
+	node := r.ranked[0]
+	for file := range 2 {
+		r.awaitHeld(r.commit(1), node)
+		index := r.commit(1)
+		r.awaitHeld(index, node)
+		r.awaitQuiet()
+		paths, _ := r.files(node)
+		r.disks[node].badFile.Store(paths[file])
+		r.keepers[node].scrub(t.Context())
+		r.leader.post(r.leader.recheck)
+		r.awaitHeld(index, node)
+		r.awaitQuiet()
+		r.expectRestored(node)
+	}
+}
+
 func TestAHomesKeepersAreInTwoZonesAndOnNoMachineOfAReplica(t *testing.T) {
 	whole := &clusterpb.Delta{Epoch: 1}
 	for node := uint32(1); node <= 40; node++ {

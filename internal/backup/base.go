@@ -34,7 +34,7 @@ const (
 
 // outgrown reports whether a new base is due, or would be with so many times the entries.
 func (c *remoteCopy) outgrown(times int64) bool {
-	return times*c.held.GetEntryBytes() > entriesPerBase*c.held.GetBaseBytes()+leastEntryBytes
+	return c.held.GetUnreadable() || times*c.held.GetEntryBytes() > entriesPerBase*c.held.GetBaseBytes()+leastEntryBytes
 }
 
 // considerBase sends one if it is due. A keeper for which one soon will be gets it too, so that the rows are read once.

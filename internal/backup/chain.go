@@ -164,7 +164,7 @@ func endOf(path []*part) uint64 {
 }
 
 func (c *chain) holding(withFiles bool) *backuppb.Holding {
-	holding := &backuppb.Holding{}
+	holding := &backuppb.Holding{Unreadable: c.unread != nil}
 	for i, p := range c.whole() {
 		if holding.Index, holding.Term = p.index, p.term; i == 0 {
 			holding.BaseBytes = p.bytes
@@ -216,7 +216,7 @@ func (c *chain) addRows(h header, record []byte, attempt uint64) error {
 		return err
 	}
 	if h.kind == lastRows {
-		c.incoming = nil
+		c.incoming, c.unread = nil, nil
 		c.remove(func(p *part) bool { return p != base && (p.index <= base.index || p.kind == someRows) })
 	}
 	return nil

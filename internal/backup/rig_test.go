@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,7 +104,21 @@ func (h *history) Export(uint64) (consensus.Export, error) {
 type disk struct {
 	*vfs.MemFS
 	full atomic.Bool
+	// badFile lies on a sector that cannot be read.
+	badFile atomic.Value
 }
+
+func (d *disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.MemFS.Open(name, options...)
+	if err == nil && d.badFile.Load() == name {
+		file = unreadable{file}
+	}
+	return file, err
+}
+
+type unreadable struct{ vfs.File }
+
+func (unreadable) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
 
 func (d *disk) GetDiskUsage(string) (usage vfs.DiskUsage, _ error) {
 	if !d.full.Load() {

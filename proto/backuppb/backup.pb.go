@@ -197,7 +197,9 @@ type Holding struct {
 	Failure string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	Full    bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
 	// After `verify`: the files that lead to `index`, the base first.
-	Files         []uint64 `protobuf:"varint,8,rep,packed,name=files,proto3" json:"files,omitempty"`
+	Files []uint64 `protobuf:"varint,8,rep,packed,name=files,proto3" json:"files,omitempty"`
+	// One of its files cannot be read. That may hide later entries, so a recovery is refused it until a new base has replaced them.
+	Unreadable    bool `protobuf:"varint,230,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +288,13 @@ func (x *Holding) GetFiles() []uint64 {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *Holding) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
 }
 
 // Fetch is answered by whole records from that byte on, end to end, or by none at the file's end.
@@ -459,7 +468,7 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x06R\aattempt\"=\n" +
 	"\bHoldings\x121\n" +
-	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\xd5\x01\n" +
+	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\xf6\x01\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -470,7 +479,10 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\tpreferred\x18\x05 \x01(\bR\tpreferred\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x14\n" +
-	"\x05files\x18\b \x03(\x04R\x05files\"I\n" +
+	"\x05files\x18\b \x03(\x04R\x05files\x12\x1f\n" +
+	"\n" +
+	"unreadable\x18\xe6\x01 \x01(\bR\n" +
+	"unreadable\"I\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x16\n" +
