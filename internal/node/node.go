@@ -299,6 +299,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		return parts, err
 	}
 	if n.store != nil {
+		n.store.RefuseEndedEras(func(namespace, lease uint64) bool { return parts.Maps.Map().EraHasEnded(namespace, lease) })
 		n.store.Serve(parts.Net)
 		parts.FreeBytes, parts.StoreDead = unhung(n.store.FreeBytes), n.store.Dead
 	}

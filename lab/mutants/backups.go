@@ -16,6 +16,8 @@ func backupClauses() []clause {
 			"metadata/host/backups.go", "err != nil || index == 0", "true"),
 		inCluster("settle-a-snapshot-before-the-backup", "TestWhileTheBackupStallsACommitIsSettledAndASnapshotIsNot",
 			"metadata/namespace/cited.go", " || hasField(encoded, settleField)", ""),
+		inCluster("store-under-a-lease-of-an-ended-era", "TestAfterARecoveryStoresRefuseOldLeasesAndGatewaysTakeNewOnes",
+			"metadata/cluster/eras.go", "m.EraEndedEpoch() != 0", "false"),
 		inCluster("recover-without-a-keeper", noReplica,
 			"fleet/salvage/backups.go", "len(b.unheard) > 0 && !force", "false"),
 		inCluster("prefer-a-survivor-to-a-newer-backup", "TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt",

@@ -28,6 +28,11 @@ func (m *Map) Era() uint32 { return era.Of(m.epoch) }
 // EraEndedEpoch is that at which some namespace's era last ended, or 0.
 func (m *Map) EraEndedEpoch() uint64 { return m.eras.GetEndedEpoch() }
 
+// EraHasEnded reports whether a namespace's entry, or the lease that it opened, is from before a recovery.
+func (m *Map) EraHasEnded(group, index uint64) bool {
+	return m.EraEndedEpoch() != 0 && era.Of(index) < m.NamespaceByID(group).GetEra()
+}
+
 // Retired reports whether a replica is of an era that has ended. It must never run again.
 func (m *Map) Retired(group uint64, id consensus.ReplicaID) bool {
 	return id.Generation() < m.ReplicaSet(group).GetEraGeneration()

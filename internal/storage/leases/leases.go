@@ -137,7 +137,7 @@ func (k *Keeper) share(ns *clusterpb.Namespace) (*Lease, *opening) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	l := k.current[ns.Id]
-	if l != nil && l.stale() {
+	if l != nil && (l.stale() || l.ns.Era < ns.Era) {
 		k.replace(ns.Id, nil)
 		l = nil
 	}

@@ -36,6 +36,17 @@ func (s *Store) Serve(net *transport.Net) {
 	net.HandleStream(kindGetStream, bounded(s.downloads, s.serveGetStream))
 }
 
+// RefuseEndedEras has the store give no receipt under a lease from before a recovery (rule 11). Old replicas that
+// all still run need no notary, so only this keeps them from acknowledging commits.
+func (s *Store) RefuseEndedEras(ended func(namespace, lease uint64) bool) { s.eraEnded.Store(&ended) }
+
+func (s *Store) checkEra(name block.ShardName) error {
+	if ended := s.eraEnded.Load(); ended != nil && (*ended)(name.Namespace, name.Lease) {
+		return errs.New(errs.Unavailable, "the namespace has been recovered since the upload began")
+	}
+	return nil
+}
+
 func (s *Store) refusal() error {
 	if s.disk.hung.Load() {
 		return errs.New(errs.Unavailable, "the store's disk hangs")
@@ -101,6 +112,9 @@ func (s *Store) acceptPuts(request []byte) (*parcel, error) {
 		return nil, err
 	}
 	entries, err := parseRecords(put.Records)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = s.checkEra(entries[i].name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +131,7 @@ func (s *Store) acceptPuts(request []byte) (*parcel, error) {
 func (s *Store) servePutStream(ctx context.Context, _ transport.Peer, header []byte, body io.Reader, w io.Writer) error {
 	var put storepb.Put
 	name, err := parseRequest(header, &put)
-	if err = cmp.Or(err, s.refusal()); err != nil {
+	if err = cmp.Or(err, s.refusal(), s.checkEra(name)); err != nil {
 		return err
 	}
 	if put.Size > block.MaxBytes {

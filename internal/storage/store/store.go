@@ -70,6 +70,7 @@ type Store struct {
 	trash    trash
 	reads    chan func()
 	readers  sync.WaitGroup
+	eraEnded atomic.Pointer[func(namespace, lease uint64) bool]
 
 	scrubbedBytes, scrubPasses atomic.Int64
 	scrubDue                   atomic.Pointer[time.Time]
