@@ -162,9 +162,10 @@ func (c *chronicle) loseEveryReplica() {
 	c.Kill(lost...)
 	via := c.ConfigFor(c.gateway)
 	harness.Eventually(c.t, "the recovery", func() error {
-		c.Varve("--config", via, "root", "recover", "--yes") // It is refused unless the root has lost its majority too.
+		// Three nodes of nine may be the root's majority too, or a voter and its notaries. Otherwise this is refused.
+		root := c.Varve("--config", via, "root", "recover", "--yes", "--force")
 		if code, message := c.Varve("--config", via, "ns", "recover", c.name, "--yes").Failure(); code != "" {
-			return fmt.Errorf("%s: %s", code, message)
+			return fmt.Errorf("%s: %s, after %v", code, message, root)
 		}
 		return nil
 	})
