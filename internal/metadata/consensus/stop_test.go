@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,19 +38,30 @@ func TestAStopEndsADropBehindABatchThatWaitsForAFlush(t *testing.T) {
 	c := newCluster(t, 1, Config{MemoryBytes: 256 << 10})
 	c.found(1, 1)
 	c.commit(1, 1, 0)
+	// The flush is held up, and not refused: a host that knew its disk to be full would not take the next command.
+	released := make(chan struct{})
+	defer close(released)
 	c.nodes[1].fs.SetHook(func(op disktest.Op, path string) error {
-		if strings.HasSuffix(path, ".sst") {
-			return disktest.Full(op, path)
+		if op == disktest.Create && strings.HasSuffix(path, ".sst") {
+			<-released
 		}
 		return nil
 	})
 	c.commit(1, 1, 64<<10) // That is more than may be unsaved.
 	h, dropped := c.host(1), make(chan error, 1)
-	c.begin(1, 1, 0)
-	c.eventually("the next batch waits", func() bool {
-		stacks := make([]byte, 64<<20)
-		return strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "awaitRoom")
-	})
+	applying := &h.replica(1).applying
+	idle := func() (is bool) {
+		if is = applying.TryLock(); is {
+			applying.Unlock()
+		}
+		return is
+	}
+	c.eventually("that batch has ended", idle)
+	answer := c.begin(1, 1, 0)
+	c.eventually("the next batch begins", func() bool { return !idle() })
+	if c.passTicks(1, 5); idle() || len(answer) > 0 && <-answer == nil {
+		t.Fatal("it does not wait")
+	}
 	go func() { dropped <- h.Drop(1) }()
 	c.eventually("the replica has halted", func() bool { return c.status(1, 1).Stopped != nil })
 	h.Stop()
