@@ -161,7 +161,39 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [178](178-batches-over-slow-links.md) Batches over slow links
 - [180](180-a-survivor-that-may-be-old.md) A survivor that may be old
 - [181](181-the-promises-after-the-new-pipeline.md) The promises after the new pipeline
+- [183](183-quotas.md) Quotas
 - [184](184-the-figures-on-32-cores.md) The figures on 32 cores
+- [185](185-a-hot-namespace.md) Why a hot namespace fell behind
+- [186](186-dead-files-in-history.md) Dead files lie in their commit's history
+- [187](187-what-is-left-of-applying.md) What is left of applying
+- [188](188-one-loop-of-attempts.md) One loop of attempts, and copies that end
+- [190](190-rows-in-hashed-pages.md) Rows in hashed pages
+- [191](191-a-redo-log-of-net-changes.md) A redo log of net changes
+- [192](192-a-nodes-memory.md) A node's memory, and when Go collects
+- [193](193-thirty-million-files.md) Thirty million files
+- [195](195-a-fresh-read-in-one-round-trip.md) A fresh read in one round trip
+- [196](196-one-beat-for-the-cluster.md) One beat for the cluster
+- [197](197-a-turn-of-raft.md) A turn of Raft
+- [198](198-what-a-gateway-keeps.md) What a gateway keeps
+- [199](199-one-gateway-for-a-namespace.md) One gateway for a namespace
+- [200](200-a-jobs-state-side-by-side.md) A job's state side by side
+- [201](201-waking-by-the-beat.md) Waking a door's connections by the beat
+- [202](202-jobs-that-stay-home.md) Jobs that stay with their home
+- [203](203-one-window-for-a-key.md) One window for a key that overloads many namespaces
+- [204](204-pacing-handshakes.md) Pacing handshakes under overload
+- [205](205-stripes-at-once.md) Stripes at once, for imports and large batches
+- [206](206-what-upkeep-pays-for.md) What upkeep pays for
+- [207](207-sorting-by-life.md) Sorting blocks by how long they will live
+- [210](210-large-blocks-a-third-time.md) Large blocks, a third time
+- [211](211-a-row-for-a-run.md) One row for a run of shards, and one parcel for a message
+- [212](212-waste-that-follows-the-room.md) Waste that follows the free room
+- [213](213-one-disk.md) Twelve stores on one disk
+- [215](215-a-version-of-any-size.md) A version of any size
+- [216](216-the-largest-first.md) A nearly full cluster refuses its largest users first
+- [220](220-dropping-a-retired-replica.md) A retired replica is dropped on its successors' word
+- [221](221-backup.md) Backing the metadata up to the stores
+- [225](225-placing-processes-on-cores.md) Placing a local cluster's processes on cores
+- [230](230-testing-the-rewritten-storage.md) Testing the rewritten storage, backup and quotas
 
 ## Bugs
 
