@@ -206,6 +206,32 @@ func TestFullStoresHoldNothingUpAndCatchUpOnceTheyHaveRoom(t *testing.T) {
 	r.await("the lag ends", func() bool { return r.leader.Figures().Lag == 0 })
 }
 
+func TestOneFullStoreIsNoExcuseWhileTheOthersAreOnlyMarkedDown(t *testing.T) {
+	r := newRig(t)
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	r.disks[r.ranked[0]].full.Store(true)
+	for _, node := range r.ranked[1:] {
+		r.mesh.Stop(node)
+	}
+	r.changeMap(func(m *clusterpb.Delta) {
+		for _, node := range m.Nodes {
+			node.Down = slices.Contains(r.ranked[1:], node.Id)
+		}
+	})
+	index := r.commit(1)
+	if r.backedUpWithin(30*round, r.leader, index) {
+		t.Fatal("replicas that are cut off with the root and a full store would do without their backup")
+	}
+	r.changeMap(func(m *clusterpb.Delta) {
+		for _, node := range m.Nodes {
+			node.Zone = fmt.Sprint(node.Down)
+		}
+	})
+	if !r.backedUpWithin(patience, r.leader, index) {
+		t.Error("a full cluster with one zone down could not collect")
+	}
+}
+
 func TestAKeeperTakesNothingFromAnEraThatHasEnded(t *testing.T) {
 	r := newRig(t)
 	r.offer(r.ranked[0], header{lastRows, tiles, 0, 5, 1})

@@ -141,11 +141,14 @@ func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settle
 // A full cluster must be able to free room, and a small one must outlast the loss of a zone. But that stores are marked down is no
 // excuse otherwise: the replicas may be cut off together with the root, while an operator recovers on the other side.
 func (g *group) excuse(m *cluster.Map) (homeless, excused bool) {
-	if len(g.copies) > 0 {
-		return false, !slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.failure().GetFull() })
+	if slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.failure().GetFull() }) {
+		return false, false
 	}
-	away := slices.DeleteFunc(Candidates(m, g.id), func(node *clusterpb.Node) bool { return node.Draining || node.StoreDead })
-	return len(away) == 0, failTogether(m, g.id, away)
+	away := slices.DeleteFunc(Candidates(m, g.id), func(node *clusterpb.Node) bool {
+		full := slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return c.peer == cluster.Peer(node) })
+		return full || node.Draining || node.StoreDead
+	})
+	return len(away)+len(g.copies) == 0, failTogether(m, g.id, away)
 }
 
 // choose takes the preferred keepers that are up, and further candidates until one works.

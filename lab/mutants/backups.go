@@ -36,6 +36,8 @@ func backupClauses() []clause {
 			"backup/tidy.go", " && k.Maps.Map() == m", ""),
 		inFile("do-without-keepers-that-are-marked-down", "TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent",
 			"backup/group.go", "failTogether(m, g.id, away)", "true"),
+		inFile("do-without-keepers-beside-a-full-one", "TestOneFullStoreIsNoExcuseWhileTheOthersAreOnlyMarkedDown",
+			"backup/group.go", "failTogether(m, g.id, away)", "len(g.copies) > 0 || §"),
 		inFile("do-without-silent-keepers", "TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent",
 			"backup/group.go", "!c.failure().GetFull()", "c.failure() == nil"),
 	}
