@@ -126,9 +126,13 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 	o.must(o.check("", "kept", []byte("kept")))
 }
 
-// recoverRootIfLost follows the loss of nodes on which the root may have had its majority, or a voter and its notaries.
+// recoverRootIfLost follows the loss of nodes on which the root may have had its majority, or a voter and its notaries. Only the latter may need force.
 func (o operator) recoverRootIfLost() {
-	if result := o.Varve("root", "recover", "--yes", "--force"); result.Exit != 0 {
+	result := o.Varve("root", "recover", "--yes")
+	if _, message := result.Failure(); strings.Contains(message, "If it waits for") {
+		result = o.Varve("root", "recover", "--yes", "--force")
+	}
+	if result.Exit != 0 {
 		result.Fails(o.t, "conflict")
 	}
 }
