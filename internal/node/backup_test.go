@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/backup"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -130,6 +131,8 @@ func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing
 	if _, err := c.CreateSnapshot(impatient, "tiles", "", "paper"); client.Code(err) != client.Unknown {
 		t.Fatalf("a snapshot that no store can back up gives %v", err)
 	}
+	_, _, err = c.Read(t.Context(), client.Address{Namespace: "tiles", Ref: "paper", Path: "a"}, client.ReadOptions{})
+	knownbug.Expect(t, "seen-before-backed-up", err == nil, "a snapshot reads that a recovery is about to lose")
 	if status, err := c.Status(t.Context()); err != nil || status.Backlog.BackupLagSeconds < 10 {
 		t.Errorf("the status has %+v (%v)", status.Backlog, err)
 	}
