@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// A batch begins with an index of leastSlots, and leaves the next no more than keptScratchBytes of records.
-	leastSlots, keptScratchBytes = 128, 1 << 20
+	// A batch begins with an index of leastSlots, and leaves the next no more than keptScratchBytes of records unless it has needed more.
+	leastSlots, keptScratchBytes, maxKeptScratchBytes = 128, 1 << 20, 16 << 20
 	// rowOverheadBytes is about what a row takes in memory beside its key and value.
 	rowOverheadBytes = 40
 )
@@ -155,7 +155,8 @@ func (s *scratch) reset() {
 	for i := range s.sorted {
 		s.sorted[i].keySet = keySet{root: keyNode{run: s.sorted[i].root.run[:0]}}
 	}
-	if cap(s.records) > keptScratchBytes {
+	// Large batches come in runs, and growing anew would allocate five times the size of each.
+	if cap(s.records) > max(keptScratchBytes, min(2*len(s.records), maxKeptScratchBytes)) {
 		s.records, s.slots, s.waiting = nil, make([]uint64, leastSlots), changes{}
 	}
 	s.records, s.slots, s.sorted = s.records[:0], s.slots[:leastSlots], s.sorted[:0]
