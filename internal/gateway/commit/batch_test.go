@@ -163,6 +163,8 @@ func TestTheBeatGrowsOnlyWhileManyWaitAndEveryEntryIsSlow(t *testing.T) {
 		"a few jobs on a slow link": {8, []time.Duration{60 * ms}, DefaultBeat},
 		"one slow namespace":        {500, []time.Duration{5 * ms, 90 * ms, 90 * ms}, DefaultBeat},
 		"a cluster that has slowed": {500, []time.Duration{5 * ms, 20 * ms, 15 * ms, 30 * ms, 20 * ms}, 2 * DefaultBeat},
+		"one with a quicker entry":  {500, []time.Duration{5 * ms, 40 * ms, 15 * ms, 60 * ms, 40 * ms}, 2 * DefaultBeat},
+		"one that has slowed more":  {500, []time.Duration{5 * ms, 40 * ms, 35 * ms, 60 * ms, 40 * ms}, mostBeats * DefaultBeat},
 		"one that is stuck":         {500, nil, mostBeats * DefaultBeat},
 	} {
 		b := &batcher{beat: DefaultBeat}

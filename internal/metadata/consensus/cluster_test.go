@@ -265,14 +265,15 @@ func (c *cluster) leader(group uint64, not ...int) (leader int) {
 
 // fresh has heartbeats go ahead of its read, so that a cluster whose clocks stand still hears some.
 func (c *cluster) fresh(n int, group uint64) error {
-	h := c.host(n)
-	h.inbox.post(func() {
-		if r := h.replica(group); r != nil && r.leads() && h.config.Tick == time.Hour {
-			r.do(func() { r.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) })
-		}
-	})
-	done := make(chan error, 1)
-	c.host(n).Fresh(group, func(err error) { done <- err })
+	h, done := c.host(n), make(chan error, 1)
+	if h.config.Tick == time.Hour {
+		h.inbox.post(func() {
+			if r := h.replica(group); r != nil && r.leads() {
+				r.do(func() { r.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) })
+			}
+		})
+	}
+	h.Fresh(group, func(err error) { done <- err })
 	return <-done
 }
 

@@ -85,3 +85,18 @@ func TestAReadThatIsOutWhenALearnerIsPromotedAsksItToo(t *testing.T) {
 	s.eventually("the read ends", func() bool { return len(done) > 0 })
 	must(t, <-done)
 }
+
+// Nothing else wakes the loop, and no heartbeat goes ahead.
+func TestAFreshReadWaitsForNoTick(t *testing.T) {
+	s := newStillStage(t, 3, 1, 2, 3)
+	for _, together := range []int{1, 1, 20, 1} {
+		done := make(chan error, together)
+		for range together {
+			s.host(1).Fresh(1, func(err error) { done <- err })
+		}
+		s.eventually("the reads are answered", func() bool { return len(done) == together })
+		for range together {
+			must(t, <-done)
+		}
+	}
+}

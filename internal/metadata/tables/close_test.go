@@ -91,8 +91,11 @@ func waiters() map[string]waiter {
 		"an import": {"(*writer).flush", importRow},
 		"a flush":   {"(*writer).flush", func(db *DB) error { return db.Flush(context.Background()) }},
 		"a commit with all memtables full": {"(*writer).awaitRoom", func(db *DB) (err error) {
-			for group := uint64(1); err == nil; group++ {
-				err = commitRow(db, group, 4<<20)
+			for i := 0; err == nil; i++ {
+				b := db.Batch(1)
+				b.PutValue(name(i), make([]byte, 4<<20))
+				err = b.Commit()
+				b.Close()
 			}
 			return err
 		}},

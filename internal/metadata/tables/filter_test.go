@@ -148,7 +148,9 @@ func TestFiltersHideNoRowWhileTheyAreRenewedBesideWriteBacksAndImports(t *testin
 				others.Wait()
 				_ = db.Close()
 			}
-			t.Logf("%d of 300 steps ended with a filter", filtered)
+			if t.Logf("%d of 300 steps ended with a filter", filtered); filtered == 0 {
+				t.Error("that proves nothing")
+			}
 		})
 	}
 }

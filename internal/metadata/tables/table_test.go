@@ -150,7 +150,8 @@ func contents(t *testing.T, r *Reader) model {
 func changeRow(b *Batch, m model, random *rand.Rand, key, other string, putPercent int) {
 	switch n := random.IntN(10_000); {
 	case n < 100*putPercent:
-		m[key] = strings.Repeat(fmt.Sprint(n%10), random.IntN(1<<random.IntN(8))+n%2000/1999*random.IntN(2*maxPageBytes))
+		size := random.IntN(1<<random.IntN(8)) + n%50/49*random.IntN(4<<10) + n%2000/1999*random.IntN(2*maxPageBytes)
+		m[key] = strings.Repeat(fmt.Sprint(n%10), size)
 		b.PutValue([]byte(key), []byte(m[key]))
 	case n == 9999:
 		b.DeleteRange([]byte(key), []byte(other))

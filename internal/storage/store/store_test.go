@@ -217,6 +217,34 @@ func TestABodyThatIsCutShortOrCorruptStoresNothing(t *testing.T) {
 	})
 }
 
+func TestAMessageWithARecordThatNoClientMakesStoresNothing(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, newFaultFS())
+	record := func(serial, size int) []byte {
+		data := content(serial, size)
+		return endedRecord(header{kindBytes, size, nameOf(serial)}, seedOf(nameOf(serial)).sums(data), data)
+	}
+	first := record(1, small)
+	putAfterFirst := func(second []byte) error {
+		put := &storepb.Put{Format: wireFormat, Name: encodeName(nameOf(1)), Records: slices.Concat(first[:len(first)-endBytes], second)}
+		_, err := r.net.Call(t.Context(), r.to, transport.Calls, kindPut, put)
+		return err
+	}
+	for what, second := range map[string][]byte{
+		"too large for a call": record(2, SmallBytes+1),
+		"announced as 2 GiB":   endedRecord(header{kindBytes, 1<<31 - 1, nameOf(2)}, []byte{1}, nil),
+		"said to be a file":    endedRecord(header{kindFile, small, nameOf(2)}, nil, nil),
+		"missing, with no end": nil,
+	} {
+		if err := putAfterFirst(second); !errs.Is(err, errs.Invalid) {
+			t.Fatalf("a record that is %s: %v", what, err)
+		}
+		wantCode(t, r.read(1, small), errs.NotFound)
+	}
+	must(t, putAfterFirst(record(2, small)))
+	r.readAll([]int{1, 2}, small)
+}
+
 func (r *rig) wantNoPartialFiles(largeShards int) {
 	r.t.Helper()
 	eventually(r.t, "only the ballast is temporary", func() bool { return len(r.list(tempDir)) == 1 })
