@@ -9,6 +9,8 @@ The load average was 800 to 1,400, on 32 cores.
 | 64465601 | 23212 | 20 | 125,297 | no breach; P55 at 7,662 commits a second, so inconclusive |
 | 64465601 | 23213 | 22 | 120,267 | pass |
 | 64465601 | 23214 | 21 | 131,853 | pass, with the known breach of P37 |
+| 1c4049f8 | 23221 | `large_change_into_a_branch`, `pause` | 11,999 | pass |
+| 1c4049f8 | 23222 | `cut_leader`, `full` | 14,309 | pass |
 
 Three parts would have needed half an hour, so they gave way to four with `--minutes 13`. Those met every kind but `large_change_into_a_branch`, and caught every lie of the self-test.
 They left out the README's commands in a clean clone.
