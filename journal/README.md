@@ -194,6 +194,9 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [221](221-backup.md) Backing the metadata up to the stores
 - [225](225-placing-processes-on-cores.md) Placing a local cluster's processes on cores
 - [230](230-testing-the-rewritten-storage.md) Testing the rewritten storage, backup and quotas
+- [232](232-checking-the-new-request-path.md) Checking the new request path
+- [233](233-the-promises-after-the-new-request-path.md) The promises after the new request path
+- [235](235-time-outs-under-the-race-detector.md) Time-outs under the race detector, and a check of the changed tests
 
 ## Bugs
 
