@@ -196,6 +196,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [230](230-testing-the-rewritten-storage.md) Testing the rewritten storage, backup and quotas
 - [232](232-checking-the-new-request-path.md) Checking the new request path
 - [233](233-the-promises-after-the-new-request-path.md) The promises after the new request path
+- [234](234-seeds-and-mutants-after-the-backup.md) Seeds and mutants after the backup
 - [235](235-time-outs-under-the-race-detector.md) Time-outs under the race detector, and a check of the changed tests
 
 ## Bugs

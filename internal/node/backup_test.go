@@ -100,6 +100,24 @@ func TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt(t *testing.T) {
 	s.expectSnapshots(via, "paper")
 }
 
+func TestARecoveryFromASurvivorWhileTheOnlyCurrentKeeperIsSilent(t *testing.T) {
+	s, stores := newBackedUp(t)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	s.lose(stores[0], stores[2])
+	s.partition(func(from, to string) bool { return (from == replicas[0].Advertise) != (to == replicas[0].Advertise) })
+	s.cite(via, "paper")
+	s.strike(via, replicas[1], replicas[2], stores[1])
+	s.start(stores[0].Config)
+	s.start(stores[2].Config)
+	if recovery := s.recoverAt(via); recovery.Complete {
+		t.Errorf("the recovery says that nothing was lost: %+v", recovery)
+	}
+	snapshots, err := s.client(via).ListSnapshots(t.Context(), "tiles")
+	must(t, err)
+	knownbug.Expect(t, "silent-keeper", len(snapshots) == 0, "a recovery that was not forced has given up a snapshot that a silent keeper has")
+}
+
 func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing.T) {
 	s, stores := newBackedUp(t)
 	replicas := s.replicasAt(s.nodes[0])
