@@ -193,6 +193,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [220](220-dropping-a-retired-replica.md) A retired replica is dropped on its successors' word
 - [221](221-backup.md) Backing the metadata up to the stores
 - [225](225-placing-processes-on-cores.md) Placing a local cluster's processes on cores
+- [226](226-the-figures-a-second-time.md) The figures on 32 cores, a second time
 - [230](230-testing-the-rewritten-storage.md) Testing the rewritten storage, backup and quotas
 - [232](232-checking-the-new-request-path.md) Checking the new request path
 - [233](233-the-promises-after-the-new-request-path.md) The promises after the new request path
