@@ -48,7 +48,7 @@ type RecoveredNamespace struct {
 
 // RecoverNamespaceOptions are the options of RecoverNamespace.
 type RecoverNamespaceOptions struct {
-	// Force goes on from a backup although a store that does not answer may have a newer one; no gain was measured. It is off because
+	// Force goes on although a store that does not answer may have a newer backup; no gain was measured. It is off because
 	// snapshots could then be lost (journal 221). Turn it on only when those stores are gone for good too.
 	Force bool
 }

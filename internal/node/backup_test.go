@@ -59,6 +59,16 @@ func (s salvaging) strike(via *process, nodes ...*process) {
 	}
 }
 
+func (s salvaging) expectWaitForKeeper(via, keeper *process) {
+	s.await("the recovery is refused, since a newer backup may be out of reach", func() bool {
+		_, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles", client.RecoverNamespaceOptions{})
+		if err == nil {
+			s.t.Fatal("it has gone on without that")
+		}
+		return client.Code(err) == client.Conflict && strings.Contains(err.Error(), "no answer from "+keeper.Name+",")
+	})
+}
+
 func TestANamespaceWithNoReplicaLeftComesBackWithEveryAcknowledgedSnapshot(t *testing.T) {
 	s, stores := newBackedUp(t)
 	replicas := s.replicasAt(s.nodes[0])
@@ -70,13 +80,7 @@ func TestANamespaceWithNoReplicaLeftComesBackWithEveryAcknowledgedSnapshot(t *te
 	s.strike(via, append(replicas, stores[1])...)
 	stores[0] = s.start(stores[0].Config)
 
-	s.await("the recovery is refused, since a newer backup may be out of reach", func() bool {
-		_, err := s.client(via).RecoverNamespace(t.Context(), "tiles", client.RecoverNamespaceOptions{})
-		if err == nil {
-			t.Fatal("it has gone on from the older one")
-		}
-		return client.Code(err) == client.Conflict && strings.Contains(err.Error(), "no answer from "+stores[1].Name+",")
-	})
+	s.expectWaitForKeeper(via, stores[1])
 	stores[1] = s.start(stores[1].Config)
 	s.heal()
 	if recovery := s.recoverAt(via); recovery.Complete || recovery.LastVersion != 1 {
@@ -87,6 +91,24 @@ func TestANamespaceWithNoReplicaLeftComesBackWithEveryAcknowledgedSnapshot(t *te
 	if _, err := s.client(via).CreateSnapshot(t.Context(), "tiles", "", "draft"); client.Code(err) != client.Conflict {
 		t.Errorf("to give a removed snapshot's name again gives %v", err)
 	}
+}
+
+func TestARecoveryFromASurvivorWaitsForASilentKeeper(t *testing.T) {
+	s, stores := newBackedUp(t)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	s.lose(stores[0], stores[2])
+	s.partition(func(from, to string) bool { return (from == replicas[0].Advertise) != (to == replicas[0].Advertise) })
+	s.cite(via, "paper")
+	s.strike(via, replicas[1], replicas[2], stores[1])
+	s.start(stores[0].Config)
+	s.start(stores[2].Config)
+
+	s.expectWaitForKeeper(via, stores[1])
+	s.start(stores[1].Config)
+	s.heal()
+	s.recoverAt(via)
+	s.expectSnapshots(via, "paper")
 }
 
 func TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt(t *testing.T) {

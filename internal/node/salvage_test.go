@@ -112,10 +112,14 @@ func (s salvaging) replicasAt(via *process) []*process {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return !slices.Contains(ns.Replicas, p.Name) })
 }
 
-func (s salvaging) recoverAt(via *process) (recovery *client.Recovery) {
+func (s salvaging) recoverAt(via *process) *client.Recovery {
+	return s.recoverWith(via, client.RecoverNamespaceOptions{})
+}
+
+func (s salvaging) recoverWith(via *process, options client.RecoverNamespaceOptions) (recovery *client.Recovery) {
 	var last string
 	s.await("the namespace is recovered", func() bool {
-		recovered, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles", client.RecoverNamespaceOptions{})
+		recovered, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles", options)
 		if err != nil && err.Error() != last {
 			last = err.Error()
 			s.t.Logf("the recovery at %s gives: %s", via.Name, last)
@@ -127,6 +131,7 @@ func (s salvaging) recoverAt(via *process) (recovery *client.Recovery) {
 }
 
 // recoverBehindACut has the first of the namespace's first replicas miss a recovery, and a commit after it.
+// The second is gone for good, so a later recovery may need force to do without its store.
 func (s salvaging) recoverBehindACut() (first []*process) {
 	first = s.replicasAt(s.nodes[0])
 	s.partition(func(from, to string) bool { return (from == first[0].Advertise) != (to == first[0].Advertise) })
@@ -179,7 +184,7 @@ func TestTheLastRetiredReplicaOutlastsTheWordOfALostRoot(t *testing.T) {
 	apart(via)
 	s.await("the node has judged its replica", verdict.heard.Load)
 	s.heal()
-	if recovery := s.recoverAt(via); recovery.LastVersion != 1 {
+	if recovery := s.recoverWith(via, client.RecoverNamespaceOptions{Force: true}); recovery.LastVersion != 1 {
 		t.Fatalf("the second recovery is %+v", recovery)
 	}
 }
@@ -200,7 +205,7 @@ func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T)
 		}
 	}
 	s.heal()
-	if recovery := s.recoverAt(via); recovery.Complete || recovery.LastVersion != 1 {
+	if recovery := s.recoverWith(via, client.RecoverNamespaceOptions{Force: true}); recovery.Complete || recovery.LastVersion != 1 {
 		t.Fatalf("the second recovery is %+v", recovery)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -189,7 +190,7 @@ func (r *run) recoverEach(ctx context.Context, operator *client.Client, victims 
 	err := r.recoverRoot(ctx, operator, victims)
 	for _, l := range r.loads {
 		if err == nil {
-			err = r.recoverNamespace(ctx, operator, l)
+			err = r.recoverNamespace(ctx, operator, l, victims)
 		}
 	}
 	return err
@@ -211,9 +212,12 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	return unlessConflict(err)
 }
 
-func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *load) error {
+func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *load, victims []string) error {
 	name := l.namespace
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
+	if lacksOnly(err, victims) {
+		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
+	}
 	if recovered.Backup != "" {
 		r.restorations.Add(1)
 	}
@@ -222,6 +226,14 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	}
 	r.Log.Info("ns recover", "name", name, "result", fmt.Sprintf("%+v", recovered.Recovery), "notes", recovered.Notes, "error", err)
 	return unlessConflict(err)
+}
+
+var silentKeepers = regexp.MustCompile(`no answer from (.+), which may have a newer backup`)
+
+// lacksOnly reports whether a recovery from a survivor was refused only for stores that are victims. The guide has the operator force that.
+func lacksOnly(refusal error, victims []string) bool {
+	match := silentKeepers.FindStringSubmatch(fmt.Sprint(refusal))
+	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(store string) bool { return !slices.Contains(victims, store) })
 }
 
 func unlessConflict(err error) error {

@@ -20,6 +20,8 @@ func backupClauses() []clause {
 			"metadata/cluster/eras.go", "m.EraEndedEpoch() != 0", "false"),
 		inCluster("recover-without-a-keeper", noReplica,
 			"fleet/salvage/backups.go", "len(b.unheard) > 0 && !force", "false"),
+		inCluster("recover-from-a-survivor-without-a-keeper", "TestARecoveryFromASurvivorWaitsForASilentKeeper",
+			"fleet/salvage/backups.go", "survivors findings, force bool) error {", "survivors findings, force bool) error {\nforce = force || len(survivors) > 0"),
 		inCluster("prefer-a-survivor-to-a-newer-backup", "TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt",
 			"fleet/salvage/backups.go", "c.heir = survivors.newest(); c.keeper == nil", "c.heir, c.end = survivors.newest(), nil; true"),
 		inFile("back-up-without-a-sync", "TestWhatIsBackedUpOutlastsALossOfPower",

@@ -58,10 +58,13 @@ func (s *Salvage) findBackups(ctx context.Context, m *cluster.Map, group uint64,
 	return found
 }
 
-// check refuses to go on from a backup alone if there is none, or a newer one may be out of reach.
-func (b backups) check(name string, force bool) error {
+// check refuses to go on if there is neither a survivor nor a backup, or if a newer backup may be out of reach.
+func (b backups) check(name string, survivors findings, force bool) error {
 	switch {
-	case b.keeper == nil:
+	case len(b.unheard) > 0 && len(survivors) > 0 && !force:
+		return errs.New(errs.Conflict, "a replica of %s survives, but there is no answer from %v, which may have a newer backup; "+
+			"start them, or give --force if they are gone for good too", name, b.unheard)
+	case len(survivors) == 0 && b.keeper == nil:
 		var silent string
 		if len(b.unheard) > 0 {
 			silent = fmt.Sprintf(" (%v may have a backup)", b.unheard)
@@ -88,11 +91,10 @@ type choice struct {
 func (s *Salvage) choose(ctx context.Context, m *cluster.Map, group uint64, fenced findings, force bool) (choice, error) {
 	c := choice{backups: s.findBackups(ctx, m, group, fenced.nodes())}
 	survivors := fenced.where(survives)
-	if len(survivors) == 0 {
-		if err := c.check(m.NamespaceByID(group).Name, force); err != nil {
-			return c, err
-		}
-	} else {
+	if err := c.check(m.NamespaceByID(group).Name, survivors, force); err != nil {
+		return c, err
+	}
+	if len(survivors) > 0 {
 		if c.heir = survivors.newest(); c.keeper == nil {
 			return c, nil
 		}

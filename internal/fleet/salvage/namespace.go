@@ -66,10 +66,7 @@ func (s *Salvage) checkLost(ctx context.Context, m *cluster.Map, ns *clusterpb.N
 	if unmarked := found.where(func(f finding) bool { return silent(f) && !f.node.Down }); len(unmarked) > 0 {
 		return errs.New(errs.Unavailable, "there is no answer from %v, which other nodes may still hear; a recovery does without only those that are marked down", unmarked)
 	}
-	if len(found.where(survives)) == 0 {
-		return s.findBackups(ctx, m, ns.Id, found.where(answered).nodes()).check(ns.Name, force)
-	}
-	return nil
+	return s.findBackups(ctx, m, ns.Id, found.where(answered).nodes()).check(ns.Name, found.where(survives), force)
 }
 
 // awaitHeir waits for as long as the heir is being read back from a backup, and then a while more.
