@@ -16,10 +16,19 @@ The 200 seeds counted six "losses for want of a keeper". `lab/disaster` lets a n
 Without that excuse, 3 of 70 further seeds failed at 432bd646: 3000700215, 3000700240 and 3000700261. They lost commits that were acknowledged 2.3 to 3.1 s before the disaster.
 In each, three of seven nodes were taken away. Among them were a namespace's majority, and a store that the recovery named as silent.
 
-With no survivor such a recovery is refused until it is forced. With one it goes on, and names the silent store afterwards.
-`TestARecoveryFromASurvivorWhileTheOnlyCurrentKeeperIsSilent` loses an acknowledged snapshot so, although the backup was current. `docs/lost-majorities.md` ruled that out, and has been corrected.
+With no survivor such a recovery was refused until it was forced. With one it went on, and named the silent store afterwards. A test lost an acknowledged snapshot so, although the backup was current.
 
-It is open, as `silent-keeper`. To refuse whenever one of six candidates is silent would also stop recoveries that lose nothing. The refusal needs the notaries' proof, which today comes only after the heir is chosen.
+| option | |
+| --- | --- |
+| Refuse unless the notaries prove that nothing is lost | On paper only. That proof comes only after the heir is chosen. |
+| **Refuse whenever one of the six candidates is silent** | Chosen. It also stops some recoveries that would lose nothing, and those then take `--force`. |
+
+`TestARecoveryFromASurvivorWaitsForASilentKeeper` now gets the snapshot back. The simulated operator forces a recovery only if all the stores that it names are victims, so the excuse remains for losses that an operator has accepted.
+Two tests of a second recovery, in which a store is gone for good, now give `--force` too.
+
+Sixty seeds of the harsh disasters, from 2000800000, then showed that the operator did not know either refusal. In three, the silent store was a survivor that waited on an old disk. The operator now takes the guide's step for that, as it did for `damaged`.
+
+`TestANamespaceWithNoReplicaLeft…` failed in 2 of 44 runs. A snapshot waits for one keeper, so the keeper that was meant to have an older backup could be stopped before it had any. The test now waits for that.
 
 ## Mutants
 

@@ -35,6 +35,11 @@ func newBackedUp(t *testing.T) (s salvaging, stores []*process) {
 	return s, stores
 }
 
+func (p *process) hasBackup() bool {
+	names, _ := p.FS.List("/node/store/backup") // Without the folder it has none.
+	return len(names) > 0
+}
+
 func (s salvaging) cite(via *process, name string) {
 	_, err := s.client(via).CreateSnapshot(s.t.Context(), "tiles", "", name)
 	must(s.t, err)
@@ -60,10 +65,15 @@ func (s salvaging) strike(via *process, nodes ...*process) {
 }
 
 func (s salvaging) expectWaitForKeeper(via, keeper *process) {
+	var last string
 	s.await("the recovery is refused, since a newer backup may be out of reach", func() bool {
 		_, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles", client.RecoverNamespaceOptions{})
 		if err == nil {
 			s.t.Fatal("it has gone on without that")
+		}
+		if err.Error() != last {
+			last = err.Error()
+			s.t.Log("the refusal is:", last)
 		}
 		return client.Code(err) == client.Conflict && strings.Contains(err.Error(), "no answer from "+keeper.Name+",")
 	})
@@ -73,6 +83,7 @@ func TestANamespaceWithNoReplicaLeftComesBackWithEveryAcknowledgedSnapshot(t *te
 	s, stores := newBackedUp(t)
 	replicas := s.replicasAt(s.nodes[0])
 	via := without(s.nodes, replicas...)[0]
+	s.await("the first keeper has a backup, which a snapshot does not wait for", stores[0].hasBackup)
 	s.cite(via, "draft")
 	s.lose(stores[0]) // It has an older backup from now on.
 	s.cite(via, "paper")
@@ -120,24 +131,6 @@ func TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt(t *testing.T) {
 	s.strike(via, replicas[1:]...)
 	s.recoverAt(via)
 	s.expectSnapshots(via, "paper")
-}
-
-func TestARecoveryFromASurvivorWhileTheOnlyCurrentKeeperIsSilent(t *testing.T) {
-	s, stores := newBackedUp(t)
-	replicas := s.replicasAt(s.nodes[0])
-	via := without(s.nodes, replicas...)[0]
-	s.lose(stores[0], stores[2])
-	s.partition(func(from, to string) bool { return (from == replicas[0].Advertise) != (to == replicas[0].Advertise) })
-	s.cite(via, "paper")
-	s.strike(via, replicas[1], replicas[2], stores[1])
-	s.start(stores[0].Config)
-	s.start(stores[2].Config)
-	if recovery := s.recoverAt(via); recovery.Complete {
-		t.Errorf("the recovery says that nothing was lost: %+v", recovery)
-	}
-	snapshots, err := s.client(via).ListSnapshots(t.Context(), "tiles")
-	must(t, err)
-	knownbug.Expect(t, "silent-keeper", len(snapshots) == 0, "a recovery that was not forced has given up a snapshot that a silent keeper has")
 }
 
 func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing.T) {
@@ -206,10 +199,9 @@ func TestWhileTheBackupStallsACommitIsSettledAndASnapshotIsNot(t *testing.T) {
 
 func TestADeletedNamespacesBackupIsErased(t *testing.T) {
 	s, stores := newBackedUp(t)
-	files := func() int { names, _ := stores[0].FS.List("/node/store/backup"); return len(names) }
-	s.await("it is backed up", func() bool { return files() > 0 })
+	s.await("it is backed up", stores[0].hasBackup)
 	must(t, s.client(s.nodes[0]).DeleteNamespace(t.Context(), "tiles"))
-	s.await("the backup is gone", func() bool { return files() == 0 })
+	s.await("the backup is gone", func() bool { return !stores[0].hasBackup() })
 }
 
 // refusingFS can fail all writes to the backups.

@@ -171,7 +171,7 @@ func (r *run) recoverAll(ctx context.Context, victims, survivors []string) error
 		rival := make(chan error)
 		time.AfterFunc(r.upTo(time.Second>>r.dice.IntN(10)), func() { rival <- r.recoverEach(ctx, r.client(r.nodesBut(victims...)), victims) })
 		err := errors.Join(r.recoverEach(ctx, operator, victims), <-rival)
-		if client.Code(err) == client.Damaged && len(crashed) > 0 {
+		if (client.Code(err) == client.Damaged || silentKeepers.MatchString(fmt.Sprint(err))) && len(crashed) > 0 {
 			r.counts["old disks taken back"]++
 			return errors.Join(err, each(survivors, r.crash, r.removeLedger, r.site.Start))
 		}
@@ -228,9 +228,9 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	return unlessConflict(err)
 }
 
-var silentKeepers = regexp.MustCompile(`no answer from (.+), which may have a newer backup`)
+var silentKeepers = regexp.MustCompile(`no answer from (.+), which may have a newer`)
 
-// lacksOnly reports whether a recovery from a survivor was refused only for stores that are victims. The guide has the operator force that.
+// lacksOnly reports whether a recovery was refused only for stores that are victims. The guide has the operator force that.
 func lacksOnly(refusal error, victims []string) bool {
 	match := silentKeepers.FindStringSubmatch(fmt.Sprint(refusal))
 	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(store string) bool { return !slices.Contains(victims, store) })
