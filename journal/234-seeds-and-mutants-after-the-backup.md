@@ -24,9 +24,10 @@ With no survivor such a recovery was refused until it was forced. With one it we
 | **Refuse whenever one of the six candidates is silent** | Chosen. It also stops some recoveries that would lose nothing, and those then take `--force`. |
 
 `TestARecoveryFromASurvivorWaitsForASilentKeeper` now gets the snapshot back. The simulated operator forces a recovery only if all the stores that it names are victims, so the excuse remains for losses that an operator has accepted.
+That excuse covers the namespace for the rest of its run, and not just that era. A keeper that answers from an emptied or old disk, or is no longer a candidate, causes no refusal: that is open, as `keeper-gone-too`.
 Two tests of a second recovery, in which a store is gone for good, now give `--force` too.
 
-Sixty seeds of the harsh disasters, from 2000800000, then showed that the operator did not know either refusal. In three, the silent store was a survivor that waited on an old disk. The operator now takes the guide's step for that, as it did for `damaged`.
+Sixty seeds of the harsh disasters, from 2000800000, then showed that the operator did not know either refusal. Three failed so. It now takes the guide's step for a survivor that waits on an old disk, as it did for `damaged`, and forces a recovery whose last replica has gone with such a disk.
 
 `TestANamespaceWithNoReplicaLeft…` failed in 2 of 44 runs. A snapshot waits for one keeper, so the keeper that was meant to have an older backup could be stopped before it had any. The test now waits for that.
 

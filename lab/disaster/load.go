@@ -19,7 +19,7 @@ type load struct {
 	citations []citation
 	// strikes has when each era was last struck.
 	strikes map[uint64]time.Time
-	// keeperLost says that a recovery has owned up to doing without a store that may have had a newer backup.
+	// keeperLost says that a forced recovery has owned up to doing without a store that may have had a newer backup.
 	keeperLost atomic.Bool
 }
 

@@ -171,7 +171,7 @@ func (r *run) recoverAll(ctx context.Context, victims, survivors []string) error
 		rival := make(chan error)
 		time.AfterFunc(r.upTo(time.Second>>r.dice.IntN(10)), func() { rival <- r.recoverEach(ctx, r.client(r.nodesBut(victims...)), victims) })
 		err := errors.Join(r.recoverEach(ctx, operator, victims), <-rival)
-		if (client.Code(err) == client.Damaged || silentKeepers.MatchString(fmt.Sprint(err))) && len(crashed) > 0 {
+		if waiting, _ := silentKeepers(err, survivors); (client.Code(err) == client.Damaged || waiting > 0) && len(crashed) > 0 {
 			r.counts["old disks taken back"]++
 			return errors.Join(err, each(survivors, r.crash, r.removeLedger, r.site.Start))
 		}
@@ -215,25 +215,34 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *load, victims []string) error {
 	name := l.namespace
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
-	if lacksOnly(err, victims) {
+	// Only a harsh run can lose a store as well as every replica, since a survivor on an old disk may rejoin without its own.
+	if gone, others := silentKeepers(err, victims); gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
+		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
+			l.keeperLost.Store(true)
+		}
 	}
 	if recovered.Backup != "" {
 		r.restorations.Add(1)
-	}
-	if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
-		l.keeperLost.Store(true)
 	}
 	r.Log.Info("ns recover", "name", name, "result", fmt.Sprintf("%+v", recovered.Recovery), "notes", recovered.Notes, "error", err)
 	return unlessConflict(err)
 }
 
-var silentKeepers = regexp.MustCompile(`no answer from (.+), which may have a newer`)
+var unheard = regexp.MustCompile(`no answer from (.+), which may have a newer`)
 
-// lacksOnly reports whether a recovery was refused only for stores that are victims. The guide has the operator force that.
-func lacksOnly(refusal error, victims []string) bool {
-	match := silentKeepers.FindStringSubmatch(fmt.Sprint(refusal))
-	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(store string) bool { return !slices.Contains(victims, store) })
+// silentKeepers counts the stores for whose silence a recovery was refused: those among some nodes, and the others.
+func silentKeepers(refusal error, nodes []string) (among, others int) {
+	if match := unheard.FindStringSubmatch(fmt.Sprint(refusal)); match != nil {
+		for store := range strings.SplitSeq(match[1], ", ") {
+			if slices.Contains(nodes, store) {
+				among++
+			} else {
+				others++
+			}
+		}
+	}
+	return among, others
 }
 
 func unlessConflict(err error) error {

@@ -2748,7 +2748,7 @@ func (x *Recovery) GetEndedTransactions() uint64 {
 type RecoverNamespaceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Go on from a backup even though a store that does not answer may have a newer one.
+	// Go on even though a store that does not answer may have a newer backup.
 	Force         bool `protobuf:"varint,140,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
