@@ -36,3 +36,10 @@ So five minutes at 40,000 a second should end at 25 to 33 GiB, and **the aim of 
 With 1.75 GiB it levelled off at 2.9 a node, before the mistake was mended ([entry 193](193-thirty-million-files.md)). We left the default, since a hot namespace's one applier cannot afford cold rows.
 Eviction does begin with the right tables: with 1.2 GiB, after about 7 million commits of `BenchmarkLife/hottest`, files and blocks had gone on growing in memory, and most outcomes and traces had left it.
 The meta folders had 9.6 GiB after those 170 s, of which 1.6 were Raft logs. So the aim of 8 is missed too.
+
+## Commits outran eviction
+
+`TestMemoryAndTheRedoLogAreBounded…` failed now and then, with records up to 3% over the tables' memory. Only unsaved bytes held commits back, at four generations.
+But eviction needs the flush that is under way to end, and then one that writes everything back, and commits could add four generations during each.
+Now they may be only one ahead while memory is an eighth over its limit. That waits for a flush that is due anyway, so it cannot wait for ever, as a wait for memory itself could.
+With six processes on four cores, the test failed in 5 of 180 runs before, and in none of 180 after. Its cost to a node with cold rows has not been measured.

@@ -118,9 +118,10 @@ func (w *writer) flush(ctx context.Context) error {
 	return w.db.disk.failure()
 }
 
-// awaitRoom holds commits back while flushing is far behind, as on a full disk.
+// awaitRoom holds commits back while flushing is far behind, as on a full disk. Eviction may have to wait for two flushes,
+// so once memory is well over its limit, commits may be only one generation ahead.
 func (w *writer) awaitRoom() error {
-	for w.unsavedBytes.Load() >= maxUnsavedGenerations*w.generationBytes {
+	for w.unsavedBytes.Load() >= maxUnsavedGenerations*w.generationBytes || w.full() && w.db.memory.farExceeded() {
 		if w.hasty.Load() {
 			return errClosed()
 		}
