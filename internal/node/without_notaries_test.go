@@ -150,6 +150,7 @@ func TestTwoImagesFromTheSameBackupOfFourNodesInThreeZonesLoseNoCommit(t *testin
 			o := newOutage(t, "abca")
 			o.orderVoters(order)
 			keeper, victim, laggard, notary := o.voters[0], o.voters[1], o.voters[2], o.nonVoters()[0]
+			_, outsideRoot := o.byRoot([]*process{o.nodes[victim], o.nodes[notary]})
 			disks := o.end(false, o.everyone()...)
 			backup := []node.Config{copyOf(*diskOf(disks, victim)), copyOf(*diskOf(disks, notary)), *diskOf(disks, laggard)}
 			o.run(*diskOf(disks, keeper), *diskOf(disks, victim), *diskOf(disks, notary))
@@ -165,10 +166,34 @@ func TestTwoImagesFromTheSameBackupOfFourNodesInThreeZonesLoseNoCommit(t *testin
 			if o.nodes[keeper].Zone != "a" {
 				o.expectNoAnswer(laggard)
 				o.heal()
+				if len(outsideRoot) == 0 {
+					o.recoverRootIfBothAreFoundOut(keeper, victim, notary)
+				}
 			}
 			o.commit(laggard)
 		})
 	}
+}
+
+// recoverRootIfBothAreFoundOut is for two old disks among the root's three. Each that its counter gives away joins
+// as an empty one. If the second does so before the first is replaced, the root has lost its majority.
+func (o *outage) recoverRootIfBothAreFoundOut(via, one, other string) {
+	o.t.Helper()
+	c := o.client(o.nodes[via])
+	foundOut := func(name string) bool {
+		standing := o.greet(o.nodes[name], "")
+		return standing != nil && standing.ClusterId == "" || o.mapAt(o.nodes[via]).NodeNamed(name).GetIncarnation() > 1
+	}
+	o.await("the namespace answers", func() bool {
+		ctx, cancel := context.WithTimeout(o.t.Context(), 5*time.Second)
+		defer cancel()
+		_, err := c.GetNamespace(ctx, "tiles")
+		if err != nil && foundOut(one) && foundOut(other) {
+			_, err = c.RecoverRoot(o.t.Context(), client.RecoverRootOptions{Force: true})
+			o.t.Log("recovering the root gave", err)
+		}
+		return err == nil
+	})
 }
 
 func TestStatusNamesNoWaitWhileARestartedVoterPassesOverADeadOne(t *testing.T) {
