@@ -361,3 +361,16 @@ func TestABusyLogWastesLessAsRoomGetsShort(t *testing.T) {
 		}
 	}
 }
+
+func TestALogWhoseShardsDieFastMayWasteMoreOfWhatIsFree(t *testing.T) {
+	t.Parallel()
+	const liveBytes, recentBytes = 8 << 30, 512 << 20
+	disk := newSmallDisk()
+	busy := &tidier{disk: newRig(t, disk).store.disk, recentBytes: recentBytes}
+	for freeBytes, wantBytes := range map[int64]int64{64 << 30: 2 << 30, 8 << 30: 1 << 30, 1 << 30: liveBytes/10 + recentBytes/4} {
+		disk.capacity.Store(freeBytes + diskBytes(disk, "/"))
+		if a := busy.allow(liveBytes, false, false); liveBytes/a.parts+a.slackBytes != wantBytes+maxSegmentBytes {
+			t.Errorf("with %d bytes free it allows %+v", freeBytes, a)
+		}
+	}
+}

@@ -7,6 +7,9 @@ const (
 	// times as much copying (journal 212), so it is for when room is short: between the two, the log wastes one part in freeParts
 	// of what is free. That leaves most of it, though a dozen stores share the file system.
 	tightParts, roomyParts, freeParts = 10, 2, 64
+	// Where shards die fast, waste is what spares the copying, and it is soon given back. So a log may waste as much as it is given
+	// in churnTimes of recentTicks, up to one part in churnFreeParts of what is free (journal 245).
+	churnTimes, churnFreeParts = 4, 8
 	// It may also waste some of what it has lately been given. Copies die within seconds of each other, and a segment that
 	// is rewritten in the middle of that is mostly copied in vain.
 	maxDyingBytes = 512 << 20
@@ -26,7 +29,9 @@ func (t *tidier) allow(liveBytes int64, quiet, pressed bool) allowance {
 		return allowance{8, minSegmentBytes}
 	}
 	dyingBytes, tightBytes := min(t.recentBytes, maxDyingBytes), liveBytes/tightParts
-	bytes := min(t.disk.spaceBytes()/freeParts, liveBytes/roomyParts+dyingBytes)
+	spaceBytes := t.disk.spaceBytes()
+	bytes := max(spaceBytes/freeParts, min(spaceBytes/churnFreeParts, churnTimes*t.recentBytes))
+	bytes = min(bytes, liveBytes/roomyParts+dyingBytes)
 	return allowance{tightParts, maxSegmentBytes + max(bytes-tightBytes, dyingBytes/4)}
 }
 
