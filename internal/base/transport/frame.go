@@ -5,14 +5,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 )
 
-// A frame is a header and a payload. Numbers are little-endian, and checksums CRC32C:
+// A frame is a header and a payload. Numbers are little-endian, and checksums the lower half of XXH3:
 //
 //	0 payload length (4) | 4 type (1) | 5 kind (1) | 6 call ID (8) | 14 payload's sum (4) | 18 header's sum (4)
 //
@@ -45,10 +46,7 @@ type header struct {
 
 var errTooLarge = fmt.Errorf("the message is over %d bytes", MaxMessageBytes)
 
-func checksum(b []byte) uint32 {
-	// The standard library builds this table once, and returns the same one each time.
-	return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli))
-}
+func checksum(b []byte) uint32 { return uint32(xxh3.Hash(b)) }
 
 // frameBytes returns the length of the frame that would carry m.
 func frameBytes(m Message) (int, error) {
