@@ -8,10 +8,23 @@ work=$(mktemp -d "$1/varve-main-job.XXXX")
 config=$work/cluster/cluster.json
 bin/varve dev --dir "$work/cluster" --port "${PORT:-9400}" -- ${TABLE_MEMORY:+--table-memory "$TABLE_MEMORY"} >/dev/null &
 cluster=$!
-trap 'kill $cluster; wait; rm -rf "$work"' EXIT
+trap 'kill $(jobs -pr) || true; wait; rm -rf "$work"' EXIT
 until [ -f "$config" ]; do kill -0 $cluster; sleep 0.2; done
 
-"${GENERATOR:-bin/varve-lab}" load "${@:2}" --config "$config" --json >"$work/report.json" || [ -s "$work/report.json" ]
+"${GENERATOR:-bin/varve-lab}" load "${@:2}" --config "$config" --json >"$work/report.json" &
+generator=$!
+# Every 30 s: the nodes' ticks in Go and in the kernel, and their pages; and the KiB that the machine has available.
+until timeout 30 tail --pid $generator --sleep-interval 0.2 --follow /dev/null; do
+	jq -r '.nodes[] | "/proc/\(.pid)/stat"' "$config" | xargs awk '/^MemAvailable/ { free = $2 } { go += $14; kernel += $15; pages += $24 }
+		END { print go, kernel, pages, free }' /proc/meminfo || true
+done >"$work/samples"
+wait $generator || [ -s "$work/report.json" ]
+if [ "$(wc -l <"$work/samples")" -gt 2 ]; then
+	awk 'BEGIN { printf "by 30 s, cores in Go+kernel/GiB of nodes/GiB available:" } END { print "" }
+		{ printf " %.1f+%.1f/%.0f/%.0f", ($1 - go) / 3000, ($2 - kernel) / 3000, $3 / 2 ^ 18, $4 / 2 ^ 20; go = $1; kernel = $2 }' "$work/samples"
+	jq -r '(.groups | to_entries | max_by(.value.ok).key) as $main | [.seconds[] | {part: (.second / 30 | floor), p99: (.groups[$main].p99_ms // 0 | round)}] |
+		group_by(.part) | map(map(.p99) | sort | "\(.[length / 2 | floor])/\(last)") | "by 30 s, median/worst second by the p99 of \($main): " + join(" ")' "$work/report.json"
+fi
 peak=$(jq -r '.nodes[] | "/proc/\(.pid)/status"' "$config" | xargs awk '/^VmHWM/ { print int($2 / 1024) }' | sort -n | tail -n 1)
 jq -r --arg peak "$peak" 'walk(if type == "number" then . * 100 | round / 100 else . end) |
 	(.groups | to_entries[] | .key + (.value | ": \(.ok_per_s)/s, \(.mib_per_s) MiB/s, p50 \(.p50_ms), p99 \(.p99_ms) ms, failed \(.refused + .unknown + .errors)")),
