@@ -22,6 +22,9 @@ type account struct {
 // wasteBytes counts dead records, and zeros that no record has been written over.
 func (a account) wasteBytes() int64 { return max(0, a.fileBytes-a.liveBytes) }
 
+// dead reports whether no row points to it. None can come to, since it is closed.
+func (a account) dead() bool { return !a.open && a.liveBytes == 0 }
+
 // accounts has an account for each segment.
 type accounts struct {
 	mu        sync.Mutex

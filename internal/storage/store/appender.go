@@ -17,8 +17,8 @@ const (
 	maxBatchBytes = 2 << 20
 	// On a busy store upkeep's shards gather for this many times as long as their last sync took, which leaves the disk to commits.
 	upkeepRestFactor, maxUpkeepRest = 4, 25 * time.Millisecond
-	// No disk takes pressedBytes in roomyFor.
-	roomyFor = 50 * time.Millisecond
+	// No disk takes roomyBytes in roomyFor.
+	roomyBytes, roomyFor = 1 << 30, 50 * time.Millisecond
 )
 
 // appender takes records to the ends of the log.
@@ -132,7 +132,7 @@ func (w *writer) admit(bytes int) error {
 		if err != nil || free < int64(bytes) {
 			return w.disk.admit(bytes)
 		}
-		if free > pressedBytes {
+		if free > roomyBytes {
 			w.roomyAt = time.Now()
 		}
 	}
@@ -164,7 +164,11 @@ func (w *writer) sift(batchBytes int) []*parcel {
 }
 
 func checkNew(e *edit, p *parcel) error {
-	for _, next := range p.entries {
+	if p.copies() {
+		return nil
+	}
+	for i, next := range p.entries {
+		e.expectEntries(p.entries, i)
 		if _, taken, err := e.findUnchanged(next.name); taken || err != nil {
 			return cmp.Or(err, errTaken(next.name))
 		}

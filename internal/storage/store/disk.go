@@ -39,6 +39,7 @@ type disk struct {
 	fs           vfs.FS
 	dir          string
 	reserveBytes int64
+	indexBytes   int
 	log          *slog.Logger
 	closing      chan struct{}
 	inMemory     bool
@@ -62,7 +63,7 @@ type disk struct {
 
 func newDisk(c Config) *disk {
 	return &disk{
-		fs: c.FS, dir: c.Dir, reserveBytes: c.ReserveBytes,
+		fs: c.FS, dir: c.Dir, reserveBytes: c.ReserveBytes, indexBytes: int(c.IndexMemoryBytes),
 		log: cmp.Or(c.Log, slog.Default()), closing: make(chan struct{}),
 		spent:    spentFiles{reading: map[block.ShardName]int{}},
 		readers:  sharedFiles{open: map[fileID]*sharedFile{}},

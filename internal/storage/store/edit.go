@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 )
 
 // edit is one atomic change of the index. Every row of a shard changes through it, so the
@@ -23,7 +24,8 @@ type edit struct {
 	latest  map[block.ShardName]int // the last of each name's, among the first `mapped`
 	mapped  int
 	live    map[segmentID]int64 // how much each count changes
-	lots    []lot               // one without names has gone
+	lots    []lot               // that are new
+	emptied []stamp             // of the lots that have gone
 	// droppedNames were in the rows of lots that have gone. Each took about as much room as a shard's row.
 	droppedNames int
 }
@@ -31,8 +33,8 @@ type edit struct {
 // maxUnsavedRuns are few enough for Pebble to take in about a millisecond, for which a receipt may wait.
 const maxUnsavedRuns = 1024
 
-// edit runs change alone, and applies all that it did or nothing. Pebble gets the runs only when there are many,
-// or a lot has changed.
+// edit runs change alone, and applies all that it did or nothing. Pebble gets the runs only when there are many.
+// A crash must never leave a shard in the trash without its lot, so a new lot is saved at once, and an emptied one goes with the runs.
 func (x *index) edit(change func(*edit) error) error {
 	x.editing.Lock()
 	defer x.editing.Unlock()
@@ -45,14 +47,37 @@ func (x *index) edit(change func(*edit) error) error {
 	}
 	x.recent.apply(e.changes)
 	x.disk.accounts.addLive(e.live) // only now, since a segment may be removed once its count is zero
-	for id := range e.live {
-		x.recounted[id] = struct{}{}
+	for id, change := range e.live {
+		if x.recounted[id] = struct{}{}; change < 0 && x.disk.accounts.account(id).dead() {
+			delete(x.recent.bySegment, id)
+		}
 	}
-	x.editedRows.Add(int64(len(e.changes) + len(e.lots) + e.droppedNames))
-	if len(x.recent.unsaved) < maxUnsavedRuns && len(e.lots) == 0 && x.recent.bytes < maxRecentBytes*9/8 && x.disk.starved.Load() == 0 {
-		return nil
+	x.editedRows.Add(int64(len(e.changes) + len(e.lots) + len(e.emptied) + e.droppedNames))
+	x.emptiedLots = append(x.emptiedLots, e.emptied...)
+	if len(x.recent.unsaved) < maxUnsavedRuns && x.recent.bytes < x.recent.maxBytes*9/8 && x.disk.starved.Load() == 0 {
+		return x.saveLots(e.lots)
 	}
 	return x.saveLocked(e.lots)
+}
+
+func (x *index) saveLots(lots []lot) error {
+	for _, l := range lots {
+		if err := x.db.Set(trashKey(l.at), l.encode(), pebble.NoSync); err != nil {
+			x.disk.fail(err)
+			return err
+		}
+	}
+	return nil
+}
+
+// saveEmptiedLots takes them out of the sight of whoever scans the trash.
+func (x *index) saveEmptiedLots() error {
+	x.editing.Lock()
+	defer x.editing.Unlock()
+	if len(x.emptiedLots) == 0 {
+		return nil
+	}
+	return x.saveLocked(nil)
 }
 
 // save gives Pebble every edit so far, as one batch. That is durable only with a flush.
@@ -71,12 +96,17 @@ func (x *index) saveLocked(lots []lot) error {
 		w.count(id, x.disk.accounts.liveBytes(id))
 	}
 	runs := x.recent.takeUnsaved()
-	for _, r := range runs {
+	for i, r := range runs {
+		prefetch.Bytes(runs[min(i+2, len(runs)-1)].rows)
 		w.run(r)
 	}
 	for _, l := range lots {
 		w.write(trashKey(l.at), l.encode())
 	}
+	for _, at := range x.emptiedLots {
+		w.write(trashKey(at), nil)
+	}
+	x.emptiedLots = x.emptiedLots[:0]
 	clear(x.recounted)
 	if x.reached = nil; x.disk.starved.Load() == 0 {
 		x.backlogBytes.Store(0)
@@ -89,7 +119,7 @@ func (x *index) saveLocked(lots []lot) error {
 		return err
 	}
 	x.recent.saved(runs)
-	x.recent.trim(maxRecentBytes)
+	x.recent.trim(x.recent.maxBytes)
 	return nil
 }
 
@@ -179,10 +209,22 @@ func (e *edit) findUnchanged(name block.ShardName) (p place, found bool, err err
 	return p, found, nil
 }
 
+// expectEntries comes before each of some entries is looked up, and now and then fetches the runs of the next few.
+func (e *edit) expectEntries(entries []entry, next int) {
+	if next%fetchedAtOnce != 0 {
+		return
+	}
+	names := make([]block.ShardName, 0, fetchedAtOnce)
+	for i := next; i < min(next+fetchedAtOnce, len(entries)); i++ {
+		names = append(names, entries[i].name)
+	}
+	e.saved.index.recent.byFirst.expect(names)
+}
+
 func (e *edit) load(first block.ShardName) (*run, error) {
 	const usualRows = 8
 	x := e.saved.index
-	if r := x.recent.byFirst[first]; r != nil {
+	if r := x.recent.byFirst.find(first); r != nil {
 		return r, nil
 	}
 	if x.novelty.certain(first) {
@@ -237,7 +279,10 @@ func (x *index) inEdits(names []block.ShardName, maxBacklogBytes int64, change f
 
 // update is for names that differ, and that the edit has not changed yet.
 func (e *edit) update(names []block.ShardName, change func(block.ShardName, place) place) error {
-	for _, name := range names {
+	for i, name := range names {
+		if i%fetchedAtOnce == 0 {
+			e.saved.index.recent.byFirst.expect(names[i:min(i+fetchedAtOnce, len(names))])
+		}
 		before, found, err := e.findUnchanged(name)
 		if err != nil {
 			return err

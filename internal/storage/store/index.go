@@ -90,7 +90,7 @@ type index struct {
 	markDamaged sync.Once
 	broken      chan struct{} // closed once it is marked
 
-	recent recentRuns
+	recent *recentRuns
 
 	// editing guards the edit that is lent to each, and what Pebble has yet to get beside the recent runs.
 	editing        sync.Mutex
@@ -99,6 +99,7 @@ type index struct {
 	unflushedBytes int // of the log
 	recounted      map[segmentID]struct{}
 	reached        *checkpoint
+	emptiedLots    []stamp
 
 	editedRows   atomic.Int64 // since it was last shrunk
 	backlogBytes atomic.Int64 // of edits since it began to wait for room
@@ -149,8 +150,7 @@ func writeDamagedMark(d *disk) error {
 
 func tryIndex(d *disk) (*index, error) {
 	x := &index{disk: d, fs: newIndexFS(d), broken: make(chan struct{}), recounted: map[segmentID]struct{}{}}
-	x.recent.byFirst, x.lent.live, x.novelty = map[block.ShardName]*run{}, map[segmentID]int64{}, newNovelty(x)
-	x.recent.bySegment = map[segmentID][]*run{}
+	x.recent, x.lent.live, x.novelty = newRecentRuns(d.indexBytes), map[segmentID]int64{}, newNovelty(x)
 	x.editedRows.Store(shrinkAfterRows) // nobody knows what the last run left
 	db, err := pebble.Open(d.path(indexDir), x.options())
 	if err != nil {
@@ -269,7 +269,8 @@ func (e entry) place() place { return place{at: e.at, kind: e.kind, size: e.size
 func (x *index) add(entries []entry, end func() checkpoint, apply func(*edit, entry) error) error {
 	due := false
 	err := x.edit(func(e *edit) error {
-		for _, entry := range entries {
+		for i, entry := range entries {
+			e.expectEntries(entries, i)
 			if err := apply(e, entry); err != nil {
 				return err
 			}

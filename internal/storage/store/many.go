@@ -101,9 +101,16 @@ func (s *Store) getMany(gets []*storepb.Get, buffer []byte) *storepb.ManyPieces 
 	f := s.index.finder()
 	defer f.close()
 	answer, memory := &storepb.ManyPieces{Format: wireFormat, Pieces: make([]*storepb.Pieces, len(gets))}, make([]storepb.Pieces, len(gets))
+	names := make([]block.ShardName, len(gets))
 	for i, get := range gets {
+		names[i], _ = block.ParseShardName(get.Name)
+	}
+	for i, name := range names {
+		if i%fetchedAtOnce == 0 {
+			s.index.recent.expect(names[i:min(i+fetchedAtOnce, len(names))])
+		}
+		get := gets[i]
 		answer.Pieces[i] = &memory[i]
-		name, _ := block.ParseShardName(get.Name)
 		p, found, err := f.find(name)
 		if err != nil || !found || int(get.Offset)+int(get.Length) > p.size {
 			continue

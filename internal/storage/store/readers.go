@@ -94,7 +94,7 @@ func (r *sharedFiles) inUse(id fileID) bool {
 	return r.open[id] != nil
 }
 
-// closeIdle comes at every tick of the tidier, so that a file which has been removed or replaced is soon let go.
+// closeIdle is called by the tidier, so that a file which has been removed or replaced is soon let go.
 func (r *sharedFiles) closeIdle() { r.closeIdleIf(func(fileID) bool { return true }) }
 
 func (r *sharedFiles) letGo(id fileID) { r.closeIdleIf(func(open fileID) bool { return open == id }) }

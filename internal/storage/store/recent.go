@@ -1,16 +1,16 @@
 package store
 
 import (
-	"container/list"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 )
 
-// maxRecentBytes hold about 800,000 rows, which are a minute's at the highest load.
-const maxRecentBytes, runOverheadBytes = 32 << 20, 200
+// leastRecentBytes hold about 600,000 rows.
+const leastRecentBytes, runOverheadBytes = 32 << 20, 160
 
 const maxRecentSegments = 256
 
@@ -20,23 +20,30 @@ const maxRecentSegments = 256
 // Only the holder of index.editing changes it, and so may read it without the lock.
 type recentRuns struct {
 	mu      sync.Mutex
-	byFirst map[block.ShardName]*run
+	byFirst runTable
 	// drops counts the runs that have left, after which an older iterator of Pebble's may be out of date.
 	drops uint64
 
-	byAge   list.List // of *run
-	bytes   int
-	unsaved []*run
-	// bySegment has the runs that were written to each of the newest segments.
+	// byAge closes the ring of runs, and so is older than the oldest and newer than the newest.
+	byAge           run
+	bytes, maxBytes int
+	unsaved         []*run
+	// bySegment has the runs that were written to each of the newest segments that have live records.
 	bySegment map[segmentID][]*run
 }
 
 type run struct {
-	rows    runRows
-	unsaved bool
-	written segmentID // last
-	first   block.ShardName
-	age     *list.Element
+	rows         runRows
+	older, newer *run
+	first        block.ShardName
+	written      segmentID // last
+	unsaved      bool
+}
+
+func newRecentRuns(maxBytes int) *recentRuns {
+	c := &recentRuns{byFirst: newRunTable(), maxBytes: max(maxBytes, leastRecentBytes), bySegment: map[segmentID][]*run{}}
+	c.byAge.older, c.byAge.newer = &c.byAge, &c.byAge
+	return c
 }
 
 // noteWritten lists a run under the segment that it has got a record in. It may come to be there twice.
@@ -53,20 +60,28 @@ func (c *recentRuns) noteWritten(r *run, id segmentID) {
 func (c *recentRuns) find(name block.ShardName) (p place, known bool, drops uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r, known := c.byFirst[runOf(name)]
-	if known {
+	r := c.byFirst.find(runOf(name))
+	if r != nil {
+		prefetch.Bytes(r.rows)
 		p, _ = r.rows.find(name)
 	}
-	return p, known, c.drops
+	return p, r != nil, c.drops
+}
+
+// expect comes before find is asked about some names.
+func (c *recentRuns) expect(names []block.ShardName) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.byFirst.expect(names)
 }
 
 // adopt takes a run as Pebble has it.
 func (c *recentRuns) adopt(first block.ShardName, rows runRows) *run {
-	r := &run{first: first, rows: rows}
-	r.age, c.bytes = c.byAge.PushBack(r), c.bytes+cap(rows)+runOverheadBytes
+	r := &run{first: first, rows: rows, older: c.byAge.older, newer: &c.byAge}
+	r.older.newer, r.newer.older, c.bytes = r, r, c.bytes+cap(rows)+runOverheadBytes
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.byFirst[first] = r
+	c.byFirst.add(r)
 	return r
 }
 
@@ -113,17 +128,17 @@ func (c *recentRuns) saved(runs []*run) {
 // trim drops the oldest runs while they take more than so much. Pebble must have all of them.
 func (c *recentRuns) trim(maxBytes int) {
 	for c.bytes > maxBytes {
-		c.drop(c.byAge.Front().Value.(*run))
+		c.drop(c.byAge.newer)
 	}
 }
 
 func (c *recentRuns) drop(r *run) {
-	c.byAge.Remove(r.age)
+	r.older.newer, r.newer.older = r.newer, r.older
 	c.bytes -= cap(r.rows) + runOverheadBytes
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.byFirst, r.first)
-	r.rows, r.age, c.drops = nil, nil, c.drops+1
+	c.byFirst.remove(r)
+	r.rows, r.older, r.newer, c.drops = nil, nil, nil, c.drops+1
 }
 
 // recentIn returns those of a segment's live records that the recent runs know of, some perhaps twice. It lets edits in between.
@@ -134,6 +149,9 @@ func (x *index) recentIn(id segmentID) (live []entry) {
 	x.editing.Unlock()
 	for some := range slices.Chunk(runs, namesPerEdit) {
 		x.editing.Lock()
+		for _, r := range some {
+			prefetch.Bytes(r.rows)
+		}
 		for _, r := range some {
 			for name, p := range r.rows.all(r.first) {
 				if p.at.segment == id {

@@ -26,13 +26,13 @@ const (
 	behindAfter  = time.Second
 )
 
-// removeDead removes the segments that no row points to. No row can come to, since they are closed. Nor does it
+// removeDead removes the segments that no row points to. It does not
 // matter that the index may forget why they are dead: every copy is synced in the log, where a start finds it,
 // and what was purged is dropped again by dropMissing. So this writes nothing, and works on a full disk.
 func (t *tidier) removeDead(recycle bool) error {
 	var failure error
 	for _, a := range t.disk.accounts.all() {
-		if a.open || a.liveBytes != 0 {
+		if !a.dead() {
 			continue
 		}
 		if err := t.disk.failure(); err != nil {

@@ -156,19 +156,22 @@ func (sc *scrubber) weigh() error {
 
 // readSome reads shards while there is credit, or regardless if `all`, and reports whether any may be left.
 func (sc *scrubber) readSome(ctx context.Context, all bool) (more bool, err error) {
-	var names []block.ShardName
+	var shards []listed
 	err = sc.index.walk(sc.next, func(name block.ShardName, p place) bool {
-		names, sc.credit = append(names, name), sc.credit-weight(p)
-		more = len(names) == shardsPerListing || !all && sc.credit <= 0
+		shards, sc.credit = append(shards, listed{p.entry(name), p.trashed != 0}), sc.credit-weight(p)
+		more = len(shards) == shardsPerListing || !all && sc.credit <= 0
 		return !more
 	})
-	for _, name := range names {
+	sc.scrubTogether(shards)
+	for _, shard := range shards {
 		if sc.stopping(ctx) {
 			return true, err
 		}
-		sc.slice.GiveWay()
-		sc.scrub(name)
-		sc.next = name
+		if !shard.done {
+			sc.slice.GiveWay()
+			sc.scrub(shard.name)
+		}
+		sc.next = shard.name
 		sc.next.Serial++
 	}
 	return more, err

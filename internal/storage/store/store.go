@@ -48,6 +48,8 @@ type Config struct {
 	Dir string
 	// ReserveBytes is left free for others: with less, shards are refused with errs.Full.
 	ReserveBytes int64
+	// IndexMemoryBytes is for the rows of the index that were last changed, at about 50 bytes a shard. They get 32 MiB at least.
+	IndexMemoryBytes int64
 	// MustExist says that a store has been opened here before, so that a blank Dir is a loss and not a beginning.
 	MustExist bool
 	// AcceptLoss has such a store go on without what is gone, and own up to it by Losses.

@@ -14,9 +14,10 @@ const (
 	sumBytes   = 4
 )
 
-func updateCRC(crc uint32, data []byte) uint32 {
-	return crc32.Update(crc, crc32.MakeTable(crc32.Castagnoli), data)
-}
+// castagnoli is kept, since asking for it takes longer than a header's checksum does.
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func updateCRC(crc uint32, data []byte) uint32 { return crc32.Update(crc, castagnoli, data) }
 
 // pieceCount returns how many pieces cover that many bytes.
 func pieceCount(size int) int { return (size + pieceBytes - 1) / pieceBytes }

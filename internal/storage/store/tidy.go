@@ -19,6 +19,8 @@ const (
 	// recentTicks is about how far back recentBytes looks. With busyBytes in that time, the log is busy.
 	recentTicks = 32
 	busyBytes   = 32 << 20
+	// A busy store reads most of its segments in every tick, and so keeps them open for this many.
+	busyOpenTicks = 16
 )
 
 // tidier gives the space of purged shards back. It removes the segments that are dead, and while the others
@@ -33,6 +35,7 @@ type tidier struct {
 	rewrittenBytes atomic.Int64
 	behindSince    atomic.Pointer[time.Time]
 
+	ticks      int
 	churnMark  int64
 	quietSince time.Time
 	// recentBytes decays at each tick, when the churn was recentMark.
@@ -43,7 +46,7 @@ func startTidier(d *disk, x *index, a *appender, every time.Duration) *tidier {
 	t := &tidier{disk: d, index: x, appender: a, every: every, quietSince: time.Now()}
 	ctx, cancel := context.WithCancel(context.Background())
 	var loops sync.WaitGroup
-	loops.Go(func() { t.repeat(ctx, d.readers.closeIdle, t.catchUp) })
+	loops.Go(func() { t.repeat(ctx, t.closeIdleFiles, t.catchUp) })
 	// Apart, because the index may wait for room that only the other loop can make.
 	loops.Go(func() { t.repeat(ctx, func() {}, x.shrinkIfQuiet) })
 	t.stop = func() {
@@ -68,6 +71,12 @@ func (t *tidier) repeat(ctx context.Context, always func(), work func(context.Co
 		if err := work(ctx); err != nil && ctx.Err() == nil && !passing(err) {
 			t.disk.log.Warn("could not give disk space back", "dir", t.disk.dir, "error", err)
 		}
+	}
+}
+
+func (t *tidier) closeIdleFiles() {
+	if t.ticks++; t.ticks%busyOpenTicks == 0 || !t.disk.busy.Load() || t.disk.pressed() {
+		t.disk.readers.closeIdle()
 	}
 }
 

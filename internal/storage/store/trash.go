@@ -49,11 +49,7 @@ func trashKey(at stamp) []byte { return binary.BigEndian.AppendUint64([]byte(tra
 
 func stampOf(trashKey []byte) stamp { return stamp(binary.BigEndian.Uint64(trashKey[len(trashKeys):])) }
 
-// encode returns nil for a lot without names.
 func (l lot) encode() []byte {
-	if len(l.names) == 0 {
-		return nil
-	}
 	row := append(make([]byte, 0, 2+len(l.names)*block.ShardNameBytes), rowFormat, 0)
 	if l.confirmed {
 		row[1] = 1
@@ -68,7 +64,7 @@ func parseLot(key, row []byte) (lot, error) {
 	if len(row)%block.ShardNameBytes != 2 || row[0] != rowFormat {
 		return lot{}, fmt.Errorf("a row has an unknown format: %x", row)
 	}
-	l := lot{at: stampOf(key), confirmed: row[1] == 1}
+	l := lot{at: stampOf(key), confirmed: row[1] == 1, names: make([]block.ShardName, 0, len(row)/block.ShardNameBytes)}
 	for encoded := range slices.Chunk(row[2:], block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
 		l.names = append(l.names, name)
@@ -92,7 +88,7 @@ func (s *Store) Postpone(names []block.ShardName) error { return s.enqueue(names
 func (s *Store) enqueue(names []block.ShardName, like lot, again bool) error {
 	return s.changeTrash(func() error {
 		return s.index.inEdits(names, trashBacklogBytes, func(e *edit, some []block.ShardName) error {
-			l := lot{at: s.trash.next(), confirmed: like.confirmed}
+			l := lot{at: s.trash.next(), confirmed: like.confirmed, names: make([]block.ShardName, 0, len(some))}
 			err := e.update(some, func(name block.ShardName, p place) place {
 				if (p.trashed != 0) == again && p.trashed != l.at {
 					p.trashed, l.names = l.at, append(l.names, name)
@@ -124,7 +120,7 @@ func (s *Store) changeTrash(change func() error) error {
 	defer s.leave()
 	s.trash.mu.Lock()
 	defer s.trash.mu.Unlock()
-	return coded(change())
+	return coded(cmp.Or(change(), s.index.saveEmptiedLots()))
 }
 
 // Rested returns about `limit` shards that have been in the trash at least that long, oldest first, but no confirmed ones.
@@ -183,7 +179,7 @@ func (s *Store) dropLot(l lot) error {
 		return err
 	}
 	return s.index.edit(func(e *edit) error {
-		e.lots, e.droppedNames = append(e.lots, lot{at: l.at}), len(l.names)
+		e.emptied, e.droppedNames = append(e.emptied, l.at), len(l.names)
 		return nil
 	})
 }

@@ -39,8 +39,9 @@ func (x *index) walk(from block.ShardName, visit func(block.ShardName, place) bo
 	return x.scan(runKeys, runKey(nil, runOf(from)), func(key, value []byte) (bool, error) {
 		first, _ := block.ParseShardName(key[len(runKeys):])
 		rows, err := parseRun(value)
+		slice.GiveWay()
 		for name, p := range rows.all(first) {
-			if slice.GiveWay(); name.Compare(from) >= 0 && !visit(name, p) {
+			if name.Compare(from) >= 0 && !visit(name, p) {
 				return false, nil
 			}
 		}
