@@ -1,7 +1,7 @@
 # The load generator
 
 Every later decision will rest on the figures of `varve-lab load`, so the risk was a generator that flatters: one that slows down
-when the store does, forgets what it never sent, or accepts any bytes. `docs/workloads.md` says what it does. This entry says why.
+when the store does, forgets what it never sent, or accepts any bytes. `docs/testing.md#workloads-and-their-reports` says what it does. This entry says why.
 
 The measurements below were short, and made on a 32-core machine that was busy with other work (a load average between 10 and 120).
 They compare designs side by side. They are not the baseline.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Notaries](../docs/recovery.md#notaries) let a restarted voter pass over a silent one. The rule has a model, but the choice of nodes was called "only policy", and had none.
+[Notaries](../docs/design/metadata.md#notaries) let a restarted voter pass over a silent one. The rule has a model, but the choice of nodes was called "only policy", and had none.
 A reading of the code against the model, and against what format 4.10 promised, found no fault in the rule and three in the choice.
 
 | what | how it showed | format 4.10 |

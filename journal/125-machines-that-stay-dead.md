@@ -41,7 +41,7 @@ and broke the promise 235 times in two tries (9194). With the fix, eight tries h
 
 Seed 9104 failed P78 in `cut_halves`: a transaction of fsspec's expired inside its `with` block. The first guess was a starved renewal thread, since the machine was crowded. The record says otherwise.
 The cut parted five nodes from seven for 17 s, and gateways on *both* sides said that the namespace had no leader. So did the larger side for a group that had four of its five voters there.
-That fits the cost of [notaries](../docs/recovery.md#notaries): one side has most voters and the other most notaries. The logs do not name the notaries, so it is an inference.
+That fits the cost of [notaries](../docs/design/metadata.md#notaries): one side has most voters and the other most notaries. The logs do not name the notaries, so it is an inference.
 If four of a group's nine other nodes are across the cut, five notaries drawn at random have three or more there in 45 of 126 cases. Format 4.10 served on the voters' side.
 
 Logged time has always run on through an outage, and `varve dev` gives a transaction 10 s. So it expired, said so, and applied nothing.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Notaries](../docs/recovery.md#notaries) have a price: a group that lacks a voter and most of its notaries stops, although it has a majority.
+[Notaries](../docs/design/metadata.md#notaries) have a price: a group that lacks a voter and most of its notaries stops, although it has a majority.
 Some fault tests then failed, and their clusters were changed. That hides what the system now does under the first workload, so each was put back and run.
 
 | test | what had been changed | the first workload now |

@@ -123,7 +123,7 @@ The baseline is from [journal 13](13-the-baseline.md), on another day and withou
 | `hot.json`, now | 10,528 | 27 (27) | 3 of 3 | 523 µs | 0.76 | 0.30 |
 
 The rows for now are from a busier host, on which the code of the rows above them took 1,517 and 714 µs, and `publish.json` did not hold. They are not in the picture.
-[Journal 82](82-a-cheaper-commit.md) has those runs, and [cheap-requests.md](../docs/cheap-requests.md) what changed.
+[Journal 82](82-a-cheaper-commit.md) has those runs, and [cheap requests](../docs/design/commit.md#batches) what changed.
 
 New clusters hold more than that for 30 s. These are medians of three, in turn with d31bf98 ([journal 90](90-tails-on-one-machine.md)). **Longer runs hold less**:
 at 14,500 a second one of 65 s held, and those of 100 and 150 s did not, since the shared disk stalled.

@@ -12,7 +12,7 @@ Entries 23 and 31 let a clean stop skip probation, which is now called recovery.
 | option | why not |
 | --- | --- |
 | Keep the fast path, and do without a lost voter after a crash too | On paper only. It keeps all the code that reviews kept faulting, for the sake of a stop that `ok-to-stop` refuses anyway. |
-| Every start recovers, and voters that are known to have lost their disks are not waited for while they are a minority | Built. [docs/recovery.md](../docs/recovery.md) has the rule. |
+| Every start recovers, and voters that are known to have lost their disks are not waited for while they are a minority | Built. [recovery](../docs/design/metadata.md#recovery) has the rule. |
 
 Gone are proven starts, the witnesses of a stop, recorded runs, acquittal, held replicas and stores, the operator's word on a node that runs again, and `runs.pml`.
 The product's Go code, without tests and generated files, is 1,133 lines shorter.

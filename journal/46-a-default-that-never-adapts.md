@@ -2,7 +2,7 @@
 
 `auto` used to fit its schemes to the stores that had joined. So `varve init; varve ns create lab`, run before the others had, left one copy for ever,
 and `status` said ok. Nothing can tell a small cluster from one that is still forming, so the default is now fixed, and is refused below ten stores.
-[docs/protection.md](../docs/protection.md) has the rules.
+[protection](../docs/operating.md#protection) has the rules.
 
 Raising protection has to reach the blocks that are stored. These were weighed on paper, and only the last was built:
 

@@ -11,7 +11,7 @@ Times are the CPU of the whole process, with compactions and garbage collection,
 - **As it was** (the parent of 08a6f43).
 - **Writing through**, with a cache of rows, a filter, no compression and half the compactions. This was a sketch of its best case, and was not kept: its cache had no lock, no versions for views,
   no check of the key and no range deletions, and its filter was never rebuilt. It gave right answers only to these benchmarks.
-- **Writing back** ([the design](../docs/tables.md)), complete.
+- **Writing back** ([the design](../docs/design/metadata.md#the-tables)), complete.
 
 `go test ./internal/metadata/namespace -run - -bench Life`, with 50 seconds of the hot traffic and 80 of the publishing one. For each commit, with its re-coding and expiry:
 

@@ -7,7 +7,7 @@ All runs are of `BenchmarkLife`, on two Go processors of a machine with a load a
 
 ## What changed
 
-1. **Keys are sorted where a cursor goes**, and otherwise by the write-back. A key is appended to a leaf of up to 2,048 ([the design](../docs/tables.md#memtables)). Insertion fell from 2.8 s to 0.7,
+1. **Keys are sorted where a cursor goes**, and otherwise by the write-back. A key is appended to a leaf of up to 2,048 ([the design](../docs/design/metadata.md#the-tables)). Insertion fell from 2.8 s to 0.7,
    and the write-back rose from 1.7 to 2.3. Sorting a whole table at its first scan was the other option (on paper only): it would hold a commit for tens of milliseconds, and transactions do scan dead files.
 2. **Larger generations, and more of them**, at the cost of Pebble's cache.
 3. **An entry reuses its memory for blocks**, and a pack's row takes fewer allocations.

@@ -13,7 +13,7 @@ three files to an entry, and 32 KiB stripes. It showed that a commit touched 30 
 The three ran side by side, three times, on a machine with several times more work than cores. CPU includes Pebble's compactions. The aim was a third of the rows and 40 µs.
 `hot` comes close to the first and meets the second. `publish` meets neither: its commits have two files each, and share no pack or entry.
 
-**What changed** ([the design](../docs/rows.md)):
+**What changed** ([the design](../docs/design/metadata.md#rows)):
 
 - A swap read and wrote the old pack, and moved it in the index of sparse packs, once for every block. An entry now does so once for each pack. That took re-coding from 11 rows a commit to under 4.
 - A commit had a row, and so had each path that it changed. An entry now has one, which also carries what expiry needs of each dead file. It is deleted by range.

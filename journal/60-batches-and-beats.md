@@ -1,7 +1,7 @@
 # Batches and beats
 
 **The problem.** At c3c69dd a small commit took about 30 messages and 7.5 syncs, and the hot namespace held 1,050 a second of its 10,000. On a one-core virtual machine a message costs
-each end over 100 µs, so the counts had to fall. [docs/batches.md](../docs/batches.md) says what was built.
+each end over 100 µs, so the counts had to fall. [batches](../docs/design/commit.md#batches) says what was built.
 
 ## Choices
 

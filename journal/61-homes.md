@@ -1,7 +1,7 @@
 # Homes: fixed triples, one leader, and gateways that follow the load
 
 **The problem.** Gateways batch on a beat, and meta nodes talk once a beat, but replicas and leaders were spread by their number over all nodes, and a client used two gateways for a namespace
-however hot it was. With 200 namespaces every gateway spoke to every leader, and every meta node to every other, so a beat seldom held two commits for one link. [The design](../docs/homes.md).
+however hot it was. With 200 namespaces every gateway spoke to every leader, and every meta node to every other, so a beat seldom held two commits for one link. [The design](../docs/design/commit.md#homes).
 
 All figures are from one machine with several times more work than cores. Counts and CPU time mean something there, and latencies do not.
 

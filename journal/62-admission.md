@@ -4,7 +4,7 @@
 
 Every queue had a bound in count, and none in time. With four nodes on one core and 900 jobs in one namespace, a neighbour's commit took 135 to 190 ms at the median, and nothing was ever refused.
 Separately, 52 connections that announced large files and sent a byte each held all of a namespace's staging, and some twenty large uploads all of a gateway's intake.
-[admission.md](../docs/admission.md) says what was built.
+[admission](../docs/design/commit.md#admission) says what was built.
 
 ## Five tries at one rule
 

@@ -1,7 +1,7 @@
 # Cells: few peers, and warm ones
 
 **The problem.** Ten shuffles over all stores give each store about 80 partners, but every gateway, leader and re-coding store still talks to all 400. Above 256 machines, a path that has been silent
-for half a minute can take seconds. This was read from the code and from measurements of bare machines: Varve had not run at that size. [The design](../docs/cells.md).
+for half a minute can take seconds. This was read from the code and from measurements of bare machines: Varve had not run at that size. [The design](../docs/design/storage.md#cells).
 
 **What a cell is tied to.** Only the last was built.
 

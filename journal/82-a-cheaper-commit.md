@@ -1,7 +1,7 @@
 # A cheaper commit
 
 The aim was 500 µs of server CPU for each commit of `publish.json`. **It was not reached.** A commit went from 1,517 µs to 1,229, and one of `hot.json` from 714 to 523.
-[What was built](../docs/cheap-requests.md) removes no step of a commit: we looked for a piece of work that could go whole, and found none above a twentieth.
+[What was built](../docs/design/commit.md#batches) removes no step of a commit: we looked for a piece of work that could go whole, and found none above a twentieth.
 
 ## Where it went
 

@@ -15,7 +15,7 @@ The mutant `pass-over-on-a-time-out` tries it all the same, and loses a commit a
 | Record only the set of voters that are in step, as a third goes or returns | Nothing, also while one is away | On paper. It waits if the one that lagged survives and one of the other two does not, which is what a power cut looks like when machines do not fail in the same millisecond. |
 | Three voters, and other nodes that note a term and an index while a voter is late | The wait for the slower follower | Built. We call those nodes notaries, since the code had two kinds of witness already. |
 
-[docs/recovery.md](../docs/recovery.md#notaries) has the rule. These choices shaped it:
+[recovery](../docs/design/metadata.md#notaries) has the rule. These choices shaped it:
 
 - **Hold the responses, not the answers.** The first sketch held back results, reads and proofs for erasing, each where it is given. Instead Raft hears no vote or acknowledgement until it is backed.
   Its commit index then means "backed", and followers' reads, collection, snapshots and changes of members needed no change.

@@ -2,7 +2,7 @@ package node
 
 import "github.com/prometheus/client_golang/prometheus"
 
-// refusals exports why this node has turned work away (docs/admission.md).
+// refusals exports why this node has turned work away (docs/design/commit.md#admission).
 type refusals struct {
 	desc    *prometheus.Desc
 	current func() *running

@@ -1,4 +1,4 @@
-// Package admission decides which work is refused before it costs anything (rule 10; docs/admission.md).
+// Package admission decides which work is refused before it costs anything (rule 10; docs/design/commit.md#admission).
 //
 // A Limiter keeps queues short in time: each flow has a window of work in flight that follows the delay which
 // that work meets. What does not fit waits in the flow's own line, and is refused once that is long. Nothing is held

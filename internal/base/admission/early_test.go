@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Jobs that would make the line twice as long as docs/admission.md calls long are refused within two seconds, however fast the server.
+// Jobs that would make the line twice as long as docs/design/commit.md#admission calls long are refused within two seconds, however fast the server.
 func TestRefusalsComeAsEarlyAtAnySpeed(t *testing.T) {
 	for _, perSecond := range []int{500, 1260, 5500, 20_000} {
 		t.Run(fmt.Sprint(perSecond), func(t *testing.T) {

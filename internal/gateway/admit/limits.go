@@ -1,5 +1,5 @@
 // Package admit holds what all of a gateway's requests share: the queues and the memory that they are admitted to,
-// and the records of how they ended (docs/admission.md).
+// and the records of how they ended (docs/design/commit.md#admission).
 //
 // Each is shared out by flow, which is one access key in one namespace, so that no job can take it all.
 // A request that is refused here has done nothing.

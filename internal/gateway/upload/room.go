@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 )
 
-// This file is how an upload gets its memory and its staging room, and how it loses them (docs/admission.md).
+// This file is how an upload gets its memory and its staging room, and how it loses them (docs/design/commit.md#admission).
 
 const (
 	// smallRequestBytes is a small publish with its framing.

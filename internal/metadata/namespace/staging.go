@@ -7,7 +7,7 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// This file keeps the cap on staged bytes (rule 10; docs/admission.md).
+// This file keeps the cap on staged bytes (rule 10; docs/operating.md#staged-bytes).
 
 const (
 	// A lease gets at most this part of the free staging room as spare, so that spares cannot fill it.

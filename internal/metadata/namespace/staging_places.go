@@ -5,7 +5,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
-// This file shares out the places for leases, transactions and holds among access keys (docs/admission.md).
+// This file shares out the places for leases, transactions and holds among access keys (docs/design/commit.md#admission).
 
 const (
 	maxOpenLeases = 16384

@@ -5,7 +5,7 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// This file shares out the staging room among keys (docs/admission.md).
+// This file shares out the staging room among keys (docs/operating.md#staged-bytes).
 
 // A key with several jobs leaves KeyShare of the room that the others have left it. A job is a transaction, or an upload outside of one.
 const KeyShare = 16

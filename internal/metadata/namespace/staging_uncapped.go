@@ -9,7 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// This file lets a job go beyond the cap on staged bytes (docs/admission.md, journal 215). A job is a transaction with its uploads,
+// This file lets a job go beyond the cap on staged bytes (docs/operating.md#staged-bytes, journal 215). A job is a transaction with its uploads,
 // or an upload outside of one. One that is large, or finds no room, becomes uncapped until it ends: it is counted apart, and so takes
 // no room from others. That is denied only to an access key that has left too much idle, which is what the cap is there to bound.
 

@@ -1,6 +1,6 @@
 // Package tables keeps the state of all of a node's groups in one Pebble database, each group under its own
 // prefix, with as many rows as fit in memory above it. A crash returns each group to its last batch before some flush,
-// from which the Raft log's entries are applied again. docs/tables.md has the design.
+// from which the Raft log's entries are applied again. docs/design/metadata.md#the-tables has the design.
 //
 // Reads do not return errors one by one. The first failure sticks, and nothing that was read or
 // written may be believed until Err has returned nil. That keeps state machines plain.
