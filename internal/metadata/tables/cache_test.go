@@ -71,12 +71,38 @@ func TestFilterSparesPebbleAbsentKeysAndRowsThatDieYoung(t *testing.T) {
 		t.Fatalf("%d writes reached Pebble, behind a filter of %d bytes", writes, db.filterBytes.Load())
 	}
 	pebbleReads(t, db, 0, 1000, true)
+}
 
-	i := 0
-	eventually(t, "an idle group gives its filter up to a busy one", func() bool {
-		i++
-		put(t, db, 2, fmt.Sprint(i, "=", strings.Repeat("x", 50_000)))
-		return db.filterBytes.Load() == 0
+func TestAnIdleGroupKeepsItsFilterUntilABusyOneNeedsTheRoom(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T) {
+		db := reopened(t, 1000, 1000, 1<<20)
+		hasFilter := func(id uint64) bool {
+			synctest.Wait()
+			g := db.groupOf(id)
+			g.mu.RLock()
+			defer g.mu.RUnlock()
+			return g.filter != nil
+		}
+		eventually(t, "a filter is built", func() bool { return pebbleReads(t, db, 1000, 2000, false) < 20 })
+		for i := range 40 {
+			put(t, db, 2, fmt.Sprint("k", i, "=", strings.Repeat("x", 50_000)))
+		}
+		db.writer.wantsAll.Store(true)
+		if must(t, db.Flush(t.Context())); !hasFilter(1) {
+			t.Fatal("evictions have dropped a filter whose room nobody needs")
+		}
+		db.memory.maxFilterBytes = 32 << 10 // Either filter fits, but not both.
+		eventually(t, "the busy group gets a filter", func() bool {
+			r := db.View(2)
+			for i := range 1000 {
+				r.Get(fmt.Append(nil, "k-", i), row(""))
+			}
+			r.Close()
+			return hasFilter(2)
+		})
+		if hasFilter(1) || db.filterBytes.Load() > db.memory.maxFilterBytes {
+			t.Fatalf("the filters take %d bytes of %d", db.filterBytes.Load(), db.memory.maxFilterBytes)
+		}
 	})
 }
 

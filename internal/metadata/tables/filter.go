@@ -103,8 +103,12 @@ func (g *group) renewFilter() error {
 	g.mu.Lock()
 	old, needless := g.filter, g.forest.partial == 0
 	g.mu.Unlock()
-	free, least := g.db.memory.maxFilterBytes-g.db.filterBytes.Load()+old.sizeBytes(), rows*leastFilterBitsPerRow/8
-	if needless || free < least {
+	least := rows * leastFilterBitsPerRow / 8
+	if needless || least > g.db.memory.maxFilterBytes {
+		return nil
+	}
+	free := g.db.freeFilterBytes(least-old.sizeBytes()) + old.sizeBytes()
+	if free < least {
 		return nil
 	}
 	// A roomy filter must not leave the groups that come later with none.
@@ -113,6 +117,23 @@ func (g *group) renewFilter() error {
 	err = g.fill(next)
 	g.endFilling(next, err == nil)
 	return err
+}
+
+// freeFilterBytes returns how many are free, once idle groups have given up their filters for so many. They do for no other
+// reason: after a lull, every group would else have to read all its keys again, just as the load returns.
+func (db *DB) freeFilterBytes(wantedBytes int64) int64 {
+	free := func() int64 { return db.memory.maxFilterBytes - db.filterBytes.Load() }
+	for _, g := range db.allGroups() {
+		if free() >= wantedBytes {
+			break
+		}
+		g.mu.Lock()
+		if g.idle && !g.used.Load() {
+			g.setFilter(nil)
+		}
+		g.mu.Unlock()
+	}
+	return free()
 }
 
 // endFilling puts a filter to use, unless an import has brought keys meanwhile that no write-back added to it.

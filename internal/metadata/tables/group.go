@@ -43,6 +43,8 @@ type group struct {
 	cloning  sync.Mutex
 	// loading is set while a table is copied from Pebble, until something is dropped from memory.
 	loading bool
+	// idle says that it had no reader between the last two evictions.
+	idle bool
 
 	demand demand
 }

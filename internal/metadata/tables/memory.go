@@ -11,6 +11,8 @@ const (
 	inflation = 2
 	// An eviction goes through pagesPerTurn while commits wait.
 	pagesPerTurn = 2
+	// An idle group's table is worth as much as an unread one of a busy group that is idleDiscount times as large.
+	idleDiscount = 64
 )
 
 // memory counts what the forests take.
@@ -24,6 +26,8 @@ func (m *memory) exceeded() bool { return m.bytes.Load() > m.maxBytes }
 
 // crowded reports whether an eviction may come soon, and need to know which rows are of use.
 func (m *memory) crowded() bool { return m.bytes.Load() > m.maxBytes/2 }
+
+func (m *memory) wellExceeded() bool { return m.bytes.Load() > m.maxBytes+m.maxBytes/16 }
 
 func (m *memory) farExceeded() bool { return m.bytes.Load() > m.maxBytes+m.maxBytes/8 }
 
@@ -69,21 +73,20 @@ func (w *writer) evict() {
 	})
 }
 
-// byWorth returns the tables, the least first, and lets what they have done so far count half. An idle group gives up its filter.
+// byWorth returns the tables, the least first, and lets what they have done so far count half.
 func byWorth(groups []*group) (tables []resident) {
 	for _, g := range groups {
 		g.mu.Lock()
+		// Among tables that have spared nothing the tiny ones go last, since they free little and every commit needs them.
+		credit := 1.0
+		if g.idle = !g.used.Swap(false); g.idle {
+			credit /= idleDiscount
+		}
 		for table, t := range g.forest.planted {
 			spared := g.demand.spared[table].Load()
-			if g.demand.spared[table].Store(spared / 2); g.used.Load() {
-				spared++ // That keeps its tiny tables.
+			if g.demand.spared[table].Store(spared / 2); t.pages.sizeBytes > 0 {
+				tables = append(tables, resident{g, table, (float64(spared) + credit) / float64(t.sizeBytes())})
 			}
-			if t.pages.sizeBytes > 0 {
-				tables = append(tables, resident{g, table, float64(spared) / float64(t.sizeBytes())})
-			}
-		}
-		if !g.used.Swap(false) {
-			g.setFilter(nil)
 		}
 		g.mu.Unlock()
 	}

@@ -80,7 +80,8 @@ func (w *writer) grow(bytes int) {
 		return
 	}
 	unsavedBytes, behind := w.unsavedBytes.Add(int64(bytes)), &w.db.disk.flushesBehind
-	if is := unsavedBytes >= 2*w.generationBytes; behind.Load() != is {
+	// With memory over its limit, awaitRoom may soon hold commits back for this very flush.
+	if is := unsavedBytes >= 2*w.generationBytes || unsavedBytes >= w.generationBytes && w.db.memory.wellExceeded(); behind.Load() != is {
 		behind.Store(is)
 	}
 	if unsavedBytes >= w.generationBytes && len(w.wake) == 0 {
@@ -119,7 +120,7 @@ func (w *writer) flush(ctx context.Context) error {
 }
 
 // awaitRoom holds commits back while flushing is far behind, as on a full disk. Eviction may have to wait for two flushes,
-// so once memory is well over its limit, commits may be only one generation ahead.
+// so once memory is far over its limit, commits may be only one generation ahead.
 func (w *writer) awaitRoom() error {
 	for w.unsavedBytes.Load() >= maxUnsavedGenerations*w.generationBytes || w.full() && w.db.memory.farExceeded() {
 		if w.hasty.Load() {
