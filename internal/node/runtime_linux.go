@@ -23,6 +23,7 @@ func tuneKernel(heapBytes int64) {
 	kernelTuning.Do(func() {
 		slackenTimers()
 		hugepages.Prefer(heapBytes)
+		go hugepages.Gather()
 		growFileTable()
 	})
 }

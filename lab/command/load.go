@@ -44,6 +44,7 @@ func tuneRuntime(groups []workload.Group) (ballast []byte) {
 		ballast = make([]byte, min(runtime.NumCPU()*ballastBytesPerCore, maxBallastBytes))
 	}
 	hugepages.Prefer(hugeHeapBytes)
+	go hugepages.Gather()
 	closedLoop := slices.ContainsFunc(groups, func(g workload.Group) bool { return g.Rate == 0 })
 	if os.Getenv("GOMAXPROCS") == "" && !closedLoop {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(leastProcessors, runtime.NumCPU()/3)))

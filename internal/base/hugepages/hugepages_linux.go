@@ -15,8 +15,7 @@ const stepBytes = 64 << 20
 // more small pages than the processor can remember. Go never asks, and the advice holds only for addresses that the heap
 // has already, so the heap is grown once, to so many bytes. None of that memory is touched.
 func Prefer(heapBytes int64) {
-	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
-	if !strings.Contains(string(mode), "[madvise]") || strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") {
+	if !allowed("[madvise]") {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
@@ -27,6 +26,12 @@ func Prefer(heapBytes int64) {
 	}
 	runtime.KeepAlive(steps)
 	debug.FreeOSMemory()
+}
+
+// allowed reports whether the kernel is in that mode, and the process has not been told to do without.
+func allowed(mode string) bool {
+	modes, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	return strings.Contains(string(modes), mode) && !strings.Contains(os.Getenv("GODEBUG"), "disablethp=1")
 }
 
 // Advise asks for them for one stretch of memory.

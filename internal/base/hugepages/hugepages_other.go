@@ -7,3 +7,6 @@ func Prefer(int64) {}
 
 // Advise does nothing here.
 func Advise([]byte) {}
+
+// Gather does nothing here.
+func Gather() {}
