@@ -52,7 +52,8 @@ func (g *gateways) hear(namespace, header string) {
 		}
 		h.count++
 	}
-	if old != nil && old.leaveAt.IsZero() && h.resembles(old) {
+	dropsSlow := func(i int) bool { return g.lags[i] != nil && i != h.standby && !slices.Contains(h.named, i) }
+	if old != nil && old.leaveAt.IsZero() && h.resembles(old) && !slices.ContainsFunc(old.named, dropsSlow) {
 		old.leaveAt = time.Now().Add(rand.N(moveSpread))
 		return
 	}

@@ -40,11 +40,13 @@ func drawStatus(status client.Status, width int) string {
 	s := &screen{width: width}
 	problems := slices.Clone(status.Problems)
 	slices.SortStableFunc(problems, func(a, b client.Problem) int { return cmp.Compare(a.Severity, b.Severity) }) // error, then warn
+	slow := slices.DeleteFunc(slices.Clone(status.Nodes), func(n client.Node) bool { return !n.Up || len(n.Slow) == 0 })
 	s.line("health", "%s%s", status.Health, prefixed(": ", listed(problems, func(p client.Problem) string { return p.Code })))
 	s.line("margin", "%s", describeMargin("pack", "shard", status.WeakestPack))
 	s.line("", "%s", describeMargin("group", "replica", status.WeakestGroup))
-	s.line("nodes", "%d up, %d down%s", status.NodesUp-len(status.NodesSilent), status.NodesDown,
-		prefixed(fmt.Sprintf(", %d silent: ", len(status.NodesSilent)), listed(status.NodesSilent, func(name string) string { return name })))
+	s.line("nodes", "%d up, %d down%s%s", status.NodesUp-len(status.NodesSilent), status.NodesDown,
+		prefixed(fmt.Sprintf(", %d silent: ", len(status.NodesSilent)), listed(status.NodesSilent, func(name string) string { return name })),
+		prefixed("; slow: ", listed(slow, func(n client.Node) string { return n.Name + " (" + strings.Join(n.Slow, ", ") + ")" })))
 	s.line("zones", "%s", listed(status.Zones, func(z client.Zone) string { return fmt.Sprintf("%s %d/%d", z.Name, z.Up, z.Nodes) }))
 	s.line("root", "%s, led by %s", strings.Join(status.RootReplicas, " "), cmp.Or(status.RootLeader, "nobody"))
 	s.line("data", "%s stored, %s raw, %s free; %s", formatBytes(status.StoredBytes), formatBytes(status.RawBytes), formatBytes(status.FreeBytes),

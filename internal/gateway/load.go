@@ -147,5 +147,8 @@ func (g *Gateway) Load() map[uint64]uint32 {
 	return rates
 }
 
+// Serving reports whether it has had requests lately.
+func (g *Gateway) Serving() bool { return len(g.meter.latest.Load().GetRates()) > 0 }
+
 // HomeGateways returns the value of the header that tells a client where a namespace's small requests should go, or nil.
 func (g *Gateway) HomeGateways(namespace string) []string { return g.maps.Map().GatewaysOf(namespace) }

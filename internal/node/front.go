@@ -19,6 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/lean"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/doors/s3"
+	"github.com/tidewater-imaging/varve/internal/fleet/limp"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/replicas"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
@@ -69,6 +70,7 @@ type running struct {
 	salvage     *salvage.Salvage
 	keeper      *backup.Keeper // nil without the store role
 	disks       []*watchedFS
+	monitor     *limp.Monitor
 	guard       *access.Guard
 	connections *connections
 	// The doors are nil without the gateway role.

@@ -201,17 +201,19 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if err != nil {
 		return err
 	}
+	monitor := n.newMonitor(parts)
+	parts.Pace = monitor
 	if parts.Host != nil {
 		n.manager = replicas.Start(replicas.Config{
 			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
-			LowOnRoom: n.server.LowOnRoom, StillANotary: n.witness.StillANotary, SingleVoter: n.SingleVoter,
+			LowOnRoom: n.server.LowOnRoom, StillANotary: n.witness.StillANotary, SingleVoter: n.SingleVoter, Pace: monitor,
 		})
 		n.onClose(func() error { n.manager.Close(); return nil })
 		parts.RootSettled = n.manager.RootSettled
 		parts.MayBeOutgrown = func() bool { return n.server.CheckLone(cluster.RootGroup) != nil }
 	}
 	running := &running{manager: n.manager, member: membership.NewMember(n.members, parts), parts: parts, witness: n.witness, server: n.server}
-	running.connections = n.connections
+	running.connections, running.monitor = n.connections, monitor
 	running.upkeep = collect.Start(collect.Config{
 		Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta.ForUpkeep(), Store: n.store, Server: n.server,
 		LeaseLife: n.LeaseLife, TrashFor: n.TrashFor, RecodeAfter: n.RecodeAfter, ScrubEvery: n.ScrubEvery, Log: n.Log,
@@ -234,7 +236,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 			Spool: &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})
 		n.onClose(func() error { door.Close(); return nil })
-		running.gateway = door
+		running.gateway, monitor.Serving = door, door.Serving
 		fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
 		running.api, running.s3 = api.New(door, fleet, running.salvage, running.guard, n.Log), s3.New(door, running.guard, running.member, n.hosts(), n.Log)
 		running.console = console.New(running.api, running.guard)
@@ -265,6 +267,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	})
 	group.Go(func() error { return n.witness.Run(ctx, parts.Host, n.store) })
 	group.Go(func() error { n.discardFormer(ctx, parts.Meta, parts.Maps, parts.Net.Self()); return nil })
+	group.Go(func() error { running.monitor.Run(ctx); return nil })
 	group.Go(func() error { reporter.run(ctx); return nil })
 	group.Go(func() error { return n.watchDisks(ctx) })
 	group.Go(func() error { n.scrubIdentity(ctx, identity); return nil })

@@ -4,8 +4,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/fleet/limp"
 )
 
 // watchedFS knows for how many ticks its oldest call has been under way. Pebble's own checks of a disk's health
@@ -15,6 +18,8 @@ type watchedFS struct {
 	// failed says that a sync, or a call that had hung, has ended with an error.
 	failed atomic.Bool
 	syncs  atomic.Uint64
+	// awaitedSyncs are those that commits wait for: of Raft's log, or of a store's segments.
+	awaitedSyncs limp.Delays
 
 	mu    sync.Mutex
 	ticks uint64
@@ -71,28 +76,29 @@ func watched[T any](w *watchedFS, call func() (T, error)) (result T, err error) 
 	return result, err
 }
 
-func (w *watchedFS) open(call func() (vfs.File, error)) (vfs.File, error) {
+func (w *watchedFS) open(name string, call func() (vfs.File, error)) (vfs.File, error) {
 	file, err := watched(w, call)
 	if err != nil {
 		return nil, err
 	}
-	return &watchedFile{file, w}, nil
+	folder := w.PathBase(w.PathDir(name))
+	return &watchedFile{File: file, fs: w, awaited: folder == "log" || folder == "segments"}, nil
 }
 
 func (w *watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return w.open(func() (vfs.File, error) { return w.FS.Create(name, category) })
+	return w.open(name, func() (vfs.File, error) { return w.FS.Create(name, category) })
 }
 
 func (w *watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return w.open(func() (vfs.File, error) { return w.FS.Open(name, options...) })
+	return w.open(name, func() (vfs.File, error) { return w.FS.Open(name, options...) })
 }
 
 func (w *watchedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return w.open(func() (vfs.File, error) { return w.FS.OpenReadWrite(name, category, options...) })
+	return w.open(name, func() (vfs.File, error) { return w.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (w *watchedFS) OpenDir(name string) (vfs.File, error) {
-	return w.open(func() (vfs.File, error) { return w.FS.OpenDir(name) })
+	return w.open(name, func() (vfs.File, error) { return w.FS.OpenDir(name) })
 }
 
 func (w *watchedFS) Link(from, to string) error {
@@ -125,7 +131,8 @@ func (w *watchedFS) Unwrap() vfs.FS { return w.FS }
 
 type watchedFile struct {
 	vfs.File
-	fs *watchedFS
+	fs      *watchedFS
+	awaited bool
 }
 
 func (f *watchedFile) Read(p []byte) (int, error) {
@@ -160,7 +167,13 @@ func (f *watchedFile) SyncTo(length int64) (whole bool, err error) {
 	return whole, err
 }
 
+func (f *watchedFile) SyncData() error {
+	if f.awaited {
+		defer func(began time.Time) { f.fs.awaitedSyncs.Note(time.Since(began)) }(time.Now())
+	}
+	return f.fs.sync(f.File.SyncData)
+}
+
 func (f *watchedFile) Stat() (vfs.FileInfo, error) { return watched(f.fs, f.File.Stat) }
 func (f *watchedFile) Sync() error                 { return f.fs.sync(f.File.Sync) }
-func (f *watchedFile) SyncData() error             { return f.fs.sync(f.File.SyncData) }
 func (f *watchedFile) Close() error                { return f.fs.do(f.File.Close) }

@@ -14,7 +14,7 @@ type entry struct {
 func (e entry) probes() bool {
 	return slices.Contains([]string{
 		"restart-one", "restart-majority", "power-one", "power-majority", "pause", "pause-followers", "isolate", "partition", "forgetful-voter",
-		"restart-all-but-one", "restart-beside-the-dead",
+		"restart-all-but-one", "restart-beside-the-dead", "limp",
 	}, e.name)
 }
 
@@ -73,6 +73,9 @@ func catalogue(traits Traits) []entry {
 	}
 	if traits.ShiftClock {
 		entries = append(entries, entry{"clock-jump", "clocks", 4, jumpClocks})
+	}
+	if traits.ExactTime {
+		entries = append(entries, entry{"limp", "pauses", 2, limp})
 	}
 	if traits.PowerOff {
 		entries = append(entries,

@@ -92,6 +92,8 @@ type Ending struct {
 type Traits struct {
 	// The schedule leaves out what a site cannot do.
 	PowerOff, Pause, ShiftClock bool
+	// ExactTime says that nothing is slow unless it is made so.
+	ExactTime bool
 	// These are the nodes' settings of the same names. The schedule takes its lengths from them.
 	Tick, DownAfter, LeaseLife, RepairAfter, ReplaceAfter, HungAfter, TrashFor time.Duration
 	// Patience bounds the wait for what must happen, but has no promised time. It allows for a busy machine.

@@ -107,7 +107,7 @@ func (s *site) wire(from, to string) *rig.Wire {
 func (s *site) Traits() faults.Traits {
 	n := s.settings.Node
 	return faults.Traits{
-		PowerOff: true, Pause: true, ShiftClock: true, Patience: patience,
+		PowerOff: true, Pause: true, ShiftClock: true, ExactTime: true, Patience: patience,
 		Tick: n.Tick, DownAfter: n.DownAfter, LeaseLife: n.LeaseLife, RepairAfter: n.RepairAfter, ReplaceAfter: n.ReplaceAfter,
 		HungAfter: n.HungAfter, TrashFor: n.TrashFor,
 	}

@@ -201,7 +201,9 @@ type Node struct {
 	// How many cores its process may use.
 	Cores uint32 `protobuf:"varint,40,opt,name=cores,proto3" json:"cores,omitempty"`
 	// The cell of its store, which the root chooses. It is only policy.
-	Cell          uint32 `protobuf:"varint,41,opt,name=cell,proto3" json:"cell,omitempty"`
+	Cell uint32 `protobuf:"varint,41,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The ways in which it has found itself far slower than its peers, as the bits of cluster.Slowness. It is only policy.
+	Slow          uint32 `protobuf:"varint,220,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *Node) GetCores() uint32 {
 func (x *Node) GetCell() uint32 {
 	if x != nil {
 		return x.Cell
+	}
+	return 0
+}
+
+func (x *Node) GetSlow() uint32 {
+	if x != nil {
+		return x.Slow
 	}
 	return 0
 }
@@ -1802,6 +1811,7 @@ type UpdateNode struct {
 	// To set it is refused while a group needs the node for its majority.
 	SettingAside  *bool   `protobuf:"varint,11,opt,name=setting_aside,json=settingAside,proto3,oneof" json:"setting_aside,omitempty"`
 	Cores         *uint32 `protobuf:"varint,20,opt,name=cores,proto3,oneof" json:"cores,omitempty"`
+	Slow          *uint32 `protobuf:"varint,220,opt,name=slow,proto3,oneof" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1930,6 +1940,13 @@ func (x *UpdateNode) GetSettingAside() bool {
 func (x *UpdateNode) GetCores() uint32 {
 	if x != nil && x.Cores != nil {
 		return *x.Cores
+	}
+	return 0
+}
+
+func (x *UpdateNode) GetSlow() uint32 {
+	if x != nil && x.Slow != nil {
+		return *x.Slow
 	}
 	return 0
 }
@@ -2876,7 +2893,7 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xf2\x04\n" +
+	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\x87\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -2906,7 +2923,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tmeta_full\x18K \x01(\bR\bmetaFull\x12#\n" +
 	"\rsetting_aside\x18\x19 \x01(\bR\fsettingAside\x12\x14\n" +
 	"\x05cores\x18( \x01(\rR\x05cores\x12\x12\n" +
-	"\x04cell\x18) \x01(\rR\x04cell\"\xb9\x01\n" +
+	"\x04cell\x18) \x01(\rR\x04cell\x12\x13\n" +
+	"\x04slow\x18\xdc\x01 \x01(\rR\x04slow\"\xb9\x01\n" +
 	"\x04Home\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12\x1a\n" +
@@ -3028,7 +3046,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x13.varve.cluster.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12-\n" +
-	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\"\xc9\x04\n" +
+	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\"\xec\x04\n" +
 	"\n" +
 	"UpdateNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
@@ -3049,7 +3067,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"store_dead\x18\x0f \x01(\bH\x05R\tstoreDead\x88\x01\x01\x12 \n" +
 	"\tmeta_full\x18K \x01(\bH\x06R\bmetaFull\x88\x01\x01\x12(\n" +
 	"\rsetting_aside\x18\v \x01(\bH\aR\fsettingAside\x88\x01\x01\x12\x19\n" +
-	"\x05cores\x18\x14 \x01(\rH\bR\x05cores\x88\x01\x01B\a\n" +
+	"\x05cores\x18\x14 \x01(\rH\bR\x05cores\x88\x01\x01\x12\x18\n" +
+	"\x04slow\x18\xdc\x01 \x01(\rH\tR\x04slow\x88\x01\x01B\a\n" +
 	"\x05_downB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
@@ -3060,7 +3079,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"_meta_fullB\x10\n" +
 	"\x0e_setting_asideB\b\n" +
-	"\x06_cores\"\xa6\x01\n" +
+	"\x06_coresB\a\n" +
+	"\x05_slow\"\xa6\x01\n" +
 	"\n" +
 	"RemoveNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +

@@ -50,6 +50,7 @@ func (m *Node) CloneVT() *Node {
 	r.SettingAside = m.SettingAside
 	r.Cores = m.Cores
 	r.Cell = m.Cell
+	r.Slow = m.Slow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -602,6 +603,10 @@ func (m *UpdateNode) CloneVT() *UpdateNode {
 		tmpVal := *rhs
 		r.Cores = &tmpVal
 	}
+	if rhs := m.Slow; rhs != nil {
+		tmpVal := *rhs
+		r.Slow = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -957,6 +962,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Slow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slow))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MetaFull {
 		i--
@@ -2558,6 +2570,13 @@ func (m *UpdateNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slow != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Slow))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MetaFull != nil {
 		i--
 		if *m.MetaFull {
@@ -3625,6 +3644,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.MetaFull {
 		n += 3
 	}
+	if m.Slow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slow))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4247,6 +4269,9 @@ func (m *UpdateNode) SizeVT() (n int) {
 	}
 	if m.MetaFull != nil {
 		n += 3
+	}
+	if m.Slow != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Slow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5141,6 +5166,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MetaFull = bool(v != 0)
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			m.Slow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8709,6 +8753,26 @@ func (m *UpdateNode) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.MetaFull = &b
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Slow = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -218,8 +218,10 @@ type Report struct {
 	BackupLagSeconds uint64   `protobuf:"varint,140,opt,name=backup_lag_seconds,json=backupLagSeconds,proto3" json:"backup_lag_seconds,omitempty"`
 	BackupsBehind    []uint64 `protobuf:"fixed64,141,rep,packed,name=backups_behind,json=backupsBehind,proto3" json:"backups_behind,omitempty"`
 	WithoutBackup    uint32   `protobuf:"varint,142,opt,name=without_backup,json=withoutBackup,proto3" json:"without_backup,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For how long it has been found slow, if it is marked so.
+	SlowSeconds   uint32 `protobuf:"varint,220,opt,name=slow_seconds,json=slowSeconds,proto3" json:"slow_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -378,6 +380,68 @@ func (x *Report) GetWithoutBackup() uint32 {
 	return 0
 }
 
+func (x *Report) GetSlowSeconds() uint32 {
+	if x != nil {
+		return x.SlowSeconds
+	}
+	return 0
+}
+
+// Pulse times a round trip, and tells a node how slow a peer is.
+type Pulse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the question: the sender may be slow, so the receiver should measure itself as closely.
+	Worried bool `protobuf:"varint,1,opt,name=worried,proto3" json:"worried,omitempty"`
+	// In the answer: the delay of each cause in microseconds, or 0 if it has not been measured lately.
+	DelaysUs      []uint32 `protobuf:"varint,2,rep,packed,name=delays_us,json=delaysUs,proto3" json:"delays_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulse) Reset() {
+	*x = Pulse{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulse) ProtoMessage() {}
+
+func (x *Pulse) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
+func (*Pulse) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Pulse) GetWorried() bool {
+	if x != nil {
+		return x.Worried
+	}
+	return false
+}
+
+func (x *Pulse) GetDelaysUs() []uint32 {
+	if x != nil {
+		return x.DelaysUs
+	}
+	return nil
+}
+
 // Formats are those of a node's directory.
 type Formats struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +453,7 @@ type Formats struct {
 
 func (x *Formats) Reset() {
 	*x = Formats{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	mi := &file_fleetpb_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +465,7 @@ func (x *Formats) String() string {
 func (*Formats) ProtoMessage() {}
 
 func (x *Formats) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	mi := &file_fleetpb_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +478,7 @@ func (x *Formats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Formats.ProtoReflect.Descriptor instead.
 func (*Formats) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{3}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Formats) GetData() uint32 {
@@ -446,7 +510,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[4]
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +522,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[4]
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +535,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Survey) GetGroup() uint64 {
@@ -531,7 +595,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleetpb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +607,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleetpb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +620,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Remains) GetReplica() uint64 {
@@ -661,7 +725,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\x12\x1a\n" +
-	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\xa9\b\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\xcd\b\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +
@@ -683,7 +747,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"store_dead\x18\xa0\x01 \x01(\bR\tstoreDead\x12-\n" +
 	"\x12backup_lag_seconds\x18\x8c\x01 \x01(\x04R\x10backupLagSeconds\x12&\n" +
 	"\x0ebackups_behind\x18\x8d\x01 \x03(\x06R\rbackupsBehind\x12&\n" +
-	"\x0ewithout_backup\x18\x8e\x01 \x01(\rR\rwithoutBackup\x1aD\n" +
+	"\x0ewithout_backup\x18\x8e\x01 \x01(\rR\rwithoutBackup\x12\"\n" +
+	"\fslow_seconds\x18\xdc\x01 \x01(\rR\vslowSeconds\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +
@@ -692,7 +757,10 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aB\n" +
 	"\x14WritesPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\">\n" +
+	"\x05Pulse\x12\x18\n" +
+	"\aworried\x18\x01 \x01(\bR\aworried\x12\x1b\n" +
+	"\tdelays_us\x18\x02 \x03(\rR\bdelaysUs\"7\n" +
 	"\aFormats\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"y\n" +
@@ -728,28 +796,29 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Replicas)(nil),            // 0: varve.fleet.Replicas
 	(*Replica)(nil),             // 1: varve.fleet.Replica
 	(*Report)(nil),              // 2: varve.fleet.Report
-	(*Formats)(nil),             // 3: varve.fleet.Formats
-	(*Survey)(nil),              // 4: varve.fleet.Survey
-	(*Remains)(nil),             // 5: varve.fleet.Remains
-	nil,                         // 6: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                         // 7: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                         // 8: varve.fleet.Report.WritesPerSecondEntry
-	(*clusterpb.BackupEnd)(nil), // 9: varve.cluster.BackupEnd
-	(*clusterpb.Delta)(nil),     // 10: varve.cluster.Delta
+	(*Pulse)(nil),               // 3: varve.fleet.Pulse
+	(*Formats)(nil),             // 4: varve.fleet.Formats
+	(*Survey)(nil),              // 5: varve.fleet.Survey
+	(*Remains)(nil),             // 6: varve.fleet.Remains
+	nil,                         // 7: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 8: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 9: varve.fleet.Report.WritesPerSecondEntry
+	(*clusterpb.BackupEnd)(nil), // 10: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 11: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
-	6,  // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	7,  // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	8,  // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	7,  // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	8,  // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	9,  // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
 	1,  // 4: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	9,  // 5: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
-	10, // 6: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	10, // 5: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	11, // 6: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -768,7 +837,7 @@ func file_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,7 @@ const (
 	KindReplicas   Kind = 128
 	KindRepair     Kind = 144
 	KindFleet      Kind = 160
+	KindLimp       Kind = 176
 	KindBackup     Kind = 224
 	KindSalvage    Kind = 240
 )

@@ -71,6 +71,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	r.addHomes()
 	r.addWaits(waits())
 	r.addReports(reports())
+	r.addSlow(reports())
 	r.addProtection(counts, reports().lackingRoom(m))
 	r.addPacks(counts)
 	r.addBytes(counts)

@@ -76,6 +76,8 @@ type Parts struct {
 	Host      *consensus.Host
 	FreeBytes func() uint64
 	StoreDead func() bool
+	// Pace may be nil.
+	Pace cluster.Pace
 	// FenceStore returns once the store erases nothing more on the word of an era that the map shows to have ended. It may be nil.
 	FenceStore func() error
 	// RootSettled reports whether the root's replicas are where they should be. It comes with Host.

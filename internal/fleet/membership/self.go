@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -36,13 +37,13 @@ func worthReporting(reported, free uint64, rested bool) bool {
 	return rested && larger-smaller > larger/8
 }
 
-// keepRecord corrects this node's own record: its address and cores, its free space, whether its store is dead or its log's disk full and, by an appeal, its down mark.
+// keepRecord corrects this node's own record: its address and cores, its free space, whether it is slow, its store dead or its log's disk full and, by an appeal, its down mark.
 func (m *Member) keepRecord(ctx context.Context) error {
 	var reportedAt time.Time
 	// movedAt is the epoch at which this process put its address in the map.
 	var movedAt uint64
 	for {
-		changed := m.Maps.Changed()
+		changed, slowed := m.Maps.Changed(), cluster.NextChange(m.Pace)
 		if node := m.Maps.Map().Current(m.self); node != nil {
 			if movedAt != 0 && node.Epoch > movedAt && node.Address != m.Address {
 				return fmt.Errorf("node %s is also running at %s, from a copy of this directory", node.Name, node.Address)
@@ -59,8 +60,12 @@ func (m *Member) keepRecord(ctx context.Context) error {
 				m.appeal()
 			}
 		}
-		if !pause(ctx, m.round, changed) {
+		select {
+		case <-ctx.Done():
 			return nil
+		case <-time.After(m.round):
+		case <-changed:
+		case <-slowed:
 		}
 	}
 }
@@ -85,7 +90,10 @@ func (m *Member) correction(node *clusterpb.Node, rested bool) *clusterpb.Update
 	if m.Host != nil && m.Host.DiskFull() != node.MetaFull {
 		update.MetaFull = new(!node.MetaFull)
 	}
-	if update.Address == nil && update.Cores == nil && update.FreeBytes == nil && update.StoreDead == nil && update.MetaFull == nil {
+	if m.Pace != nil && m.Pace.Slowness() != cluster.SlownessOf(node) {
+		update.Slow = new(uint32(m.Pace.Slowness()))
+	}
+	if update.Address == nil && update.Cores == nil && update.FreeBytes == nil && update.StoreDead == nil && update.MetaFull == nil && update.Slow == nil {
 		return nil
 	}
 	return update

@@ -24,6 +24,8 @@ type host struct {
 // on it stops at the next loss.
 func absent(node *clusterpb.Node) bool { return node.Down || node.MetaFull }
 
+func slowToLead(node *clusterpb.Node) bool { return cluster.SlownessOf(node).AsLeader() }
+
 // draft is the meta nodes and their homes during one pass of planning.
 type draft struct {
 	hosts map[uint32]*host

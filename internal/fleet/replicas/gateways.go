@@ -38,11 +38,14 @@ const (
 	shared
 	followsHotHome
 	leadsBusyHome
+	slow
 )
 
 // drawback is for a home that has the gateway, and so need not yield to a lighter one, or else for one that would take it.
 func (g *gateway) drawback(has bool) int {
 	switch {
+	case cluster.SlownessOf(g.Node).AsGateway():
+		return slow
 	case g.leadsBusy:
 		return leadsBusyHome
 	case g.followsHot:

@@ -159,15 +159,15 @@ func (h *draft) recruit(members []member, from *host) (best *host, least int) {
 	return best, least
 }
 
-// chooseLeader moves a leader that has failed to the back, so that its return costs no second change.
+// chooseLeader moves a leader that has failed or is slow to the back, so that its return costs no second change.
 func (at *home) chooseLeader() {
 	old := at.members[0].host
 	old.leads--
 	best := slices.MinFunc(at.members, func(a, b member) int {
 		unfit := func(on *host) bool { return absent(on.Node) || on.Draining }
 		unproven := func(on *host) bool { return on != old && !on.steady }
-		return cmp.Or(compareBools(unfit(a.host), unfit(b.host)), compareBools(unproven(a.host), unproven(b.host)),
-			cmp.Compare(a.host.leads, b.host.leads), cmp.Compare(b.host.Cores, a.host.Cores))
+		return cmp.Or(compareBools(unfit(a.host), unfit(b.host)), compareBools(slowToLead(a.host.Node), slowToLead(b.host.Node)),
+			compareBools(unproven(a.host), unproven(b.host)), cmp.Compare(a.host.leads, b.host.leads), cmp.Compare(b.host.Cores, a.host.Cores))
 	})
 	old.leads++
 	i := slices.Index(at.members, best)

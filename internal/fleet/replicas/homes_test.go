@@ -299,3 +299,25 @@ func TestEveryHomeHasAGatewayHoweverFewThereAre(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowNodeLosesItsHomeAndItsClientsAndIsNotHandedTheLeadBack(t *testing.T) {
+	p, ids := newHomes(t, "abcabcabc", 3)
+	p.bear(map[uint64]float64{ids[0]: 2000})
+	leader, gateway := p.homeOf(ids[0]).Nodes[0], p.homeOf(ids[0]).Gateways[0]
+	mark := func(slowness cluster.Slowness) *clusterpb.Home {
+		for _, id := range []uint32{leader, gateway} {
+			p.alter(id, func(n *clusterpb.Node) { n.Slow = uint32(slowness) })
+		}
+		p.settle()
+		return p.homeOf(ids[0])
+	}
+	if home := mark(cluster.SlowStoreDisk); home.Nodes[0] != leader || !slices.Contains(home.Gateways, gateway) {
+		t.Fatalf("slow stores on %d and %d have made it %v", leader, gateway, home)
+	}
+	if home := mark(cluster.SlowProcess); home.Nodes[0] == leader || slices.Contains(home.Gateways, gateway) || home.Standby == gateway {
+		t.Fatalf("with %d and %d slow it is %v", leader, gateway, home)
+	}
+	if home := mark(0); home.Nodes[0] == leader {
+		t.Fatalf("node %d leads again", leader)
+	}
+}

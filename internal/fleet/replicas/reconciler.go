@@ -47,7 +47,7 @@ type charge struct {
 	busy, handingOver bool
 	again, handOver   hold
 
-	// turn picks the heir of a leader that is low on room, since the last one may have been unfit.
+	// turn picks the heir of a leader that is slow or low on room, since the last one may have been unfit.
 	turn int
 
 	term uint64 // in which it was last seen to lead
@@ -82,7 +82,7 @@ func (u *reconciler) run(ctx context.Context) {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	for {
-		changed := u.Maps.Changed()
+		changed, slowed := u.Maps.Changed(), cluster.NextChange(u.Pace)
 		m := u.Maps.Map()
 		u.follow(m)
 		if !u.look(ctx, m) {
@@ -96,6 +96,7 @@ func (u *reconciler) run(ctx context.Context) {
 			patience = min(patience*5/4, u.lookEvery())
 		case <-changed:
 			patience = firstLook
+		case <-slowed:
 		case c := <-u.ended:
 			if u.steps--; c.handingOver {
 				u.handingOver--
@@ -180,6 +181,7 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 		}
 		if leads && (next.action == rest || next.action == await) {
 			u.makeWay(ctx, m, c, status)
+			u.leaveIfSlow(ctx, m, c, status)
 		}
 		if leads && c.group != cluster.RootGroup && !c.handingOver {
 			led++
@@ -226,7 +228,7 @@ func (u *reconciler) checkReplica(replica *clusterpb.Replica, c *charge, status 
 // checkProgress gives up a newcomer that has long come no nearer. One that is merely large is waited for.
 func (u *reconciler) checkProgress(c *charge, status consensus.Status, next step) step {
 	if c.term != status.Term {
-		c.term, c.awaited, c.handOver = status.Term, 0, hold{until: time.Now().Add(u.DownAfter)}
+		c.term, c.awaited, c.turn, c.handOver = status.Term, 0, 0, hold{until: time.Now().Add(u.DownAfter)}
 	}
 	switch {
 	case next.action != await:
@@ -244,14 +246,32 @@ func (u *reconciler) makeWay(ctx context.Context, m *cluster.Map, c *charge, sta
 	if c.group == cluster.RootGroup || time.Since(u.roomyAt) < lowPatience || !c.again.over() {
 		return
 	}
-	heirs := slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool {
-		node := m.Current(id.Peer())
-		return id == c.id || node == nil || absent(node) || m.Lost(c.group, id) || u.LowOnRoom(node.Id)
-	})
+	heirs := slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool { return !u.mayInherit(m, c, id) })
 	if len(heirs) > len(status.Voters)/2 && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
 		c.turn++
 		c.again.extend(lowPatience, lowPatience)
 	}
+}
+
+// leaveIfSlow hands a group over if this node is slow and a majority is not. With fewer, every commit would still wait for a slow one.
+func (u *reconciler) leaveIfSlow(ctx context.Context, m *cluster.Map, c *charge, status consensus.Status) {
+	if u.Pace == nil || !u.Pace.Slowness().AsLeader() || c.busy {
+		return
+	}
+	heirs := slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool {
+		return !u.mayInherit(m, c, id) || slowToLead(m.Current(id.Peer()))
+	})
+	// The first is the one that the root will choose for the home, so that its groups move once, and stay together.
+	home := m.Home(m.ReplicaSet(c.group).GetHome())
+	slices.SortFunc(heirs, func(a, b consensus.ReplicaID) int { return cluster.CompareFor(home, a.Peer().Node, b.Peer().Node) })
+	if len(heirs) > len(status.Voters)/2 && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
+		c.turn++
+	}
+}
+
+func (u *reconciler) mayInherit(m *cluster.Map, c *charge, id consensus.ReplicaID) bool {
+	node := m.Current(id.Peer())
+	return id != c.id && node != nil && !absent(node) && !m.Lost(c.group, id) && !u.LowOnRoom(node.Id)
 }
 
 // shed hands over the groups that another node of their home should lead.
@@ -262,7 +282,7 @@ func (u *reconciler) shed(ctx context.Context, m *cluster.Map, calm []*charge) {
 		}
 		to := m.PreferredLeader(c.group)
 		if to != 0 && to != c.id && !u.LowOnRoom(to.Peer().Node) && c.handOver.over() && u.clocks.steady(to.Peer().Node) &&
-			u.begin(ctx, m, c, step{action: handOver, replica: to}) {
+			!slowToLead(m.Current(to.Peer())) && u.begin(ctx, m, c, step{action: handOver, replica: to}) {
 			c.handOver.extend(u.DownAfter, maxHandOverDowns*u.DownAfter)
 			c.handingOver = true
 			u.handingOver++

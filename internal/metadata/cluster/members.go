@@ -105,7 +105,7 @@ func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Di
 		return nil, err
 	}
 	node.Down, node.WrittenOff, node.Removed, node.WasStore, node.SettingAside = false, false, false, false, false
-	node.StoreDead, node.MetaFull = false, false
+	node.StoreDead, node.MetaFull, node.Slow = false, false, 0
 	node.Draining, node.Incarnation = holder.GetDraining(), max(node.Incarnation, m.state.leastIncarnation())
 	disk := &clusterpb.Disk{Node: node.Id, Incarnation: node.Incarnation}
 	batch.Put(diskKey(node.DiskId), disk)
@@ -191,6 +191,9 @@ func (m *Machine) updateNode(batch *tables.Batch, update *clusterpb.UpdateNode) 
 	}
 	if update.MetaFull != nil {
 		node.MetaFull = *update.MetaFull
+	}
+	if update.Slow != nil {
+		node.Slow = *update.Slow
 	}
 	if update.Cores != nil {
 		node.Cores = *update.Cores

@@ -192,7 +192,9 @@ func (r *replica) tick(now time.Time) {
 func (r *replica) tickFollower() {
 	r.campaignIfEager()
 	r.eagerTicks = max(r.eagerTicks-1, 0)
-	r.silentTicks++
+	if r.silentTicks++; r.silentTicks == electionTicks && r.leader != 0 {
+		r.host.Suspect(r.leader.Peer().Node) // Its idle groups would else elect only once a request had waited for it in vain.
+	}
 	member := slices.Contains(r.seen.Voters, uint64(r.id)) || slices.Contains(r.seen.Learners, uint64(r.id))
 	switch {
 	case !member && r.silentTicks > absentTicks && !r.busy():

@@ -105,7 +105,7 @@ func (p *Packs) confirmReadable(ctx context.Context, ownerOf owners, packs []*bl
 		}
 	}
 	in := p.newInquiry(ownerOf, packs, spans)
-	in.forLiving = forLiving
+	in.forLiving, in.hurried = forLiving, !p.unhurried
 	return in.run(ctx, min(patienceFor(bytes), 2*basePatience), (*Standing).Readable)
 }
 
@@ -147,6 +147,8 @@ type inquiry struct {
 	count     int
 	// forLiving takes the place of a shorter patience while a store that has yet to answer seems alive.
 	forLiving time.Duration
+	// hurried says that stores which are known to be slow are not among the stragglers that it waits for.
+	hurried bool
 	// forStragglers says how long the other stores have, once every pack stands well enough.
 	forStragglers func() time.Duration
 }
@@ -209,7 +211,7 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 	answered, awaited := make(chan *question, in.count), 0
 	for to, questions := range in.questions {
 		for _, q := range questions {
-			if q.awaited = in.seemsAlive(to); q.awaited {
+			if q.awaited = in.seemsAlive(to) && (!in.hurried || in.seemsPrompt(to.Node)); q.awaited {
 				awaited++
 			}
 		}

@@ -163,6 +163,8 @@ func (w *write) noteLaggards() {
 		for _, s := range sends {
 			if s.pending && s.late {
 				w.laggards.add(s.receipt.Node)
+			} else if !s.pending && !s.late && s.err == nil {
+				w.laggards.acquit(s.receipt.Node)
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package packs
 
 import (
+	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -35,13 +37,20 @@ func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uin
 			if span.Length = min(end-start, shardBytes-span.Offset); pack.Scheme.Data == 1 {
 				shard = p.cheapestCopy(pack)
 			}
+			if !p.seemsPrompt(shard.Node) {
+				return false
+			}
 			questions, start = addRange(questions, holder(shard), block.NameOf(namespace, pack, shard), span), start+span.Length
 		}
 	}
 	sound := make(chan bool, len(questions))
-	answered := func(unsound []byte, err error) { sound <- err == nil && len(unsound) == 0 }
 	for _, q := range questions {
-		p.stores.StartUnsound(q.store, q.names, q.spans, stragglerPatience, answered)
+		p.stores.StartUnsound(q.store, q.names, q.spans, stragglerPatience, func(unsound []byte, err error) {
+			if errors.Is(err, context.DeadlineExceeded) {
+				p.laggards.add(q.store.Node)
+			}
+			sound <- err == nil && len(unsound) == 0
+		})
 	}
 	for range questions {
 		if !<-sound {
@@ -66,7 +75,11 @@ func (p *Packs) cheapestCopy(pack *blockpb.Pack) *blockpb.Shard {
 			return shard
 		}
 	}
-	return pack.Shards[rand.IntN(len(pack.Shards))]
+	i := rand.IntN(len(pack.Shards))
+	if !p.seemsPrompt(pack.Shards[i].Node) {
+		i++
+	}
+	return pack.Shards[i%len(pack.Shards)]
 }
 
 func addRange(questions []rangeQuestion, to transport.Peer, name block.ShardName, span *storepb.Span) []rangeQuestion {

@@ -36,6 +36,7 @@ type prospect int
 
 const (
 	sound    prospect = iota
+	slow              // by the map; or of copies, where another costs no more, by a recent write
 	troubled          // it was slow, or failed, earlier in this read
 	suspect
 	down
@@ -182,6 +183,8 @@ func (r *reader) prospect(shard int) prospect {
 		return suspect
 	case r.troubled.has(shard):
 		return troubled
+	case r.data == 1 && r.laggards.has(receipt.Node), r.markedSlow(node, int(r.pack.Size) > r.data*store.SmallBytes):
+		return slow
 	}
 	return sound
 }

@@ -4,12 +4,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 const (
-	// A store that lost a shard to its substitute gets no new ones for this long. Otherwise one slow disk,
-	// which nobody would mark down, would delay every write that drew it.
-	laggardRest = time.Second
+	// A store that lost a shard to its substitute gets no new ones for this long. The map soon says if it is slow for all, but not if
+	// it is paused, or slow only from here. So the rest doubles until the store gives a receipt in time.
+	laggardRest, longestLaggardRest = time.Second, 16 * time.Second
 
 	// A fetch is late after this long, and a few times what such a fetch has lately taken.
 	minHedgeDelay = 20 * time.Millisecond
@@ -22,14 +25,52 @@ const (
 
 // laggards remembers which stores were lately too slow for a write. It has one entry for a node at most.
 type laggards struct {
-	until sync.Map // node to time.Time
+	rests sync.Map // node to rest
 }
 
-func (l *laggards) add(node uint32) { l.until.Store(node, time.Now().Add(laggardRest)) }
+type rest struct {
+	until  time.Time
+	length time.Duration
+}
+
+func (l *laggards) restOf(node uint32) (r rest, resting bool) {
+	stored, _ := l.rests.Load(node)
+	r, found := stored.(rest)
+	return r, found && time.Now().Before(r.until)
+}
+
+// add counts writes that lag together as one.
+func (l *laggards) add(node uint32) {
+	if last, resting := l.restOf(node); !resting {
+		length := min(max(2*last.length, laggardRest), longestLaggardRest)
+		l.rests.Store(node, rest{time.Now().Add(length), length})
+	}
+}
 
 func (l *laggards) has(node uint32) bool {
-	until, ok := l.until.Load(node)
-	return ok && time.Now().Before(until.(time.Time))
+	_, resting := l.restOf(node)
+	return resting
+}
+
+// acquit is for a store that has answered in time.
+func (l *laggards) acquit(node uint32) {
+	if last, resting := l.restOf(node); last.length > 0 && !resting {
+		l.rests.Delete(node)
+	}
+}
+
+// markedSlow reports whether to go round a store for what the map says of it. One whose only fault is its syncs still
+// has the large shards, beside which a sync is short, and upkeep's. So a few hard disks among flash do fill.
+func (p *Packs) markedSlow(store *clusterpb.Node, large bool) bool {
+	slowness := cluster.SlownessOf(store)
+	if large || p.unhurried {
+		slowness &^= cluster.SlowStoreDisk
+	}
+	return slowness.AsStore()
+}
+
+func (p *Packs) seemsPrompt(node uint32) bool {
+	return !p.laggards.has(node) && !p.markedSlow(p.maps.Map().Node(node), false)
 }
 
 // traffic tells a busy writer from a quiet one. Only a busy one passes over a store early: a quiet one's receipts

@@ -260,7 +260,7 @@ func (w *write) place(scheme *block.Scheme, shardBytes int) (err error) {
 func (w *write) usable(node uint32) bool {
 	record := w.maps.Map().Node(node)
 	return cluster.InService(record) && !record.Down &&
-		(w.tolerance >= alsoLaggards || !w.laggards.has(node) && !w.net.Cold(node)) &&
+		(w.tolerance >= alsoLaggards || !w.laggards.has(node) && !w.net.Cold(node) && !w.markedSlow(record, w.streamed())) &&
 		(w.tolerance >= alsoSuspects || !w.net.Suspect(node))
 }
 

@@ -127,7 +127,7 @@ func TestASilentStoreGetsASubstitute(t *testing.T) {
 		r.mesh.Cut(silent)
 		eventually(t, "a write has met the silent store", func() bool {
 			r.wantWhole(r.write(s, size), silent)
-			_, lagged := r.laggards.until.Load(silent)
+			_, lagged := r.laggards.rests.Load(silent)
 			return lagged || r.net.Suspect(silent)
 		})
 	})
@@ -142,7 +142,7 @@ func TestAStoreWithAStalledDiskGetsASubstitute(t *testing.T) {
 		r.holdDisks(func(node uint32, op errorfs.Op) bool { return isShardSync(op) && order.rank(node) == 0 })
 		p := r.write(s, size)
 		stalled := order.await(t, 1)[0]
-		if _, lagged := r.laggards.until.Load(stalled); !lagged {
+		if _, lagged := r.laggards.rests.Load(stalled); !lagged {
 			t.Error("the next write will try the store again")
 		}
 		r.wantWhole(p, stalled)

@@ -1,0 +1,101 @@
+package limp
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+)
+
+const (
+	kindPulse = transport.KindLimp // Pulse, answered by a Pulse
+	maxPeers  = 3
+	// pulsePatience outlasts a silent link, so that a pulse makes no node a suspect.
+	pulsePatience = 5 * time.Second
+)
+
+// heard is what a peer last said of itself.
+type heard struct {
+	delays sample
+	at     time.Time
+}
+
+// peersOf returns the nodes whose work is most like that of one: those of its home, and then the next with its roles in its cell.
+func peersOf(m *cluster.Map, id uint32) (peers []transport.Peer) {
+	self, nodes := m.Node(id), m.Nodes()
+	if self == nil {
+		return nil
+	}
+	add := func(node *clusterpb.Node) {
+		if len(peers) < maxPeers && node != nil && node != self && !node.Down && node.Slow == 0 && !slices.Contains(peers, cluster.Peer(node)) {
+			peers = append(peers, cluster.Peer(node))
+		}
+	}
+	for _, home := range m.Homes() {
+		if slices.Contains(home.Nodes, id) {
+			for _, other := range home.Nodes {
+				add(m.Node(other))
+			}
+		}
+	}
+	// It looks no further than a few, or a cluster that was slow but for two nodes would end up marked but for those.
+	at, alike := slices.Index(nodes, self), 0
+	for i := 1; i < len(nodes) && alike < maxPeers+1; i++ {
+		if node := nodes[(at+i)%len(nodes)]; !node.Down && node.Gateway == self.Gateway && node.Store == self.Store && node.Meta == self.Meta && node.Cell == self.Cell {
+			alike++
+			add(node)
+		}
+	}
+	return peers
+}
+
+// pulse times a round trip to one peer, or to all, and learns their delays.
+func (m *Monitor) pulse(all, worried bool) {
+	if now := m.Maps.Map(); now != m.peersOf {
+		m.peers, m.peersOf = peersOf(now, m.Net.Self().Node), now
+	}
+	peers, sent := m.peers, time.Now()
+	if m.pulsedAt = sent; !all && len(peers) > 0 {
+		peers = peers[rand.N(len(peers)):][:1]
+	}
+	for _, peer := range peers {
+		m.Net.Go(peer, transport.Control, kindPulse, &fleetpb.Pulse{Worried: worried}, pulsePatience, func(response []byte, err error) {
+			if answer := new(fleetpb.Pulse); err == nil && answer.UnmarshalVT(response) == nil {
+				m.hear(peer, answer, max(time.Since(sent), 1))
+			}
+		})
+	}
+}
+
+func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pulse, roundTrip time.Duration) {
+	h := heard{at: time.Now()}
+	for c := range min(len(h.delays), len(answer.DelaysUs)) {
+		h.delays[c] = time.Duration(answer.DelaysUs[c]) * time.Microsecond
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.heard[peer] = h; m.quickest == 0 || roundTrip < m.quickest {
+		m.quickest = roundTrip
+	}
+}
+
+func (m *Monitor) answer(_ transport.Peer, request []byte, reply transport.Reply) {
+	question, answer, now := &fleetpb.Pulse{}, &fleetpb.Pulse{DelaysUs: make([]uint32, causes)}, time.Now()
+	m.mu.Lock()
+	if question.UnmarshalVT(request) == nil && question.Worried {
+		m.askedAt = now
+	}
+	for c, w := range m.windows {
+		if w.fresh(now) {
+			answer.DelaysUs[c] = uint32(max(min(w.high(), time.Minute).Microseconds(), 1))
+		}
+	}
+	m.mu.Unlock()
+	if reply != nil {
+		reply(answer, nil)
+	}
+}

@@ -1,0 +1,19 @@
+package node
+
+import (
+	"github.com/tidewater-imaging/varve/internal/base/machine"
+	"github.com/tidewater-imaging/varve/internal/fleet/limp"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+)
+
+// newMonitor returns one whose Serving has yet to be set, if the node is a gateway.
+func (n *node) newMonitor(parts membership.Parts) *limp.Monitor {
+	config := limp.Config{
+		Net: parts.Net, Maps: parts.Maps, Hold: 2 * n.DownAfter, LogSyncs: &n.metaFS.awaitedSyncs, StoreSyncs: &n.storeFS.awaitedSyncs,
+		Serving: func() bool { return false }, Cores: int(n.record.Cores), Log: n.Log,
+	}
+	if !n.SharesProcess {
+		config.CPUTimes = machine.CPUTimes
+	}
+	return limp.New(config)
+}
