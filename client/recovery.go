@@ -48,8 +48,8 @@ type RecoveredNamespace struct {
 
 // RecoverNamespaceOptions are the options of RecoverNamespace.
 type RecoverNamespaceOptions struct {
-	// Force goes on although a store that does not answer may have a newer backup; no gain was measured. It is off because
-	// snapshots could then be lost (journal 221). Turn it on only when those stores are gone for good too.
+	// Force goes on although the newest backup may be out of reach or gone; no gain was measured. It is off because
+	// snapshots could then be lost (journal 270). Turn it on only when the stores that the refusal names are gone for good too.
 	Force bool
 }
 

@@ -1,7 +1,7 @@
 /*
  * A namespace is backed up to stores, and goes on from there when its replicas are gone (rules 5 and 11).
  *
- * The log's first entry makes a snapshot, and its second lets go of a shard. The leader sends entries and bases to two keepers, in any
+ * The log's first entry makes a snapshot (or removes one, or seals), and its second lets go of a shard. The leader sends entries and bases to two keepers, in any
  * order, and runs on behind a cut while the operator recovers. A keeper may lose power, and may give its copy up when its own map,
  * which changes at any time, prefers the other. era.pml shows that no shard is erased on the old era's word after the fence.
  *
@@ -9,6 +9,8 @@
  * check: progress -DSHOW_PROGRESS
  * check: filesRead -DNO_BACKED_PROOF
  * check: snapshotKept -DNO_BACKED_SNAPSHOT
+ * check: snapshotKept -DNO_BACKED_READ
+ * check: snapshotKept -DNO_BACKED_NOTE
  * check: snapshotKept -DNO_SYNCED_COPY
  * check: snapshotKept -DNO_WHOLE_CHAIN
  * check: snapshotKept -DNO_KEEPER_FENCE
@@ -28,7 +30,8 @@
 mtype = { filesRead, snapshotKept, progress }
 
 byte applied = SEED, backedUp;
-bool acknowledged, erased;
+bool acknowledged, seen, erased;
+bool noted; /* The log says that the snapshot is backed up, so that a replica which restarts need ask no store. */
 
 byte base[2], entries[2], synced[2]; /* the last two are sets */
 bool fenced[2], preferred[2];
@@ -78,6 +81,21 @@ active proctype leader() {
 #endif
 			applied >= SNAPSHOT;
 			acknowledged = true
+		}
+	:: backedUp = 0
+	:: d_step {
+#ifndef NO_BACKED_NOTE
+			backedUp >= SNAPSHOT &&
+#endif
+			applied >= SNAPSHOT;
+			noted = true
+		}
+	:: d_step {
+#ifndef NO_BACKED_READ
+			(noted || backedUp >= SNAPSHOT) &&
+#endif
+			applied >= SNAPSHOT;
+			seen = true
 		}
 	:: d_step {
 #ifndef NO_BACKED_PROOF
@@ -154,7 +172,7 @@ active proctype operator() {
 active proctype judge() {
 	d_step {
 		resumed;
-		promise(snapshotKept, !acknowledged || kept >= SNAPSHOT);
+		promise(snapshotKept, !(acknowledged || seen) || kept >= SNAPSHOT);
 		promise(filesRead, !erased || kept == 0 || kept >= RELEASE)
 	}
 }

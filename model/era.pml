@@ -21,13 +21,17 @@
  * check: lossIsTold -DNO_FENCED_RETURN
  * check: lossIsTold -DNO_INVENTORY
  * check: lossIsTold -DNO_LEASES_END
+ * check: oldEraStops -DNO_LEASE_ERA
+ * check: oldEraStops -DNO_STORE_FENCE
+ * check: oldEraStops -DNO_SYNCED_FENCE
+ * check: oldEraStops -DNO_FENCED_RETURN
  */
 #include "promise.h"
 
 #define OLD 2 /* the old log reaches no further */
 #define NEW (OLD + 1)
 
-mtype = { oneMeaning, nothingLost, lossIsTold, progress, first, rival, second, fresh }
+mtype = { oneMeaning, nothingLost, lossIsTold, oldEraStops, progress, first, rival, second, fresh }
 
 mtype told[NEW + 1]; /* what clients have been told that each number means */
 byte acknowledged;   /* by the old group */
@@ -183,6 +187,17 @@ active proctype operator() {
 		reported = erased;
 #endif
 		checked = true
+	}
+}
+
+/* Old voters that all run need no notary. A put that begins after the recovery must fail, unless its store is still down with them. */
+active proctype oldWriter() {
+	resumed && !down;
+	d_step {
+#ifndef NO_LEASE_ERA
+		!knows;
+#endif
+		promise(oldEraStops, false)
 	}
 }
 

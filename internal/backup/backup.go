@@ -5,7 +5,7 @@
 // Rows and entries are opaque bytes here. A recovery finds the newest copy, and reads it back (restore.go).
 //
 // It promises that an entry counts as backed up only once a store outside the replicas has synced a base and all that follows it up to
-// that entry, but in a cluster that is full or very small (excuse); that a keeper gives a copy up only when others have as much; and that
+// that entry, or the root has recorded that there is no backup (listing.go); that a keeper gives a copy up only when others have as much; and that
 // it takes nothing from an era that it knows to have ended. model/backup.pml checks this.
 package backup
 

@@ -45,7 +45,7 @@ func TestAFollowerHearsHowFarTheBackupIsAndAsksIfItHasMissedThat(t *testing.T) {
 	if r.follower.Covers(tiles, index+1) || !r.backedUpWithin(patience, r.startSource(3), index) {
 		t.Error("a follower knows too much, or too little")
 	}
-	if r.follower.marks.raise(tiles, era.Start(1)); r.follower.Covers(tiles, index+1) {
+	if r.follower.marks.raise(tiles, Mark{era.Start(1), era.Start(1)}); r.follower.Covers(tiles, index+1) {
 		t.Error("a later era's backup covers an entry that it may lack")
 	}
 }
@@ -169,7 +169,7 @@ func TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent(t *testing.T) {
 	}
 	index := r.commit(1)
 	r.await("the lag shows", func() bool { return slices.Contains(r.leader.Figures().Behind, tiles) })
-	if r.backedUpWithin(10*round, r.leader, index) {
+	if r.passesWithin(10*round, r.leader, Mark{Removed: index}) {
 		t.Fatal("an entry that no store has counts as backed up")
 	}
 	r.changeMap(func(m *clusterpb.Delta) {
@@ -177,7 +177,7 @@ func TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent(t *testing.T) {
 			node.Down = node.Id > 3
 		}
 	})
-	if r.backedUpWithin(30*round, r.leader, index) {
+	if r.passesWithin(30*round, r.leader, Mark{Removed: index}) {
 		t.Fatal("replicas that are cut off together with the root would do without their backup")
 	}
 	r.changeMap(func(m *clusterpb.Delta) {
@@ -190,20 +190,27 @@ func TestNothingCountsAsBackedUpWhileTheStoresAreOnlySilent(t *testing.T) {
 	}
 }
 
-func TestFullStoresHoldNothingUpAndCatchUpOnceTheyHaveRoom(t *testing.T) {
+func TestFullStoresHoldUpOnlyNewSnapshotsAndCatchUpOnceTheyHaveRoom(t *testing.T) {
 	r := newRig(t)
 	r.awaitHeld(r.commit(1), r.ranked[:2]...)
 	for _, d := range r.disks {
 		d.full.Store(true)
 	}
 	index := r.commit(1)
-	if !r.backedUpWithin(patience, r.leader, index) {
+	if !r.passesWithin(patience, r.leader, Mark{Removed: index}) {
 		t.Fatal("a full cluster could not collect")
+	}
+	if r.backedUpWithin(10*round, r.leader, index) || !r.record().Incomplete {
+		t.Fatalf("a snapshot would be made without a backup, or a recovery would trust the record %v", r.record())
 	}
 	r.await("the lag shows", func() bool { return r.leader.Figures().Lag > 0 })
 	r.disks[r.ranked[3]].full.Store(false)
 	r.awaitHeld(index, r.ranked[3])
 	r.await("the lag ends", func() bool { return r.leader.Figures().Lag == 0 })
+	r.await("the root knows", func() bool { return !r.record().Incomplete })
+	if !r.backedUpWithin(patience, r.follower, index) {
+		t.Error("snapshots still wait")
+	}
 }
 
 func TestOneFullStoreIsNoExcuseWhileTheOthersAreOnlyMarkedDown(t *testing.T) {
@@ -219,7 +226,7 @@ func TestOneFullStoreIsNoExcuseWhileTheOthersAreOnlyMarkedDown(t *testing.T) {
 		}
 	})
 	index := r.commit(1)
-	if r.backedUpWithin(30*round, r.leader, index) {
+	if r.passesWithin(30*round, r.leader, Mark{Removed: index}) {
 		t.Fatal("replicas that are cut off with the root and a full store would do without their backup")
 	}
 	r.changeMap(func(m *clusterpb.Delta) {
@@ -227,7 +234,7 @@ func TestOneFullStoreIsNoExcuseWhileTheOthersAreOnlyMarkedDown(t *testing.T) {
 			node.Zone = fmt.Sprint(node.Down)
 		}
 	})
-	if !r.backedUpWithin(patience, r.leader, index) {
+	if !r.passesWithin(patience, r.leader, Mark{Removed: index}) {
 		t.Error("a full cluster with one zone down could not collect")
 	}
 }

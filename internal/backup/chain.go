@@ -86,6 +86,8 @@ type chain struct {
 	// unread is why some could not be read then, which may pass.
 	unread     error
 	lastSerial uint64
+	// had is the most that it has been said to hold.
+	had uint64
 	// tail takes more entries, and incoming more rows, unless they are nil.
 	tail, incoming *part
 	attempt        uint64
@@ -175,6 +177,8 @@ func (c *chain) holding(withFiles bool) *backuppb.Holding {
 			holding.Files = append(holding.Files, p.serial)
 		}
 	}
+	c.had = max(c.had, holding.Index)
+	holding.Had = c.had
 	c.size.Store(holding.BaseBytes + holding.EntryBytes)
 	return holding
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -27,9 +28,11 @@ type group struct {
 	due, inLine bool
 	// asked says that a follower wants the mark.
 	asked bool
+	// noting and changing say that an entry is on its way to its log, or a change to the root. After one has failed, neither is tried in this round.
+	noting, changing, refused bool
 
 	// A follower has heard of no mark above lastMark for so many rounds.
-	lastMark uint64
+	lastMark Mark
 	quiet    int
 
 	// A leader sends the entries up to goal, so that all keepers get the same records. unmet are the goals that no keeper has reached.
@@ -51,7 +54,7 @@ func (s *Source) beginRound(g *group) {
 	for _, c := range g.copies {
 		c.resting = false
 	}
-	g.changed, g.noted, g.quiet = len(g.noted) > 0, g.noted[:0], g.quiet+1
+	g.changed, g.noted, g.quiet, g.refused = len(g.noted) > 0, g.noted[:0], g.quiet+1, false
 	s.refresh(g)
 }
 
@@ -71,14 +74,14 @@ func (s *Source) visit(g *group) {
 	m := s.Maps.Map()
 	status, hosted := s.replicas.Status(g.id)
 	leads := hosted && status.Leader == status.Self && m.ReplicaSet(g.id) != nil
-	settled := !hosted || m.NamespaceByID(g.id).GetTombstone() != nil
+	settled := !hosted || g.id == cluster.RootGroup || m.NamespaceByID(g.id).GetTombstone() != nil
 	switch delete(s.homeless, g.id); {
 	case settled:
 		s.marks.forget(g.id)
 	case leads:
 		settled = s.lead(m, g, status)
 	default:
-		settled = s.listen(g, status)
+		settled = s.listen(m, g, status)
 	}
 	if g.asked = false; !settled || g.changed || len(g.noted) > 0 || status.Commit > g.goal {
 		s.unsettled[g.id] = g
@@ -91,79 +94,87 @@ func (s *Source) visit(g *group) {
 }
 
 // listen is a follower's visit. It reports whether all that it has applied is backed up, and some other replica leads.
-func (s *Source) listen(g *group, status consensus.Status) (settled bool) {
-	g.copies, g.unmet, g.records = nil, nil, nil
+func (s *Source) listen(m *cluster.Map, g *group, status consensus.Status) (settled bool) {
+	follows, record := status.Leader != 0 && status.Leader != status.Self, keepersOf(m, g.id)
+	if _, awaited := s.marks.of(g.id); awaited && !follows {
+		s.feedAll(m, g, record) // The leader may have died before it told of an acknowledged snapshot, which must read in an outage.
+	} else {
+		g.copies, g.records = nil, nil
+	}
+	s.marks.raise(g.id, s.reached(m, g, record))
 	mark, awaited := s.marks.of(g.id)
-	if mark != g.lastMark {
+	if g.unmet = nil; mark != g.lastMark {
 		g.lastMark, g.quiet = mark, 0
 	}
-	follows := status.Leader != 0 && status.Leader != status.Self
-	if settled = follows && covers(mark, g.goal); follows && !settled && !g.asked && (awaited || g.quiet >= quietRounds) {
-		s.tell(status.Leader, g.id, 0)
+	if settled = follows && covers(mark.Made, g.goal); follows && !settled && !g.asked && (awaited || g.quiet >= quietRounds) {
+		s.tell(status.Leader, g.id, Mark{})
 	}
 	return settled
 }
 
-// lead is a leader's visit. It reports whether every keeper has all.
+// lead is a leader's visit. It reports whether every keeper has all, and the log and the root know what they should.
 func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settled bool) {
-	g.choose(m, s.placements.of(m, g.id))
-	for _, c := range g.copies {
-		s.feed(g, c)
-	}
+	record := keepersOf(m, g.id)
+	s.feedAll(m, g, record)
 	s.considerBase(g)
 
-	var held uint64
-	for _, c := range g.copies {
-		held = max(held, c.held.GetIndex())
+	before, _ := s.marks.of(g.id)
+	held, lack := g.held(), g.lack(m)
+	if record.Lack == clusterpb.Lack_LACK_OF_ROOM && lack == clusterpb.Lack_LACK_NONE && held <= before.Made && held < g.goal {
+		lack = record.Lack // A full store answers questions too. It has room once it takes something.
 	}
-	homeless, excused := g.excuse(m)
-	if g.unmet = slices.DeleteFunc(g.unmet, func(one goal) bool { return one.index <= held }); homeless {
+	if g.unmet = slices.DeleteFunc(g.unmet, func(one goal) bool { return one.index <= held }); lack == clusterpb.Lack_LACK_OF_STORES {
 		g.unmet, s.homeless[g.id] = nil, true
 	} else if len(g.unmet) == 0 && held < g.goal {
 		g.unmet = append(g.unmet, goal{g.goal, time.Now()})
 	}
-	if excused {
-		held = g.goal
-	}
-	rises := s.marks.raise(g.id, held)
-	if mark, _ := s.marks.of(g.id); rises || g.asked && mark > 0 {
+	rises := s.marks.raise(g.id, s.reached(m, g, record))
+	if mark, _ := s.marks.of(g.id); rises || g.asked && mark != (Mark{}) {
 		for _, replica := range slices.Concat(status.Voters, status.Learners) {
 			if replica != status.Self {
 				s.tell(replica, g.id, mark)
 			}
 		}
 	}
-	return len(g.unmet) == 0 && !slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.sure || c.held.Index < g.goal || c.outgrown(1) })
+	recorded := !m.Retired(g.id, status.Self) && s.keepRecords(m, g, record, lack)
+	return recorded && len(g.unmet) == 0 &&
+		!slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.sure || c.held.Index < g.goal || c.outgrown(1) })
 }
 
-// excuse reports whether no store could ever take the backup, and whether nothing should wait for it.
-//
-// A full cluster must be able to free room, and a small one must outlast the loss of a zone. But that stores are marked down is no
-// excuse otherwise: the replicas may be cut off together with the root, while an operator recovers on the other side.
-func (g *group) excuse(m *cluster.Map) (homeless, excused bool) {
-	if slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return !c.failure().GetFull() }) {
-		return false, false
+func (s *Source) feedAll(m *cluster.Map, g *group, record *clusterpb.Keepers) {
+	g.choose(m, s.placements.of(m, g.id), record)
+	for _, c := range g.copies {
+		s.feed(g, c)
 	}
-	away := slices.DeleteFunc(Candidates(m, g.id), func(node *clusterpb.Node) bool {
-		full := slices.ContainsFunc(g.copies, func(c *remoteCopy) bool { return c.peer == cluster.Peer(node) })
-		return full || node.Draining || node.StoreDead
-	})
-	return len(away)+len(g.copies) == 0, failTogether(m, g.id, away)
 }
 
-// choose takes the preferred keepers that are up, and further candidates until one works.
+// held is how far the best keeper has come towards the goal. Of later entries, this replica's map may be too old to speak.
+func (g *group) held() (index uint64) {
+	for _, c := range g.copies {
+		if era.Of(c.held.GetIndex()) == era.Of(g.goal) {
+			index = max(index, min(c.held.GetIndex(), g.goal))
+		}
+	}
+	return index
+}
+
+// choose takes the preferred keepers that are up, and further candidates until one works. It takes none that the root does not list.
 // Earlier keepers stay until one of those has a base, so that a move stalls nothing.
-func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node) {
+func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node, record *clusterpb.Keepers) {
 	var chosen []*remoteCopy
 	works := func(c *remoteCopy) bool { return c.failure() == nil }
+	up := func(node *clusterpb.Node) bool { return node != nil && !node.Down }
+	counts := func(node *clusterpb.Node) bool {
+		return up(node) && slices.Contains(record.Current, cluster.DiskNumber(cluster.Peer(node)))
+	}
 	for i, node := range candidates {
-		if !node.Down && (i < preferredKeepers || !slices.ContainsFunc(chosen, works)) {
+		if counts(node) && (i < preferredKeepers || !slices.ContainsFunc(chosen, works)) {
 			chosen = append(chosen, g.copyOn(node))
 		}
 	}
-	if !slices.ContainsFunc(chosen, (*remoteCopy).keepsUp) {
+	if slices.ContainsFunc(candidates, up) && !slices.ContainsFunc(chosen, (*remoteCopy).keepsUp) {
 		for _, c := range g.copies {
-			if node := m.Current(c.peer); len(chosen) > 0 && c.keepsUp() && node != nil && !node.Down && !slices.Contains(chosen, c) {
+			if c.keepsUp() && counts(m.Current(c.peer)) && !slices.Contains(chosen, c) {
 				chosen = append(chosen, c)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -54,6 +55,8 @@ type Keeper struct {
 	requests chan struct{}
 	opening  sync.Mutex
 	opened   bool
+	// borrowedBytes have been written since the disk last had its whole reserve free.
+	borrowedBytes atomic.Int64
 
 	mu         sync.Mutex
 	chains     map[uint64]*chain
@@ -155,7 +158,7 @@ func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
 	if err := parcel.UnmarshalVTUnsafe(request); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed request: %v", err)
 	}
-	answer, noRoom := &backuppb.Holdings{Holdings: make([]*backuppb.Holding, len(parcel.Items))}, k.checkRoom(len(request))
+	answer, noRoom := &backuppb.Holdings{Holdings: make([]*backuppb.Holding, len(parcel.Items))}, k.takeRoom(parcel)
 	var work errgroup.Group
 	work.SetLimit(itemsAtOnce)
 	for i, item := range parcel.Items {
@@ -169,10 +172,20 @@ func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
 	return answer, work.Wait()
 }
 
-// checkRoom lets a disk that cannot tell be tried.
-func (k *Keeper) checkRoom(bytes int) error {
+// takeRoom gives backups their share of the reserve, however much of it the log and the tables have used to delete files.
+// A disk that cannot tell is tried.
+func (k *Keeper) takeRoom(parcel *backuppb.Parcel) error {
+	var bytes int64
+	for _, item := range parcel.Items {
+		bytes += int64(len(item.Record))
+	}
 	usage, err := k.FS.GetDiskUsage(k.FS.PathDir(k.Dir))
-	if err == nil && int64(usage.AvailBytes)-int64(bytes) < k.ReserveBytes-k.ReserveBytes/reserveParts {
+	switch used, share := k.ReserveBytes+bytes-int64(usage.AvailBytes), k.ReserveBytes/reserveParts; {
+	case err != nil:
+	case used <= share:
+		k.borrowedBytes.Store(max(0, min(used, k.borrowedBytes.Load()+bytes)))
+	case k.borrowedBytes.Add(bytes) > share:
+		k.borrowedBytes.Add(-bytes)
 		return syscall.ENOSPC
 	}
 	return nil

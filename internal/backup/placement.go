@@ -1,56 +1,16 @@
 package backup
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-const (
-	// preferredKeepers have a namespace's backup as a rule. With its replicas, that is two more disks than it may lose.
-	preferredKeepers = 2
-	// maxCandidates bounds those that may stand in for them, and so the stores that a recovery must hear from.
-	maxCandidates = 6
-)
-
-// Candidates returns the stores that may have a namespace's newest backup, best first: none has a replica of it.
-// The order is the same for a whole home, whose namespaces so share their messages. Stores that are out of service keep their
-// places, since they may have left it after the replicas were lost, but do not count towards the bound.
-func Candidates(m *cluster.Map, group uint64) []*clusterpb.Node {
-	set := m.ReplicaSet(group)
-	holdsReplica := func(store *clusterpb.Node, same func(a, b *clusterpb.Node) bool) bool {
-		return slices.ContainsFunc(set.GetReplicas(), func(r *clusterpb.Replica) bool {
-			node := m.Node(consensus.ReplicaID(r.Id).Peer().Node)
-			return node != nil && same(node, store)
-		})
-	}
-	var stores []*clusterpb.Node
-	ranks := map[uint32]uint64{}
-	for _, node := range m.Members() {
-		if node.Store && !holdsReplica(node, func(a, b *clusterpb.Node) bool { return a.Id == b.Id }) {
-			stores = append(stores, node)
-			ranks[node.Id] = xxh3.Hash(binary.LittleEndian.AppendUint64(nil, uint64(set.GetHome())<<32|uint64(node.Id))) >> 1
-			if holdsReplica(node, cluster.SameMachine) {
-				ranks[node.Id] |= 1 << 63
-			}
-		}
-	}
-	slices.SortFunc(stores, func(a, b *clusterpb.Node) int { return cmp.Compare(ranks[a.Id], ranks[b.Id]) })
-	for i, serving := 0, 0; i < len(stores); i++ {
-		if cluster.InService(stores[i]) {
-			if serving++; serving == maxCandidates {
-				return stores[:i+1]
-			}
-		}
-	}
-	return stores
-}
+// preferredKeepers have a namespace's backup as a rule. With its replicas, that is two more disks than it may lose.
+const preferredKeepers = 2
 
 // failTogether reports whether some stores are all on one machine, or in one zone that does not have all the replicas too.
 func failTogether(m *cluster.Map, group uint64, stores []*clusterpb.Node) bool {
@@ -82,7 +42,7 @@ func (p *placements) of(m *cluster.Map, group uint64) []*clusterpb.Node {
 	}
 	stores, known := p.byHome[string(p.key)]
 	if !known {
-		stores = slices.DeleteFunc(Candidates(m, group), func(node *clusterpb.Node) bool { return !cluster.InService(node) })
+		stores = slices.DeleteFunc(m.KeeperCandidates(group), func(node *clusterpb.Node) bool { return !cluster.InService(node) })
 		partZones(stores)
 		p.byHome[string(p.key)] = stores
 	}

@@ -58,12 +58,41 @@ type history struct {
 	log       map[uint64][]byte
 	compacted uint64
 	exports   int
+	logged    Logged
 }
 
 type replicaOf struct {
-	*history
+	*rig
 	node uint32
 }
+
+func (h *history) Logged(uint64) (Logged, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.logged, true
+}
+
+// Note counts as part of the last entry.
+func (h *history) Note(_, _, keepersEpoch uint64, done func(error)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.logged.KeepersEpoch, h.logged.KeepersIndex = keepersEpoch, h.applied
+	done(nil)
+}
+
+func (r *rig) ChangeKeepers(_ context.Context, changes []*clusterpb.KeepersChange) error {
+	if r.rootDown.Load() {
+		return errors.New("the root is down")
+	}
+	r.changeMap(func(m *clusterpb.Delta) {
+		if ns := m.Namespaces[0]; changes[0].SeenEpoch+1 == ns.Epoch {
+			ns.Keepers = cluster.NextKeepers(ns.Keepers, changes[0])
+		}
+	})
+	return nil
+}
+
+func (r *rig) record() *clusterpb.Keepers { return r.maps.Map().NamespaceByID(tiles).Keepers }
 
 func (r replicaOf) Status(uint64) (consensus.Status, bool) {
 	r.mu.Lock()
@@ -133,6 +162,8 @@ type rig struct {
 	t                *testing.T
 	mesh             *transporttest.Mesh
 	maps             *cluster.Cache
+	changingMap      sync.Mutex
+	rootDown         atomic.Bool
 	leader, follower *Source
 	noted            [2]atomic.Bool
 	keepers          map[uint32]*Keeper
@@ -148,14 +179,18 @@ func newRig(t *testing.T) *rig {
 		t:       t, mesh: transporttest.New(t, nodes), maps: cluster.NewCache(), keepers: map[uint32]*Keeper{}, disks: map[uint32]*disk{},
 	}
 	first := &clusterpb.Delta{Epoch: 1, Namespaces: []*clusterpb.Namespace{{Id: tiles, Name: "tiles", Epoch: 1, ReplicaSet: &clusterpb.ReplicaSet{}}}}
+	record := &clusterpb.Keepers{}
+	first.Namespaces[0].Keepers = record
 	for node := uint32(1); node <= nodes; node++ {
 		first.Nodes = append(first.Nodes, &clusterpb.Node{Id: node, Name: fmt.Sprint("n", node), Incarnation: 1, Store: true, Epoch: 1})
 		if set := first.Namespaces[0].ReplicaSet; node <= 3 {
 			set.Replicas = append(set.Replicas, &clusterpb.Replica{Id: uint64(replicaOn(node))})
+		} else {
+			record.Current = append(record.Current, cluster.DiskNumber(peer(node)))
 		}
 	}
 	r.maps.Merge(first)
-	for _, node := range Candidates(r.maps.Map(), tiles) {
+	for _, node := range r.maps.Map().KeeperCandidates(tiles) {
 		r.ranked = append(r.ranked, node.Id)
 		r.keep(node.Id, vfs.NewCrashableMem())
 	}
@@ -178,12 +213,14 @@ func (r *rig) startSource(node uint32) *Source {
 	s := NewSource(SourceConfig{Net: r.mesh.Net(node), Maps: r.maps, Log: slog.New(slog.DiscardHandler), Every: round, RecheckEvery: time.Hour})
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { s.Run(ctx, replicaOf{r.history, node}) })
+	running.Go(func() { s.Run(ctx, replicaOf{r, node}) })
 	r.t.Cleanup(func() { stop(); running.Wait() })
 	return s
 }
 
 func (r *rig) changeMap(change func(*clusterpb.Delta)) {
+	r.changingMap.Lock()
+	defer r.changingMap.Unlock()
 	next := r.maps.Map().Since(0).CloneVT()
 	next.Epoch++
 	next.Namespaces[0].Epoch = next.Epoch
@@ -220,8 +257,12 @@ func (r *rig) await(what string, condition func() bool) {
 }
 
 func (r *rig) backedUpWithin(wait time.Duration, on *Source, index uint64) bool {
+	return r.passesWithin(wait, on, Mark{index, index})
+}
+
+func (r *rig) passesWithin(wait time.Duration, on *Source, mark Mark) bool {
 	done := make(chan bool, 1)
-	on.Await(tiles, index, wait, func(backedUp bool) { done <- backedUp })
+	on.Await(tiles, mark, wait, func(backedUp bool) { done <- backedUp })
 	return <-done
 }
 

@@ -12,14 +12,24 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/backuppb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// Replicas is what a source needs of a consensus.Host.
+// Replicas is what a source needs of its node's groups. The first three are those of a consensus.Host.
 type Replicas interface {
 	Status(group uint64) (consensus.Status, bool)
 	ReadApplied(group, after, upTo uint64, maxBytes int, visit func(consensus.Command)) (consensus.Position, error)
 	Export(group uint64) (consensus.Export, error)
+	// Logged is at least as new as an earlier Status.
+	Logged(group uint64) (logged Logged, open bool)
+	// Note proposes an entry that raises BackedUp and KeepersEpoch.
+	Note(group, backedUp, keepersEpoch uint64, done func(error))
+	// ChangeKeepers asks the root.
+	ChangeKeepers(context.Context, []*clusterpb.KeepersChange) error
 }
+
+// Logged is what a namespace's header says of its backup.
+type Logged struct{ SnapshotsIndex, BackedUp, KeepersEpoch, KeepersIndex uint64 }
 
 // SourceConfig is what a meta node needs to back its namespaces up.
 type SourceConfig struct {
@@ -59,13 +69,16 @@ type Source struct {
 	needBases  []*group
 	placements placements
 	contents   pairs
+	// changes wait while others are on their way to the root.
+	changes  []*clusterpb.KeepersChange
+	changing bool
 }
 
 // NewSource returns one that takes note of changes, and does nothing about them until Run.
 func NewSource(config SourceConfig) *Source {
 	s := &Source{
 		SourceConfig: config, wake: make(chan struct{}, 1), resting: make(chan struct{}, 1), homeless: map[uint64]bool{},
-		marks:  marks{byGroup: map[uint64]uint64{}, waiters: map[uint64][]*waiter{}},
+		marks:  marks{byGroup: map[uint64]Mark{}, waiters: map[uint64][]*waiter{}},
 		groups: map[uint64]*group{}, unsettled: map[uint64]*group{}, lanes: map[transport.Peer]*lane{}, news: map[transport.Peer]*backuppb.Marks{},
 	}
 	s.figures.Store(&Figures{})
@@ -89,18 +102,18 @@ func (s *Source) Forget(id uint64) {
 	}
 }
 
-// Covers reports whether an entry is known to be backed up.
+// Covers reports whether an entry is known to be backed up, or the root knows that it cannot be.
 func (s *Source) Covers(id, index uint64) bool {
 	if s == nil {
 		return true
 	}
 	mark, _ := s.marks.of(id)
-	return covers(mark, index)
+	return covers(mark.Removed, index)
 }
 
-// Await has an entry that this node has applied backed up at once. done is called once, maybe before Await returns, and must not block.
-func (s *Source) Await(id, index uint64, timeout time.Duration, done func(backedUp bool)) {
-	if s == nil || !s.marks.await(id, index, timeout, done) {
+// Await has entries that this node has applied backed up at once. done is called once, maybe before Await returns, and must not block.
+func (s *Source) Await(id uint64, mark Mark, timeout time.Duration, done func(backedUp bool)) {
+	if s == nil || !s.marks.await(id, mark, timeout, done) {
 		done(true)
 		return
 	}
@@ -116,7 +129,7 @@ func (s *Source) hearMarks(_ transport.Peer, data []byte, reply transport.Reply)
 		return
 	}
 	for _, mark := range heard.Marks {
-		if s.marks.raise(mark.Group, mark.Index); mark.Index == 0 {
+		if s.marks.raise(mark.Group, Mark{mark.Index, max(mark.Index, mark.Waived)}); max(mark.Index, mark.Waived) == 0 {
 			s.post(func() {
 				g := s.unsettle(mark.Group)
 				g.asked = true
@@ -146,17 +159,20 @@ func (s *Source) Run(ctx context.Context, replicas Replicas) {
 	rounds, rechecks := time.NewTicker(s.Every), time.NewTicker(s.RecheckEvery)
 	defer rounds.Stop()
 	defer rechecks.Stop()
+	changed := s.Maps.Changed()
 	for followed := s.Maps.Map(); ; s.work() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.wake:
 			s.takeEvents()
+		case <-changed:
+			changed = s.Maps.Changed()
+			followed = s.follow(followed)
 		case <-rechecks.C:
 			s.recheck()
 		case <-rounds.C:
 			s.takeEvents()
-			followed = s.follow(followed)
 			s.count()
 			for _, g := range s.unsettled {
 				s.beginRound(g)
@@ -181,7 +197,7 @@ func (s *Source) follow(before *cluster.Map) *cluster.Map {
 	if m != before {
 		for id := range s.groups {
 			if m.FatesEpoch() != before.FatesEpoch() || m.NamespaceByID(id).GetEpoch() != before.NamespaceByID(id).GetEpoch() {
-				s.unsettle(id)
+				s.schedule(s.unsettle(id))
 			}
 		}
 	}
@@ -226,6 +242,7 @@ func (s *Source) work() {
 		s.Net.Send(peer, transport.Control, kindMarks, news) // A follower that misses them asks.
 	}
 	clear(s.news)
+	s.sendChanges()
 }
 
 func (s *Source) nextDue() (g *group) {
@@ -239,7 +256,10 @@ func (s *Source) nextDue() (g *group) {
 	return g
 }
 
-func (s *Source) tell(replica consensus.ReplicaID, id, index uint64) {
-	peer := replica.Peer()
-	s.news[peer] = &backuppb.Marks{Marks: append(s.news[peer].GetMarks(), &backuppb.Mark{Group: id, Index: index})}
+func (s *Source) tell(replica consensus.ReplicaID, id uint64, mark Mark) {
+	peer, told := replica.Peer(), &backuppb.Mark{Group: id, Index: mark.Made}
+	if mark.Removed > mark.Made {
+		told.Waived = mark.Removed
+	}
+	s.news[peer] = &backuppb.Marks{Marks: append(s.news[peer].GetMarks(), told)}
 }

@@ -20,7 +20,7 @@ func (a *app) nsRecoverCommand() *cobra.Command {
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
 			return a.recoverNamespace(ctx, c, args[0], options)
 		}))
-	command.Flags().BoolVar(&options.Force, "force", false, "go on although a store that does not answer may have a newer backup")
+	command.Flags().BoolVar(&options.Force, "force", false, "go on although the newest backup may be out of reach or gone, and its snapshots with it")
 	command.Long = `Have a namespace go on from the newest replica or backup that is left, and give the others up for good. It is refused while a
 majority answers. It says what may have been lost, and lists the files that cannot be read. Open transactions end, branches stay,
 and versions go on from a far higher number. If the other nodes can return with their disks, wait for them instead.`

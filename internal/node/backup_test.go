@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,8 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/backup"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -29,7 +28,7 @@ func newBackedUp(t *testing.T) (s salvaging, stores []*process) {
 		}
 	})
 	m := s.mapAt(s.nodes[0])
-	for _, store := range backup.Candidates(m, m.Namespace("tiles").Id) {
+	for _, store := range m.KeeperCandidates(m.Namespace("tiles").Id) {
 		stores = append(stores, s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return p.Name == store.Name })])
 	}
 	return s, stores
@@ -65,6 +64,10 @@ func (s salvaging) strike(via *process, nodes ...*process) {
 }
 
 func (s salvaging) expectWaitForKeeper(via, keeper *process) {
+	s.expectRefusal(via, "no answer from "+keeper.Name+",")
+}
+
+func (s salvaging) expectRefusal(via *process, words string) {
 	var last string
 	s.await("the recovery is refused, since a newer backup may be out of reach", func() bool {
 		_, err := s.client(via).RecoverNamespace(s.t.Context(), "tiles", client.RecoverNamespaceOptions{})
@@ -75,7 +78,7 @@ func (s salvaging) expectWaitForKeeper(via, keeper *process) {
 			last = err.Error()
 			s.t.Log("the refusal is:", last)
 		}
-		return client.Code(err) == client.Conflict && strings.Contains(err.Error(), "no answer from "+keeper.Name+",")
+		return client.Code(err) == client.Conflict && strings.Contains(err.Error(), words)
 	})
 }
 
@@ -164,8 +167,6 @@ func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing
 	if _, err := c.CreateSnapshot(impatient, "tiles", "", "paper"); client.Code(err) != client.Unknown {
 		t.Fatalf("a snapshot that no store can back up gives %v", err)
 	}
-	_, _, err = c.Read(t.Context(), client.Address{Namespace: "tiles", Ref: "paper", Path: "a"}, client.ReadOptions{})
-	knownbug.Expect(t, "seen-before-backed-up", err == nil, "a snapshot reads that a recovery is about to lose")
 	if status, err := c.Status(t.Context()); err != nil || status.Backlog.BackupLagSeconds < 10 {
 		t.Errorf("the status has %+v (%v)", status.Backlog, err)
 	}
@@ -194,6 +195,70 @@ func TestWhileTheBackupStallsACommitIsSettledAndASnapshotIsNot(t *testing.T) {
 		if !strings.Contains(got.body, step.want) {
 			t.Errorf("%s %s gives %s, want %s", step.method, step.fields, got.body, step.want)
 		}
+	}
+}
+
+func TestASnapshotAndItsRemovalAreSeenOnlyOnceTheyAreBackedUp(t *testing.T) {
+	s, stores := newBackedUp(t)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	s.cite(via, "old")
+	s.cite(via, "draft")
+	for _, store := range stores {
+		store.FS.(*refusingFS).refuses.Store(true)
+	}
+	type step struct{ method, fields, want string }
+	atOnce := func(steps ...step) {
+		var calls sync.WaitGroup
+		for _, step := range steps {
+			calls.Go(func() {
+				got := door{site: s.site, node: via}.ask("POST /v1/"+step.method, `{`+step.fields+`"namespace": "tiles"}`)
+				if !strings.Contains(got.body, step.want) {
+					t.Errorf("%s %s gives %s, want %s", step.method, step.fields, got.body, step.want)
+				}
+			})
+		}
+		calls.Wait()
+	}
+	stat := func(ref, want string) step { return step{"Stat", `"path": "a", "ref": "` + ref + `", `, want} }
+	atOnce(step{"CreateSnapshot", `"name": "paper", `, `"unknown"`}, step{"DeleteSnapshot", `"name": "draft", `, `"unknown"`})
+
+	s.lose(replicas...) // Only the log knows from now on that the first snapshot is backed up.
+	for _, p := range replicas {
+		s.start(p.Config)
+	}
+	s.await("that reads", func() bool {
+		_, _, err := s.client(via).Read(t.Context(), client.Address{Namespace: "tiles", Ref: "old", Path: "a"}, client.ReadOptions{})
+		return err == nil
+	})
+	atOnce(stat("paper", `"unavailable"`), stat("draft", `"unavailable"`), step{"ListSnapshots", "", `"unavailable"`},
+		step{"BeginTransaction", `"ref": "paper", `, `"error"`})
+
+	for _, store := range stores {
+		store.FS.(*refusingFS).refuses.Store(false)
+	}
+	s.await("the backup has caught up", func() bool { _, err := s.client(via).ListSnapshots(t.Context(), "tiles"); return err == nil })
+	s.expectSnapshots(via, "old", "paper")
+}
+
+func TestARecoveryNamesTheEmptiedStoreThatHadTheNewestBackup(t *testing.T) {
+	s, stores := newBackedUp(t)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	s.lose(stores[0], stores[2])
+	s.partition(func(from, to string) bool { return (from == replicas[0].Advertise) != (to == replicas[0].Advertise) })
+	s.cite(via, "paper")
+	s.strike(via, replicas[1], replicas[2], stores[1])
+	s.heal()
+	emptied := stores[1].Config
+	emptied.FS = vfs.NewMem()
+	for _, config := range []node.Config{stores[0].Config, stores[2].Config, emptied} {
+		s.start(config)
+	}
+	s.expectRefusal(via, "may have been on "+emptied.Name+",")
+	recovered, err := s.client(via).RecoverNamespace(t.Context(), "tiles", client.RecoverNamespaceOptions{Force: true})
+	if must(t, err); !strings.Contains(fmt.Sprint(recovered.Notes), "snapshots may be lost") {
+		t.Errorf("the forced recovery says %v", recovered.Notes)
 	}
 }
 

@@ -216,7 +216,10 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	name := l.namespace
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
 	// Only a harsh run can lose a store as well as every replica, since a survivor on an old disk may rejoin without its own.
-	if gone, others := silentKeepers(err, victims); gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
+	gone, others := silentKeepers(err, victims)
+	beyondReach := strings.Contains(fmt.Sprint(err), "snapshots that a recovery would lose")
+	if beyondReach || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
+		r.Log.Info("ns recover is forced", "name", name, "refusal", err)
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
 		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
 			l.keeperLost.Store(true)

@@ -199,7 +199,9 @@ type Holding struct {
 	// After `verify`: the files that lead to `index`, the base first.
 	Files []uint64 `protobuf:"varint,8,rep,packed,name=files,proto3" json:"files,omitempty"`
 	// One of its files cannot be read. That may hide later entries, so a recovery is refused it until a new base has replaced them.
-	Unreadable    bool `protobuf:"varint,230,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Unreadable bool `protobuf:"varint,230,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	// The highest `index` that this process has given.
+	Had           uint64 `protobuf:"varint,9,opt,name=had,proto3" json:"had,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *Holding) GetUnreadable() bool {
 		return x.Unreadable
 	}
 	return false
+}
+
+func (x *Holding) GetHad() uint64 {
+	if x != nil {
+		return x.Had
+	}
+	return 0
 }
 
 // Fetch is answered by whole records from that byte on, end to end, or by none at the file's end.
@@ -404,9 +413,11 @@ func (x *Marks) GetMarks() []*Mark {
 }
 
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Removals and proofs may be given up to this entry, since the root knows that the stores have no room for it.
+	Waived        uint64 `protobuf:"varint,3,opt,name=waived,proto3" json:"waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +466,13 @@ func (x *Mark) GetIndex() uint64 {
 	return 0
 }
 
+func (x *Mark) GetWaived() uint64 {
+	if x != nil {
+		return x.Waived
+	}
+	return 0
+}
+
 var File_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_backuppb_backup_proto_rawDesc = "" +
@@ -468,7 +486,7 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x06R\aattempt\"=\n" +
 	"\bHoldings\x121\n" +
-	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\xf6\x01\n" +
+	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\x88\x02\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -482,16 +500,18 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\x05files\x18\b \x03(\x04R\x05files\x12\x1f\n" +
 	"\n" +
 	"unreadable\x18\xe6\x01 \x01(\bR\n" +
-	"unreadable\"I\n" +
+	"unreadable\x12\x10\n" +
+	"\x03had\x18\t \x01(\x04R\x03had\"I\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\"1\n" +
 	"\x05Marks\x12(\n" +
-	"\x05marks\x18\x01 \x03(\v2\x12.varve.backup.MarkR\x05marks\"2\n" +
+	"\x05marks\x18\x01 \x03(\v2\x12.varve.backup.MarkR\x05marks\"J\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05indexB3Z1github.com/tidewater-imaging/varve/proto/backuppbb\x06proto3"
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06waived\x18\x03 \x01(\x04R\x06waivedB3Z1github.com/tidewater-imaging/varve/proto/backuppbb\x06proto3"
 
 var (
 	file_backuppb_backup_proto_rawDescOnce sync.Once

@@ -104,6 +104,7 @@ func (m *Holding) CloneVT() *Holding {
 	r.Failure = m.Failure
 	r.Full = m.Full
 	r.Unreadable = m.Unreadable
+	r.Had = m.Had
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -169,6 +170,7 @@ func (m *Mark) CloneVT() *Mark {
 	r := new(Mark)
 	r.Group = m.Group
 	r.Index = m.Index
+	r.Waived = m.Waived
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -374,6 +376,11 @@ func (m *Holding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.Had != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Had))
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.Files) > 0 {
 		var pksize2 int
 		for _, num := range m.Files {
@@ -568,6 +575,11 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Waived != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Waived))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -672,6 +684,9 @@ func (m *Holding) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Had != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Had))
+	}
 	if m.Unreadable {
 		n += 3
 	}
@@ -725,6 +740,9 @@ func (m *Mark) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.Waived != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Waived))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1278,6 +1296,25 @@ func (m *Holding) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Had", wireType)
+			}
+			m.Had = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Had |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)
@@ -1558,6 +1595,25 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waived", wireType)
+			}
+			m.Waived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Waived |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2133,6 +2189,25 @@ func (m *Holding) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Files", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Had", wireType)
+			}
+			m.Had = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Had |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)
@@ -2413,6 +2488,25 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Waived", wireType)
+			}
+			m.Waived = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Waived |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

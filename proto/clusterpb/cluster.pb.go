@@ -161,6 +161,62 @@ func (Act) EnumDescriptor() ([]byte, []int) {
 	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{1}
 }
 
+// Lack is why a namespace goes on without a backup.
+type Lack int32
+
+const (
+	Lack_LACK_NONE Lack = 0
+	// Every store has one of its replicas, is draining or has failed.
+	Lack_LACK_OF_STORES Lack = 1
+	// The others lie in one zone or machine, which is down.
+	Lack_LACK_OF_A_ZONE Lack = 2
+	// Those that are up are full. No snapshot is made meanwhile.
+	Lack_LACK_OF_ROOM Lack = 3
+)
+
+// Enum value maps for Lack.
+var (
+	Lack_name = map[int32]string{
+		0: "LACK_NONE",
+		1: "LACK_OF_STORES",
+		2: "LACK_OF_A_ZONE",
+		3: "LACK_OF_ROOM",
+	}
+	Lack_value = map[string]int32{
+		"LACK_NONE":      0,
+		"LACK_OF_STORES": 1,
+		"LACK_OF_A_ZONE": 2,
+		"LACK_OF_ROOM":   3,
+	}
+)
+
+func (x Lack) Enum() *Lack {
+	p := new(Lack)
+	*p = x
+	return p
+}
+
+func (x Lack) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Lack) Descriptor() protoreflect.EnumDescriptor {
+	return file_clusterpb_cluster_proto_enumTypes[2].Descriptor()
+}
+
+func (Lack) Type() protoreflect.EnumType {
+	return &file_clusterpb_cluster_proto_enumTypes[2]
+}
+
+func (x Lack) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Lack.Descriptor instead.
+func (Lack) EnumDescriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{2}
+}
+
 type Node struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -705,7 +761,9 @@ type Namespace struct {
 	// Replicas that have left it, oldest first, and whose nodes have not said that they dropped them. They may still serve snapshots.
 	Former []uint64 `protobuf:"fixed64,535,rep,packed,name=former,proto3" json:"former,omitempty"`
 	// That of its last recovery (internal/base/era), or 0.
-	Era           uint32 `protobuf:"varint,80,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint32 `protobuf:"varint,80,opt,name=era,proto3" json:"era,omitempty"`
+	// One that was made at level 0 has none until its leader says.
+	Keepers       *Keepers `protobuf:"bytes,250,opt,name=keepers,proto3" json:"keepers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +894,13 @@ func (x *Namespace) GetEra() uint32 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *Namespace) GetKeepers() *Keepers {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
 }
 
 // ReplicaSet says where a group's replicas are, and where they are going.
@@ -1481,6 +1546,7 @@ type Command struct {
 	//	*Command_EndEra
 	//	*Command_ChooseSurvivor
 	//	*Command_BeginEra
+	//	*Command_ChangeKeepers
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -1635,6 +1701,15 @@ func (x *Command) GetBeginEra() *BeginEra {
 	return nil
 }
 
+func (x *Command) GetChangeKeepers() *ChangeKeepers {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ChangeKeepers); ok {
+			return x.ChangeKeepers
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
@@ -1703,6 +1778,10 @@ type Command_BeginEra struct {
 	BeginEra *BeginEra `protobuf:"bytes,82,opt,name=begin_era,json=beginEra,proto3,oneof"`
 }
 
+type Command_ChangeKeepers struct {
+	ChangeKeepers *ChangeKeepers `protobuf:"bytes,250,opt,name=change_keepers,json=changeKeepers,proto3,oneof"`
+}
+
 func (*Command_CreateNamespace) isCommand_Op() {}
 
 func (*Command_DeleteNamespace) isCommand_Op() {}
@@ -1726,6 +1805,8 @@ func (*Command_EndEra) isCommand_Op() {}
 func (*Command_ChooseSurvivor) isCommand_Op() {}
 
 func (*Command_BeginEra) isCommand_Op() {}
+
+func (*Command_ChangeKeepers) isCommand_Op() {}
 
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
@@ -2889,6 +2970,200 @@ func (x *BackupEnd) GetKeeper() uint64 {
 	return 0
 }
 
+// Keepers says which disks a recovery must hear from to find a namespace's newest backup. Each is a cluster.DiskNumber.
+type Keepers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the word of these makes an entry count as backed up.
+	Current []uint32 `protobuf:"fixed32,1,rep,packed,name=current,proto3" json:"current,omitempty"`
+	// These have counted, and may have what none of those has.
+	Former []uint32 `protobuf:"fixed32,2,rep,packed,name=former,proto3" json:"former,omitempty"`
+	Lack   Lack     `protobuf:"varint,3,opt,name=lack,proto3,enum=varve.cluster.Lack" json:"lack,omitempty"`
+	// There is or was a lack, and no keeper is known to have caught up since.
+	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keepers) Reset() {
+	*x = Keepers{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keepers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keepers) ProtoMessage() {}
+
+func (x *Keepers) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
+func (*Keepers) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Keepers) GetCurrent() []uint32 {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *Keepers) GetFormer() []uint32 {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
+func (x *Keepers) GetLack() Lack {
+	if x != nil {
+		return x.Lack
+	}
+	return Lack_LACK_NONE
+}
+
+func (x *Keepers) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+// ChangeKeepers is for many namespaces. A change is passed over unless the record is still the one that its sender saw.
+type ChangeKeepers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*KeepersChange       `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeKeepers) Reset() {
+	*x = ChangeKeepers{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeKeepers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeKeepers) ProtoMessage() {}
+
+func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeKeepers.ProtoReflect.Descriptor instead.
+func (*ChangeKeepers) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ChangeKeepers) GetChanges() []*KeepersChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type KeepersChange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	SeenEpoch uint64                 `protobuf:"varint,2,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	Current   []uint32               `protobuf:"fixed32,3,rep,packed,name=current,proto3" json:"current,omitempty"`
+	Lack      Lack                   `protobuf:"varint,4,opt,name=lack,proto3,enum=varve.cluster.Lack" json:"lack,omitempty"`
+	// Instead of those two: a current keeper has all that has counted as backed up, or ever will, by any earlier record.
+	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepersChange) Reset() {
+	*x = KeepersChange{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepersChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepersChange) ProtoMessage() {}
+
+func (x *KeepersChange) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepersChange.ProtoReflect.Descriptor instead.
+func (*KeepersChange) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *KeepersChange) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *KeepersChange) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
+}
+
+func (x *KeepersChange) GetCurrent() []uint32 {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *KeepersChange) GetLack() Lack {
+	if x != nil {
+		return x.Lack
+	}
+	return Lack_LACK_NONE
+}
+
+func (x *KeepersChange) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
 var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
@@ -2944,7 +3219,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xca\x03\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xfd\x03\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -2962,7 +3237,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tsuccessor\x18\xcd\x01 \x01(\bR\tsuccessor\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x17\n" +
 	"\x06former\x18\x97\x04 \x03(\x06R\x06former\x12\x10\n" +
-	"\x03era\x18P \x01(\rR\x03era\"\xe7\x01\n" +
+	"\x03era\x18P \x01(\rR\x03era\x121\n" +
+	"\akeepers\x18\xfa\x01 \x01(\v2\x16.varve.cluster.KeepersR\akeepers\"\xe7\x01\n" +
 	"\n" +
 	"ReplicaSet\x122\n" +
 	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
@@ -3022,7 +3298,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
 	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\x12'\n" +
 	"\x04eras\x18P \x01(\v2\x13.varve.cluster.ErasR\x04eras\x12!\n" +
-	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\x81\x06\n" +
+	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\xc9\x06\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -3037,7 +3313,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04tick\x18\x1e \x01(\rH\x00R\x04tick\x120\n" +
 	"\aend_era\x18P \x01(\v2\x15.varve.cluster.EndEraH\x00R\x06endEra\x12H\n" +
 	"\x0fchoose_survivor\x18Q \x01(\v2\x1d.varve.cluster.ChooseSurvivorH\x00R\x0echooseSurvivor\x126\n" +
-	"\tbegin_era\x18R \x01(\v2\x17.varve.cluster.BeginEraH\x00R\bbeginEra\x12\x1e\n" +
+	"\tbegin_era\x18R \x01(\v2\x17.varve.cluster.BeginEraH\x00R\bbeginEra\x12F\n" +
+	"\x0echange_keepers\x18\xfa\x01 \x01(\v2\x1c.varve.cluster.ChangeKeepersH\x00R\rchangeKeepers\x12\x1e\n" +
 	"\n" +
 	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
 	"\x05level\x18\x0f \x01(\rR\x05levelB\x04\n" +
@@ -3153,7 +3430,23 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tBackupEnd\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06keeper\x18\x03 \x01(\x06R\x06keeper*R\n" +
+	"\x06keeper\x18\x03 \x01(\x06R\x06keeper\"\x84\x01\n" +
+	"\aKeepers\x12\x18\n" +
+	"\acurrent\x18\x01 \x03(\aR\acurrent\x12\x16\n" +
+	"\x06former\x18\x02 \x03(\aR\x06former\x12'\n" +
+	"\x04lack\x18\x03 \x01(\x0e2\x13.varve.cluster.LackR\x04lack\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x04 \x01(\bR\n" +
+	"incomplete\"G\n" +
+	"\rChangeKeepers\x126\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.varve.cluster.KeepersChangeR\achanges\"\xa4\x01\n" +
+	"\rKeepersChange\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12\x18\n" +
+	"\acurrent\x18\x03 \x03(\aR\acurrent\x12'\n" +
+	"\x04lack\x18\x04 \x01(\x0e2\x13.varve.cluster.LackR\x04lack\x12\x1b\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp*R\n" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +
@@ -3175,7 +3468,12 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"ACT_FORGET\x10\x99\x04\x12\x0e\n" +
 	"\n" +
-	"ACT_RELIST\x10PB4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
+	"ACT_RELIST\x10P*O\n" +
+	"\x04Lack\x12\r\n" +
+	"\tLACK_NONE\x10\x00\x12\x12\n" +
+	"\x0eLACK_OF_STORES\x10\x01\x12\x12\n" +
+	"\x0eLACK_OF_A_ZONE\x10\x02\x12\x10\n" +
+	"\fLACK_OF_ROOM\x10\x03B4Z2github.com/tidewater-imaging/varve/proto/clusterpbb\x06proto3"
 
 var (
 	file_clusterpb_cluster_proto_rawDescOnce sync.Once
@@ -3189,87 +3487,96 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 	return file_clusterpb_cluster_proto_rawDescData
 }
 
-var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
-	(*Node)(nil),             // 2: varve.cluster.Node
-	(*Home)(nil),             // 3: varve.cluster.Home
-	(*LoadReport)(nil),       // 4: varve.cluster.LoadReport
-	(*Rate)(nil),             // 5: varve.cluster.Rate
-	(*Disk)(nil),             // 6: varve.cluster.Disk
-	(*Namespace)(nil),        // 7: varve.cluster.Namespace
-	(*ReplicaSet)(nil),       // 8: varve.cluster.ReplicaSet
-	(*Replica)(nil),          // 9: varve.cluster.Replica
-	(*Tombstone)(nil),        // 10: varve.cluster.Tombstone
-	(*FreedName)(nil),        // 11: varve.cluster.FreedName
-	(*RestClock)(nil),        // 12: varve.cluster.RestClock
-	(*Key)(nil),              // 13: varve.cluster.Key
-	(*Delta)(nil),            // 14: varve.cluster.Delta
-	(*Command)(nil),          // 15: varve.cluster.Command
-	(*Join)(nil),             // 16: varve.cluster.Join
-	(*UpdateNode)(nil),       // 17: varve.cluster.UpdateNode
-	(*RemoveNode)(nil),       // 18: varve.cluster.RemoveNode
-	(*ChangeReplicas)(nil),   // 19: varve.cluster.ChangeReplicas
-	(*ReplicaChange)(nil),    // 20: varve.cluster.ReplicaChange
-	(*CreateNamespace)(nil),  // 21: varve.cluster.CreateNamespace
-	(*BindCall)(nil),         // 22: varve.cluster.BindCall
-	(*BoundCall)(nil),        // 23: varve.cluster.BoundCall
-	(*DeleteNamespace)(nil),  // 24: varve.cluster.DeleteNamespace
-	(*Result)(nil),           // 25: varve.cluster.Result
-	(*Eras)(nil),             // 26: varve.cluster.Eras
-	(*EndEra)(nil),           // 27: varve.cluster.EndEra
-	(*ChooseSurvivor)(nil),   // 28: varve.cluster.ChooseSurvivor
-	(*BeginEra)(nil),         // 29: varve.cluster.BeginEra
-	(*BackupEnd)(nil),        // 30: varve.cluster.BackupEnd
-	(*varvepb.Settings)(nil), // 31: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 32: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 33: varve.v1.Error
+	(Lack)(0),                // 2: varve.cluster.Lack
+	(*Node)(nil),             // 3: varve.cluster.Node
+	(*Home)(nil),             // 4: varve.cluster.Home
+	(*LoadReport)(nil),       // 5: varve.cluster.LoadReport
+	(*Rate)(nil),             // 6: varve.cluster.Rate
+	(*Disk)(nil),             // 7: varve.cluster.Disk
+	(*Namespace)(nil),        // 8: varve.cluster.Namespace
+	(*ReplicaSet)(nil),       // 9: varve.cluster.ReplicaSet
+	(*Replica)(nil),          // 10: varve.cluster.Replica
+	(*Tombstone)(nil),        // 11: varve.cluster.Tombstone
+	(*FreedName)(nil),        // 12: varve.cluster.FreedName
+	(*RestClock)(nil),        // 13: varve.cluster.RestClock
+	(*Key)(nil),              // 14: varve.cluster.Key
+	(*Delta)(nil),            // 15: varve.cluster.Delta
+	(*Command)(nil),          // 16: varve.cluster.Command
+	(*Join)(nil),             // 17: varve.cluster.Join
+	(*UpdateNode)(nil),       // 18: varve.cluster.UpdateNode
+	(*RemoveNode)(nil),       // 19: varve.cluster.RemoveNode
+	(*ChangeReplicas)(nil),   // 20: varve.cluster.ChangeReplicas
+	(*ReplicaChange)(nil),    // 21: varve.cluster.ReplicaChange
+	(*CreateNamespace)(nil),  // 22: varve.cluster.CreateNamespace
+	(*BindCall)(nil),         // 23: varve.cluster.BindCall
+	(*BoundCall)(nil),        // 24: varve.cluster.BoundCall
+	(*DeleteNamespace)(nil),  // 25: varve.cluster.DeleteNamespace
+	(*Result)(nil),           // 26: varve.cluster.Result
+	(*Eras)(nil),             // 27: varve.cluster.Eras
+	(*EndEra)(nil),           // 28: varve.cluster.EndEra
+	(*ChooseSurvivor)(nil),   // 29: varve.cluster.ChooseSurvivor
+	(*BeginEra)(nil),         // 30: varve.cluster.BeginEra
+	(*BackupEnd)(nil),        // 31: varve.cluster.BackupEnd
+	(*Keepers)(nil),          // 32: varve.cluster.Keepers
+	(*ChangeKeepers)(nil),    // 33: varve.cluster.ChangeKeepers
+	(*KeepersChange)(nil),    // 34: varve.cluster.KeepersChange
+	(*varvepb.Settings)(nil), // 35: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 36: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 37: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
-	5,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	31, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
-	10, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
-	8,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
-	9,  // 4: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
-	0,  // 5: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	30, // 6: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
-	32, // 7: varve.cluster.Key.grants:type_name -> varve.v1.Grant
-	2,  // 8: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
-	7,  // 9: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
-	8,  // 10: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
-	13, // 11: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
-	3,  // 12: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
-	12, // 13: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
-	26, // 14: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
-	21, // 15: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	24, // 16: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	16, // 17: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	17, // 18: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	18, // 19: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	19, // 20: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	13, // 21: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	22, // 22: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	27, // 23: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
-	28, // 24: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
-	29, // 25: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
-	2,  // 26: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	18, // 27: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	20, // 28: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	3,  // 29: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 30: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	31, // 31: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	10, // 32: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	33, // 33: varve.cluster.Result.error:type_name -> varve.v1.Error
-	6,  // 34: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	30, // 35: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
-	14, // 36: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	6,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
+	35, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	11, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
+	9,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
+	32, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
+	10, // 5: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
+	0,  // 6: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
+	31, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
+	36, // 8: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	3,  // 9: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
+	8,  // 10: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
+	9,  // 11: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
+	14, // 12: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	4,  // 13: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
+	13, // 14: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
+	27, // 15: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
+	22, // 16: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	25, // 17: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	17, // 18: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	18, // 19: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	19, // 20: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	20, // 21: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	14, // 22: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	23, // 23: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	28, // 24: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
+	29, // 25: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
+	30, // 26: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
+	33, // 27: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
+	3,  // 28: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	19, // 29: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	21, // 30: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	4,  // 31: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 32: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	35, // 33: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	11, // 34: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	37, // 35: varve.cluster.Result.error:type_name -> varve.v1.Error
+	7,  // 36: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	31, // 37: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
+	15, // 38: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	2,  // 39: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
+	34, // 40: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
+	2,  // 41: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -3290,6 +3597,7 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_EndEra)(nil),
 		(*Command_ChooseSurvivor)(nil),
 		(*Command_BeginEra)(nil),
+		(*Command_ChangeKeepers)(nil),
 	}
 	file_clusterpb_cluster_proto_msgTypes[15].OneofWrappers = []any{}
 	file_clusterpb_cluster_proto_msgTypes[21].OneofWrappers = []any{}
@@ -3298,8 +3606,8 @@ func file_clusterpb_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   29,
+			NumEnums:      3,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -301,6 +301,7 @@ type Command struct {
 	//	*Command_Raised
 	//	*Command_Relieve
 	//	*Command_Vouch
+	//	*Command_NoteBackup
 	//	*Command_BeginEra
 	//	*Command_Fence
 	//	*Command_Batch
@@ -572,6 +573,15 @@ func (x *Command) GetVouch() *Vouch {
 	return nil
 }
 
+func (x *Command) GetNoteBackup() *NoteBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Command_NoteBackup); ok {
+			return x.NoteBackup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetBeginEra() *varvepb.Recovery {
 	if x != nil {
 		if x, ok := x.Op.(*Command_BeginEra); ok {
@@ -693,6 +703,10 @@ type Command_Vouch struct {
 	Vouch *Vouch `protobuf:"bytes,165,opt,name=vouch,proto3,oneof"`
 }
 
+type Command_NoteBackup struct {
+	NoteBackup *NoteBackup `protobuf:"bytes,250,opt,name=note_backup,json=noteBackup,proto3,oneof"`
+}
+
 type Command_BeginEra struct {
 	// The first entry of a new era. It is never proposed, and does nothing at any other index.
 	BeginEra *varvepb.Recovery `protobuf:"bytes,80,opt,name=begin_era,json=beginEra,proto3,oneof"`
@@ -751,6 +765,8 @@ func (*Command_Raised) isCommand_Op() {}
 func (*Command_Relieve) isCommand_Op() {}
 
 func (*Command_Vouch) isCommand_Op() {}
+
+func (*Command_NoteBackup) isCommand_Op() {}
 
 func (*Command_BeginEra) isCommand_Op() {}
 
@@ -1993,6 +2009,114 @@ func (*Settle) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
 }
 
+// NoteBackup raises the header's `backed_up` and `keepers_epoch`.
+type NoteBackup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BackedUp      uint64                 `protobuf:"varint,1,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	KeepersEpoch  uint64                 `protobuf:"varint,2,opt,name=keepers_epoch,json=keepersEpoch,proto3" json:"keepers_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackup) Reset() {
+	*x = NoteBackup{}
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackup) ProtoMessage() {}
+
+func (x *NoteBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackup.ProtoReflect.Descriptor instead.
+func (*NoteBackup) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *NoteBackup) GetBackedUp() uint64 {
+	if x != nil {
+		return x.BackedUp
+	}
+	return 0
+}
+
+func (x *NoteBackup) GetKeepersEpoch() uint64 {
+	if x != nil {
+		return x.KeepersEpoch
+	}
+	return 0
+}
+
+// Awaited names the entries that must be backed up before a result or an answer is given, since it shows what they did.
+type Awaited struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It made a snapshot.
+	Made uint64 `protobuf:"varint,1,opt,name=made,proto3" json:"made,omitempty"`
+	// It removed one, or sealed the namespace.
+	Removed       uint64 `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Awaited) Reset() {
+	*x = Awaited{}
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Awaited) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Awaited) ProtoMessage() {}
+
+func (x *Awaited) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Awaited.ProtoReflect.Descriptor instead.
+func (*Awaited) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Awaited) GetMade() uint64 {
+	if x != nil {
+		return x.Made
+	}
+	return 0
+}
+
+func (x *Awaited) GetRemoved() uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
+}
+
 type CreateSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2003,7 +2127,7 @@ type CreateSnapshot struct {
 
 func (x *CreateSnapshot) Reset() {
 	*x = CreateSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2139,7 @@ func (x *CreateSnapshot) String() string {
 func (*CreateSnapshot) ProtoMessage() {}
 
 func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2152,7 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreateSnapshot) GetName() string {
@@ -2056,7 +2180,7 @@ type DeleteSnapshot struct {
 
 func (x *DeleteSnapshot) Reset() {
 	*x = DeleteSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2192,7 @@ func (x *DeleteSnapshot) String() string {
 func (*DeleteSnapshot) ProtoMessage() {}
 
 func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2205,7 @@ func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshot.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteSnapshot) GetName() string {
@@ -2124,7 +2248,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2260,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2273,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Reserve) GetLease() uint64 {
@@ -2233,7 +2357,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2369,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2382,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EndLease) GetLease() uint64 {
@@ -2287,7 +2411,7 @@ type TellStores struct {
 
 func (x *TellStores) Reset() {
 	*x = TellStores{}
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2423,7 @@ func (x *TellStores) String() string {
 func (*TellStores) ProtoMessage() {}
 
 func (x *TellStores) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2436,7 @@ func (x *TellStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellStores.ProtoReflect.Descriptor instead.
 func (*TellStores) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TellStores) GetSince() uint64 {
@@ -2348,7 +2472,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2484,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2497,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Seal) GetIfEmpty() bool {
@@ -2434,16 +2558,15 @@ type Result struct {
 	// For Swap: some block has stayed where it was, since only its old pack survives the loss of a zone.
 	HeldBack bool `protobuf:"varint,175,opt,name=held_back,json=heldBack,proto3" json:"held_back,omitempty"`
 	// For DeleteSnapshot: the name, if that snapshot is removed, now or since before. Settle must not say so until every replica has heard.
-	RemovedSnapshot string `protobuf:"bytes,275,opt,name=removed_snapshot,json=removedSnapshot,proto3" json:"removed_snapshot,omitempty"`
-	// It answers a CreateSnapshot or a DeleteSnapshot, and so waits for the backup, also when a Settle finds it.
-	OfSnapshot    bool `protobuf:"varint,230,opt,name=of_snapshot,json=ofSnapshot,proto3" json:"of_snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovedSnapshot string   `protobuf:"bytes,275,opt,name=removed_snapshot,json=removedSnapshot,proto3" json:"removed_snapshot,omitempty"`
+	Awaited         *Awaited `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2578,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2591,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2604,11 +2727,11 @@ func (x *Result) GetRemovedSnapshot() string {
 	return ""
 }
 
-func (x *Result) GetOfSnapshot() bool {
+func (x *Result) GetAwaited() *Awaited {
 	if x != nil {
-		return x.OfSnapshot
+		return x.Awaited
 	}
-	return false
+	return nil
 }
 
 type Refusal struct {
@@ -2623,7 +2746,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2758,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2771,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Refusal) GetPack() uint32 {
@@ -2702,7 +2825,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2837,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2850,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Query) GetRef() string {
@@ -3095,7 +3218,7 @@ type CheckDate struct {
 
 func (x *CheckDate) Reset() {
 	*x = CheckDate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3230,7 @@ func (x *CheckDate) String() string {
 func (*CheckDate) ProtoMessage() {}
 
 func (x *CheckDate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3243,7 @@ func (x *CheckDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDate.ProtoReflect.Descriptor instead.
 func (*CheckDate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckDate) GetUnixMs() int64 {
@@ -3145,7 +3268,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3280,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3293,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -3216,7 +3339,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3351,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3241,7 +3364,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -3293,7 +3416,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3428,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3441,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Locate) GetPath() string {
@@ -3387,7 +3510,7 @@ type LocateMany struct {
 
 func (x *LocateMany) Reset() {
 	*x = LocateMany{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3522,7 @@ func (x *LocateMany) String() string {
 func (*LocateMany) ProtoMessage() {}
 
 func (x *LocateMany) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3535,7 @@ func (x *LocateMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMany.ProtoReflect.Descriptor instead.
 func (*LocateMany) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LocateMany) GetFiles() []*Locate {
@@ -3438,7 +3561,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3450,7 +3573,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3463,7 +3586,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *List) GetPrefix() string {
@@ -3526,7 +3649,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3661,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3674,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Log) GetPath() string {
@@ -3587,7 +3710,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3722,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3735,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3653,7 +3776,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3788,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3801,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Find) GetProtection() string {
@@ -3720,7 +3843,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3732,7 +3855,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3745,7 +3868,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3850,7 +3973,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3862,7 +3985,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3875,7 +3998,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -3992,7 +4115,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4004,7 +4127,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4017,7 +4140,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -4040,7 +4163,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4175,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4188,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -4107,7 +4230,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4242,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4255,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -4205,7 +4328,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4340,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4353,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -4271,7 +4394,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4406,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4419,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -4331,7 +4454,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4466,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4479,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -4420,7 +4543,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4432,7 +4555,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4445,7 +4568,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -4511,7 +4634,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4646,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4659,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -4577,7 +4700,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4712,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4725,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -4656,7 +4779,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4791,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4804,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -4740,7 +4863,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4752,7 +4875,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4765,7 +4888,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -4824,7 +4947,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4836,7 +4959,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4849,7 +4972,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -4888,7 +5011,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4900,7 +5023,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4913,7 +5036,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -4962,7 +5085,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4974,7 +5097,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4987,7 +5110,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -5014,7 +5137,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5026,7 +5149,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5039,7 +5162,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Describe) GetOnlySettings() bool {
@@ -5058,7 +5181,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5070,7 +5193,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5083,7 +5206,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -5108,7 +5231,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5120,7 +5243,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5133,7 +5256,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -5203,14 +5326,15 @@ type Answer struct {
 	// One for each of the first files of a LocateMany. `dated_version` is then the version that its ref names.
 	Many []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
 	// The entry that must be backed up before the verdicts are given. It does not leave the replica.
-	ProvedAt      uint64 `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
+	ProvedAt      uint64   `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
+	Awaited       *Awaited `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5222,7 +5346,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5235,7 +5359,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -5462,6 +5586,13 @@ func (x *Answer) GetProvedAt() uint64 {
 	return 0
 }
 
+func (x *Answer) GetAwaited() *Awaited {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -5488,7 +5619,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5500,7 +5631,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5513,7 +5644,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -5640,7 +5771,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +5783,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +5796,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -5826,7 +5957,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5838,7 +5969,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5851,7 +5982,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -5881,7 +6012,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5893,7 +6024,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5906,7 +6037,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -5947,7 +6078,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12$\n" +
 	"\rsince_format3\x18\xcf\x02 \x01(\bR\fsinceFormat3\x12$\n" +
-	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\xbd\f\n" +
+	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\xfe\f\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -5976,7 +6107,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\achecked\x18\x14 \x01(\v2\x18.varve.namespace.CheckedH\x00R\achecked\x121\n" +
 	"\x06raised\x18\x1e \x01(\v2\x17.varve.namespace.RaisedH\x00R\x06raised\x125\n" +
 	"\arelieve\x18\x91\x01 \x01(\v2\x18.varve.namespace.RelieveH\x00R\arelieve\x12/\n" +
-	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x121\n" +
+	"\x05vouch\x18\xa5\x01 \x01(\v2\x16.varve.namespace.VouchH\x00R\x05vouch\x12?\n" +
+	"\vnote_backup\x18\xfa\x01 \x01(\v2\x1b.varve.namespace.NoteBackupH\x00R\n" +
+	"noteBackup\x121\n" +
 	"\tbegin_era\x18P \x01(\v2\x12.varve.v1.RecoveryH\x00R\bbeginEra\x12.\n" +
 	"\x05fence\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnH\x00R\x05fence\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
@@ -6078,7 +6211,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\x12\x1c\n" +
 	"\tcompletes\x18n \x01(\bR\tcompletes\x12\x1c\n" +
 	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRefJ\x06\b\xe3\x02\x10\xe4\x02\"\b\n" +
-	"\x06Settle\"6\n" +
+	"\x06Settle\"N\n" +
+	"\n" +
+	"NoteBackup\x12\x1b\n" +
+	"\tbacked_up\x18\x01 \x01(\x04R\bbackedUp\x12#\n" +
+	"\rkeepers_epoch\x18\x02 \x01(\x04R\fkeepersEpoch\"7\n" +
+	"\aAwaited\x12\x12\n" +
+	"\x04made\x18\x01 \x01(\x04R\x04made\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\x04R\aremoved\"6\n" +
 	"\x0eCreateSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\"F\n" +
@@ -6111,7 +6251,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04Seal\x12\x19\n" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
-	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xff\x05\n" +
+	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\x92\x06\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -6133,9 +6273,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tlogged_ms\x18\n" +
 	" \x01(\x04R\bloggedMs\x12\x1c\n" +
 	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
-	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\x12 \n" +
-	"\vof_snapshot\x18\xe6\x01 \x01(\bR\n" +
-	"ofSnapshot\"G\n" +
+	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\x123\n" +
+	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xc5\n" +
@@ -6368,7 +6507,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xa4\v\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xd9\v\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -6408,7 +6547,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04call\x18\xcd\x01 \x01(\v2\x14.varve.namespace.KeyR\x04call\x12$\n" +
 	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\x12,\n" +
 	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04many\x12\x1c\n" +
-	"\tproved_at\x18\x9f\x01 \x01(\x04R\bprovedAtJ\x04\bZ\x10[\"\xad\x03\n" +
+	"\tproved_at\x18\x9f\x01 \x01(\x04R\bprovedAt\x123\n" +
+	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaitedJ\x04\bZ\x10[\"\xad\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -6471,7 +6611,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -6495,105 +6635,107 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Checked)(nil),                          // 19: varve.namespace.Checked
 	(*Change)(nil),                           // 20: varve.namespace.Change
 	(*Settle)(nil),                           // 21: varve.namespace.Settle
-	(*CreateSnapshot)(nil),                   // 22: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 23: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 24: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 25: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 26: varve.namespace.TellStores
-	(*Seal)(nil),                             // 27: varve.namespace.Seal
-	(*Result)(nil),                           // 28: varve.namespace.Result
-	(*Refusal)(nil),                          // 29: varve.namespace.Refusal
-	(*Query)(nil),                            // 30: varve.namespace.Query
-	(*CheckDate)(nil),                        // 31: varve.namespace.CheckDate
-	(*ListHeld)(nil),                         // 32: varve.namespace.ListHeld
-	(*Held)(nil),                             // 33: varve.namespace.Held
-	(*Locate)(nil),                           // 34: varve.namespace.Locate
-	(*LocateMany)(nil),                       // 35: varve.namespace.LocateMany
-	(*List)(nil),                             // 36: varve.namespace.List
-	(*Log)(nil),                              // 37: varve.namespace.Log
-	(*Diff)(nil),                             // 38: varve.namespace.Diff
-	(*Find)(nil),                             // 39: varve.namespace.Find
-	(*ListReferences)(nil),                   // 40: varve.namespace.ListReferences
-	(*References)(nil),                       // 41: varve.namespace.References
-	(*ListTransactions)(nil),                 // 42: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 43: varve.namespace.Judge
-	(*Survey)(nil),                           // 44: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 45: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 46: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 47: varve.namespace.Weak
-	(*Recodable)(nil),                        // 48: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 49: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 50: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 51: varve.namespace.Inspection
-	(*Need)(nil),                             // 52: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 53: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 54: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 55: varve.namespace.Inventories
-	(*Describe)(nil),                         // 56: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 57: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 58: varve.namespace.Census
-	(*Answer)(nil),                           // 59: varve.namespace.Answer
-	(*Located)(nil),                          // 60: varve.namespace.Located
-	(*Counted)(nil),                          // 61: varve.namespace.Counted
-	(*FindCall)(nil),                         // 62: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 63: varve.namespace.Fallbacks.Found
-	nil,                                      // 64: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 65: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 66: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 67: varve.v1.Settings
-	(*varvepb.Recovery)(nil),                 // 68: varve.v1.Recovery
-	(*Turn)(nil),                             // 69: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 70: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 71: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 72: varve.v1.Error
-	(*Attempt)(nil),                          // 73: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 74: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 75: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 76: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 77: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 78: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 79: varve.block.Block
-	(*Object)(nil),                           // 80: varve.namespace.Object
-	(Reuse)(0),                               // 81: varve.namespace.Reuse
-	(*Store)(nil),                            // 82: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 83: varve.v1.Outcome
-	(*Lease)(nil),                            // 84: varve.namespace.Lease
-	(*Header)(nil),                           // 85: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 86: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 87: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 88: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 89: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 90: varve.namespace.ListUploads
-	(Detail)(0),                              // 91: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 92: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 93: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 94: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 95: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 96: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 97: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 98: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 99: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 100: varve.namespace.Listing
-	(*Key)(nil),                              // 101: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 102: varve.v1.File
+	(*NoteBackup)(nil),                       // 22: varve.namespace.NoteBackup
+	(*Awaited)(nil),                          // 23: varve.namespace.Awaited
+	(*CreateSnapshot)(nil),                   // 24: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 25: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 26: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 27: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 28: varve.namespace.TellStores
+	(*Seal)(nil),                             // 29: varve.namespace.Seal
+	(*Result)(nil),                           // 30: varve.namespace.Result
+	(*Refusal)(nil),                          // 31: varve.namespace.Refusal
+	(*Query)(nil),                            // 32: varve.namespace.Query
+	(*CheckDate)(nil),                        // 33: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 34: varve.namespace.ListHeld
+	(*Held)(nil),                             // 35: varve.namespace.Held
+	(*Locate)(nil),                           // 36: varve.namespace.Locate
+	(*LocateMany)(nil),                       // 37: varve.namespace.LocateMany
+	(*List)(nil),                             // 38: varve.namespace.List
+	(*Log)(nil),                              // 39: varve.namespace.Log
+	(*Diff)(nil),                             // 40: varve.namespace.Diff
+	(*Find)(nil),                             // 41: varve.namespace.Find
+	(*ListReferences)(nil),                   // 42: varve.namespace.ListReferences
+	(*References)(nil),                       // 43: varve.namespace.References
+	(*ListTransactions)(nil),                 // 44: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 45: varve.namespace.Judge
+	(*Survey)(nil),                           // 46: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 47: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 48: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 49: varve.namespace.Weak
+	(*Recodable)(nil),                        // 50: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 51: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 52: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 53: varve.namespace.Inspection
+	(*Need)(nil),                             // 54: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 55: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 56: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 57: varve.namespace.Inventories
+	(*Describe)(nil),                         // 58: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 59: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 60: varve.namespace.Census
+	(*Answer)(nil),                           // 61: varve.namespace.Answer
+	(*Located)(nil),                          // 62: varve.namespace.Located
+	(*Counted)(nil),                          // 63: varve.namespace.Counted
+	(*FindCall)(nil),                         // 64: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 65: varve.namespace.Fallbacks.Found
+	nil,                                      // 66: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 67: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 68: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 69: varve.v1.Settings
+	(*varvepb.Recovery)(nil),                 // 70: varve.v1.Recovery
+	(*Turn)(nil),                             // 71: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 72: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 73: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 74: varve.v1.Error
+	(*Attempt)(nil),                          // 75: varve.namespace.Attempt
+	(Transaction_Kind)(0),                    // 76: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 77: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 78: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 79: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 80: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 81: varve.block.Block
+	(*Object)(nil),                           // 82: varve.namespace.Object
+	(Reuse)(0),                               // 83: varve.namespace.Reuse
+	(*Store)(nil),                            // 84: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 85: varve.v1.Outcome
+	(*Lease)(nil),                            // 86: varve.namespace.Lease
+	(*Header)(nil),                           // 87: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 88: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 89: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 90: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 91: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 92: varve.namespace.ListUploads
+	(Detail)(0),                              // 93: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 94: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 95: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 96: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 97: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 98: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 99: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 100: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 101: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 102: varve.namespace.Listing
+	(*Key)(nil),                              // 103: varve.namespace.Key
+	(*varvepb.File)(nil),                     // 104: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	66,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	24,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	25,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	67,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	68,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	26,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	27,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	69,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
 	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	21,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	22,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	23,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	67,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	24,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	25,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	69,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	7,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 10: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
 	10,  // 11: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	24,  // 12: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	25,  // 13: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	26,  // 14: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	27,  // 15: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	26,  // 12: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	27,  // 13: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	28,  // 14: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	29,  // 15: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
 	9,   // 16: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
 	11,  // 17: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
 	12,  // 18: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
@@ -6604,136 +6746,139 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	17,  // 23: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
 	18,  // 24: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
 	8,   // 25: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	68,  // 26: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	69,  // 27: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
-	5,   // 28: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	20,  // 29: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	70,  // 30: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	71,  // 31: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	72,  // 32: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	73,  // 33: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	70,  // 34: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 35: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	74,  // 36: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	75,  // 37: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	69,  // 38: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	71,  // 39: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	72,  // 40: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	72,  // 41: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	70,  // 42: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	76,  // 43: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	14,  // 44: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	76,  // 45: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	77,  // 46: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	77,  // 47: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	54,  // 48: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	78,  // 49: varve.namespace.Change.change:type_name -> varve.v1.Change
-	79,  // 50: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	80,  // 51: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	81,  // 52: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	82,  // 53: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	69,  // 54: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	72,  // 55: varve.namespace.Result.error:type_name -> varve.v1.Error
-	83,  // 56: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	29,  // 57: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	28,  // 58: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	84,  // 59: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	85,  // 60: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	28,  // 61: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	86,  // 62: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	34,  // 63: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	36,  // 64: varve.namespace.Query.list:type_name -> varve.namespace.List
-	56,  // 65: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	57,  // 66: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	58,  // 67: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	37,  // 68: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	38,  // 69: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	39,  // 70: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	42,  // 71: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	43,  // 72: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	44,  // 73: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	50,  // 74: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	53,  // 75: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	87,  // 76: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	88,  // 77: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	89,  // 78: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	90,  // 79: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	32,  // 80: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	40,  // 81: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	62,  // 82: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	31,  // 83: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	35,  // 84: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	70,  // 85: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	45,  // 86: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	91,  // 87: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	34,  // 88: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	79,  // 89: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 90: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 91: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	66,  // 92: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	76,  // 93: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	76,  // 94: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	70,  // 95: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 96: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	76,  // 97: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	70,  // 98: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	76,  // 99: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	48,  // 100: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	46,  // 101: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	63,  // 102: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	70,  // 103: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	67,  // 104: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	76,  // 105: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	86,  // 106: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	46,  // 107: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	67,  // 108: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	76,  // 109: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	76,  // 110: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	67,  // 111: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	52,  // 112: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	64,  // 113: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	70,  // 114: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	65,  // 115: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	54,  // 116: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	82,  // 117: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	72,  // 118: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	60,  // 119: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	92,  // 120: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	93,  // 121: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	94,  // 122: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	61,  // 123: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	95,  // 124: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	96,  // 125: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	97,  // 126: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 127: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	45,  // 128: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	98,  // 129: varve.namespace.Answer.places:type_name -> varve.block.Place
-	51,  // 130: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	55,  // 131: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	99,  // 132: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	49,  // 133: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	100, // 134: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	47,  // 135: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	33,  // 136: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	41,  // 137: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	101, // 138: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	60,  // 139: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	102, // 140: varve.namespace.Located.file:type_name -> varve.v1.File
-	98,  // 141: varve.namespace.Located.places:type_name -> varve.block.Place
-	80,  // 142: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	79,  // 143: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	98,  // 144: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	72,  // 145: varve.namespace.Located.error:type_name -> varve.v1.Error
-	86,  // 146: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	67,  // 147: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	86,  // 148: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	73,  // 149: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	98,  // 150: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	151, // [151:151] is the sub-list for method output_type
-	151, // [151:151] is the sub-list for method input_type
-	151, // [151:151] is the sub-list for extension type_name
-	151, // [151:151] is the sub-list for extension extendee
-	0,   // [0:151] is the sub-list for field type_name
+	22,  // 26: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
+	70,  // 27: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	71,  // 28: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	5,   // 29: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	20,  // 30: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	72,  // 31: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	73,  // 32: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	74,  // 33: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	75,  // 34: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	72,  // 35: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 36: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	76,  // 37: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	77,  // 38: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	71,  // 39: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	73,  // 40: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	74,  // 41: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	74,  // 42: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	72,  // 43: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	78,  // 44: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	14,  // 45: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	78,  // 46: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	79,  // 47: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	79,  // 48: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	56,  // 49: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	80,  // 50: varve.namespace.Change.change:type_name -> varve.v1.Change
+	81,  // 51: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	82,  // 52: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	83,  // 53: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	84,  // 54: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	71,  // 55: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	74,  // 56: varve.namespace.Result.error:type_name -> varve.v1.Error
+	85,  // 57: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	31,  // 58: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	30,  // 59: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	86,  // 60: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	87,  // 61: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	30,  // 62: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	23,  // 63: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
+	88,  // 64: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	36,  // 65: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	38,  // 66: varve.namespace.Query.list:type_name -> varve.namespace.List
+	58,  // 67: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	59,  // 68: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	60,  // 69: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	39,  // 70: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	40,  // 71: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	41,  // 72: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	44,  // 73: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	45,  // 74: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	46,  // 75: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	52,  // 76: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	55,  // 77: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	89,  // 78: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	90,  // 79: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	91,  // 80: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	92,  // 81: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	34,  // 82: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	42,  // 83: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	64,  // 84: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	33,  // 85: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	37,  // 86: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	72,  // 87: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	47,  // 88: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	93,  // 89: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	36,  // 90: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	81,  // 91: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 92: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	20,  // 93: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	68,  // 94: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	78,  // 95: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	78,  // 96: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	72,  // 97: varve.namespace.References.packs:type_name -> varve.block.Pack
+	20,  // 98: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	78,  // 99: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	72,  // 100: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	78,  // 101: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	50,  // 102: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	48,  // 103: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	65,  // 104: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	72,  // 105: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	69,  // 106: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	78,  // 107: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	88,  // 108: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	48,  // 109: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	69,  // 110: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	78,  // 111: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	78,  // 112: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	69,  // 113: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	54,  // 114: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	66,  // 115: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	72,  // 116: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	67,  // 117: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	56,  // 118: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	84,  // 119: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	74,  // 120: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	62,  // 121: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	94,  // 122: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	95,  // 123: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	96,  // 124: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	63,  // 125: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	97,  // 126: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	98,  // 127: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	99,  // 128: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 129: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	47,  // 130: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	100, // 131: varve.namespace.Answer.places:type_name -> varve.block.Place
+	53,  // 132: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	57,  // 133: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	101, // 134: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	51,  // 135: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	102, // 136: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	49,  // 137: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	35,  // 138: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	43,  // 139: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	103, // 140: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	62,  // 141: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	23,  // 142: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	104, // 143: varve.namespace.Located.file:type_name -> varve.v1.File
+	100, // 144: varve.namespace.Located.places:type_name -> varve.block.Place
+	82,  // 145: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	81,  // 146: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	100, // 147: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	74,  // 148: varve.namespace.Located.error:type_name -> varve.v1.Error
+	88,  // 149: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	69,  // 150: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	88,  // 151: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	75,  // 152: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	100, // 153: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	154, // [154:154] is the sub-list for method output_type
+	154, // [154:154] is the sub-list for method input_type
+	154, // [154:154] is the sub-list for extension type_name
+	154, // [154:154] is the sub-list for extension extendee
+	0,   // [0:154] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -6766,14 +6911,15 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Raised)(nil),
 		(*Command_Relieve)(nil),
 		(*Command_Vouch)(nil),
+		(*Command_NoteBackup)(nil),
 		(*Command_BeginEra)(nil),
 		(*Command_Fence)(nil),
 		(*Command_Batch)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[2].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[5].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[23].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[28].OneofWrappers = []any{
+	file_namespacepb_commands_proto_msgTypes[25].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[30].OneofWrappers = []any{
 		(*Query_Locate)(nil),
 		(*Query_List)(nil),
 		(*Query_Describe)(nil),
@@ -6797,15 +6943,15 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_CheckDate)(nil),
 		(*Query_LocateMany)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[42].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[59].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[44].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

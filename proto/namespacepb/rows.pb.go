@@ -184,7 +184,13 @@ type Header struct {
 	// Kept from level 1 on, so that a description need not go through the leases.
 	Open *OpenCounts `protobuf:"bytes,45,opt,name=open,proto3" json:"open,omitempty"`
 	// One for each recovery, oldest first.
-	Gaps          []*Gap `protobuf:"bytes,80,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Gaps []*Gap `protobuf:"bytes,80,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The last entry that made or removed a snapshot. Nothing waits for the backup of those up to `backed_up`.
+	SnapshotsIndex uint64 `protobuf:"varint,250,opt,name=snapshots_index,json=snapshotsIndex,proto3" json:"snapshots_index,omitempty"`
+	BackedUp       uint64 `protobuf:"varint,251,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// From the entry `keepers_index` on, only a map of this epoch or a later one says whose backup counts.
+	KeepersEpoch  uint64 `protobuf:"varint,252,opt,name=keepers_epoch,json=keepersEpoch,proto3" json:"keepers_epoch,omitempty"`
+	KeepersIndex  uint64 `protobuf:"varint,253,opt,name=keepers_index,json=keepersIndex,proto3" json:"keepers_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +678,34 @@ func (x *Header) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *Header) GetSnapshotsIndex() uint64 {
+	if x != nil {
+		return x.SnapshotsIndex
+	}
+	return 0
+}
+
+func (x *Header) GetBackedUp() uint64 {
+	if x != nil {
+		return x.BackedUp
+	}
+	return 0
+}
+
+func (x *Header) GetKeepersEpoch() uint64 {
+	if x != nil {
+		return x.KeepersEpoch
+	}
+	return 0
+}
+
+func (x *Header) GetKeepersIndex() uint64 {
+	if x != nil {
+		return x.KeepersIndex
+	}
+	return 0
 }
 
 // OpenCounts sum up the leases, as a namespace's description has them.
@@ -1850,8 +1884,10 @@ type Snapshot struct {
 	// The row outlives the snapshot, so that the name is never used again.
 	Deleted         bool  `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	CommittedUnixMs int64 `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The entry that made it, or else removed it. At level 0 it is not set.
+	ChangedIndex  uint64 `protobuf:"varint,250,opt,name=changed_index,json=changedIndex,proto3" json:"changed_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1908,6 +1944,13 @@ func (x *Snapshot) GetDeleted() bool {
 func (x *Snapshot) GetCommittedUnixMs() int64 {
 	if x != nil {
 		return x.CommittedUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetChangedIndex() uint64 {
+	if x != nil {
+		return x.ChangedIndex
 	}
 	return 0
 }
@@ -3592,7 +3635,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xe3\x11\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xf7\x12\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -3668,7 +3711,11 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\x122\n" +
 	"\afreezes\x18\x81\x04 \x03(\v2\x17.varve.namespace.FreezeR\afreezes\x12/\n" +
 	"\x04open\x18- \x01(\v2\x1b.varve.namespace.OpenCountsR\x04open\x12(\n" +
-	"\x04gaps\x18P \x03(\v2\x14.varve.namespace.GapR\x04gaps\"\x97\x01\n" +
+	"\x04gaps\x18P \x03(\v2\x14.varve.namespace.GapR\x04gaps\x12(\n" +
+	"\x0fsnapshots_index\x18\xfa\x01 \x01(\x04R\x0esnapshotsIndex\x12\x1c\n" +
+	"\tbacked_up\x18\xfb\x01 \x01(\x04R\bbackedUp\x12$\n" +
+	"\rkeepers_epoch\x18\xfc\x01 \x01(\x04R\fkeepersEpoch\x12$\n" +
+	"\rkeepers_index\x18\xfd\x01 \x01(\x04R\fkeepersIndex\"\x97\x01\n" +
 	"\n" +
 	"OpenCounts\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\x04R\ftransactions\x12\x1a\n" +
@@ -3774,12 +3821,13 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06hashes\x18\x05 \x01(\fR\x06hashes\x12\x18\n" +
 	"\acreated\x18\x06 \x01(\x04R\acreated\x12\x12\n" +
-	"\x04file\x18\a \x01(\fR\x04file\"\x83\x01\n" +
+	"\x04file\x18\a \x01(\fR\x04file\"\xa9\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12*\n" +
-	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\"e\n" +
+	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12$\n" +
+	"\rchanged_index\x18\xfa\x01 \x01(\x04R\fchangedIndex\"e\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05bases\x18\x02 \x01(\x04R\x05bases\x122\n" +

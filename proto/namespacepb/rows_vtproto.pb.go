@@ -83,6 +83,10 @@ func (m *Header) CloneVT() *Header {
 	r.RaisesCopies = m.RaisesCopies
 	r.RaisesStripes = m.RaisesStripes
 	r.Open = m.Open.CloneVT()
+	r.SnapshotsIndex = m.SnapshotsIndex
+	r.BackedUp = m.BackedUp
+	r.KeepersEpoch = m.KeepersEpoch
+	r.KeepersIndex = m.KeepersIndex
 	if rhs := m.Retried; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -572,6 +576,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.UnixMs = m.UnixMs
 	r.Deleted = m.Deleted
 	r.CommittedUnixMs = m.CommittedUnixMs
+	r.ChangedIndex = m.ChangedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1243,6 +1248,34 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.KeepersIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepersIndex))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.KeepersEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepersEpoch))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.BackedUp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackedUp))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.SnapshotsIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotsIndex))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Fallbacks != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fallbacks))
@@ -2799,6 +2832,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedIndex))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.CommittedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedUnixMs))
@@ -4668,6 +4708,18 @@ func (m *Header) SizeVT() (n int) {
 	if m.Fallbacks != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Fallbacks))
 	}
+	if m.SnapshotsIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotsIndex))
+	}
+	if m.BackedUp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackedUp))
+	}
+	if m.KeepersEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepersEpoch))
+	}
+	if m.KeepersIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepersIndex))
+	}
 	if m.HeadUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeadUnixMs))
 	}
@@ -5188,6 +5240,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.CommittedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedUnixMs))
+	}
+	if m.ChangedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7129,6 +7184,82 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fallbacks |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotsIndex", wireType)
+			}
+			m.SnapshotsIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotsIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackedUp", wireType)
+			}
+			m.BackedUp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackedUp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 252:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepersEpoch", wireType)
+			}
+			m.KeepersEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepersEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 253:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepersIndex", wireType)
+			}
+			m.KeepersIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepersIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10238,6 +10369,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommittedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangedIndex", wireType)
+			}
+			m.ChangedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

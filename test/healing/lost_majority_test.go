@@ -119,7 +119,8 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 		client.Recovery
 		LostFiles []client.LostFile `json:"lost_files"`
 	}
-	o.Varve("ns", "recover", "tiles", "--yes", "--retry-for", "1m").JSON(t, &report)
+	o.wantWords(o.Varve("ns", "recover", "tiles", "--yes", "--retry-for", "1m").Fails(t, "conflict"), "is gone from there")
+	o.Varve("ns", "recover", "tiles", "--yes", "--force", "--retry-for", "1m").JSON(t, &report)
 	if report.Complete || report.MissingEntries == 0 || len(report.LostFiles) != 1 || report.LostFiles[0].Path != "erased" {
 		t.Fatalf("the report is %+v", report)
 	}

@@ -11,7 +11,9 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/backup"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/backuppb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
@@ -21,8 +23,11 @@ type backups struct {
 	// keeper has the newest, which reaches `end`. Both are nil if there is none.
 	keeper *clusterpb.Node
 	end    *clusterpb.BackupEnd
-	// unheard may have a newer one.
-	unheard findings
+	// The unheard may have a newer one, and the emptied may have had.
+	unheard, emptied findings
+	// record is the root's, and listed are the nodes that it names.
+	record *clusterpb.Keepers
+	listed findings
 }
 
 // findBackups asks those of some nodes that are stores.
@@ -31,31 +36,60 @@ func (s *Salvage) findBackups(ctx context.Context, m *cluster.Map, group uint64,
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	heard := map[uint32]bool{}
+	heard := map[transport.Peer]*backuppb.Holding{}
 	for _, node := range nodes {
 		if !node.Store {
 			continue
 		}
 		calls.Go(func() {
-			holding, err := backup.Ask(ctx, s.Net, cluster.Peer(node), group)
+			holding, _ := backup.Ask(ctx, s.Net, cluster.Peer(node), group) // A store that fails is not heard.
 			mu.Lock()
 			defer mu.Unlock()
-			if heard[node.Id] = err == nil; holding.GetIndex() > found.end.GetIndex() {
+			if heard[cluster.Peer(node)] = holding; holding.GetIndex() > found.end.GetIndex() {
 				found.keeper, found.end = node, &clusterpb.BackupEnd{Index: holding.Index, Term: holding.Term}
 			}
 		})
 	}
 	calls.Wait()
-	for _, node := range backup.Candidates(m, group) {
-		if !heard[node.Id] {
-			found.unheard = append(found.unheard, finding{node: node})
-		}
-	}
+	found.account(m, group, heard)
 	// An earlier attempt has settled how far the backup must reach. The map no longer says where the replicas were.
 	if heir := m.Replica(group, m.Heir(group)); heir.GetBackup() != nil && heir.Backup.Index <= found.end.GetIndex() {
-		found.unheard = nil
+		return backups{keeper: found.keeper, end: found.end}
 	}
 	return found
+}
+
+// account goes through the disks that the root lists. It adds the candidates, since a root that was lost may have listed those.
+func (b *backups) account(m *cluster.Map, group uint64, heard map[transport.Peer]*backuppb.Holding) {
+	b.record = m.NamespaceByID(group).GetKeepers()
+	disks := slices.Concat(b.record.GetCurrent(), b.record.GetFormer())
+	for _, node := range m.KeeperCandidates(group) {
+		disks = append(disks, cluster.DiskNumber(cluster.Peer(node)))
+	}
+	slices.Sort(disks)
+	for _, disk := range slices.Compact(disks) {
+		peer := cluster.DiskOf(disk)
+		store := finding{node: m.Node(peer.Node)}
+		switch b.listed = append(b.listed, store); {
+		case m.Current(peer) == nil || heard[peer].GetHad() > b.end.GetIndex():
+			b.emptied = append(b.emptied, store)
+		case heard[peer] == nil:
+			b.unheard = append(b.unheard, store)
+		}
+	}
+}
+
+// doubt says why more may have been acknowledged than any store has, or is empty. Where every store has a replica, a survivor is
+// all that there ever was, and no store could be waited for.
+func (b backups) doubt(survivor bool) string {
+	switch {
+	case survivor && b.record.GetLack() == clusterpb.Lack_LACK_OF_STORES:
+	case len(b.emptied) > 0:
+		return fmt.Sprintf("its newest backup may have been on %v, and is gone from there", b.emptied)
+	case b.record.GetIncomplete():
+		return "it went on without a backup, and none has caught up since on " + cmp.Or(b.listed.String(), "any store")
+	}
+	return ""
 }
 
 // check refuses to go on if there is neither a survivor nor a backup, or if a newer backup may be out of reach.
@@ -75,6 +109,9 @@ func (b backups) check(name string, survivors findings, force bool) error {
 	case len(b.unheard) > 0 && !force:
 		return errs.New(errs.Conflict, "%s has a backup of %s, but there is no answer from %v, which may have a newer one; "+
 			"start them, or give --force if they are gone for good too", b.keeper.Name, name, b.unheard)
+	case b.doubt(len(survivors) > 0) != "" && !force:
+		return errs.New(errs.Conflict, "%s may have had snapshots that a recovery would lose: %s; "+
+			"bring a majority of its replicas back, or give --force if they are gone for good", name, b.doubt(len(survivors) > 0))
 	}
 	return nil
 }

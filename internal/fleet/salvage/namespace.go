@@ -104,6 +104,9 @@ func (s *Salvage) awaitEra(ctx context.Context, ns *clusterpb.Namespace, chosen 
 	if len(chosen.unheard) > 0 && !response.Recovery.GetComplete() {
 		response.Notes = append(response.Notes, fmt.Sprintf("there was no answer from %v, which may have a backup that goes further", chosen.unheard))
 	}
+	if doubt := chosen.doubt(!chosen.fromBackup); doubt != "" && !response.Recovery.GetComplete() {
+		response.Notes = append(response.Notes, "snapshots may be lost: "+doubt)
+	}
 	return response, nil
 }
 

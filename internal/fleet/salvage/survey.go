@@ -44,7 +44,7 @@ func (all findings) nodes() (nodes []*clusterpb.Node) {
 
 func (all findings) names() (names []string) {
 	for _, f := range all {
-		names = append(names, f.node.Name)
+		names = append(names, f.node.GetName())
 	}
 	return names
 }

@@ -61,6 +61,8 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	}
 	if m.state.level == level.Zero {
 		m.inheritAtZero(batch, create, ns, delta)
+	} else {
+		ns.Keepers = m.state.firstKeepers(replicaSet)
 	}
 	delta.Namespaces = append(delta.Namespaces, ns)
 	m.change(batch, delta)
@@ -91,7 +93,7 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 		return errs.New(errs.Conflict, "namespace %s has a replica that may yet serve, and so cannot be deleted without its seal", known.Name)
 	}
 	deleted := known.CloneVT()
-	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried = deletion.Tombstone, nil, nil
+	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried, deleted.Keepers = deletion.Tombstone, nil, nil, nil
 	delta := &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{deleted}, Keys: m.state.withoutGrants(known.Name)}
 	if m.state.level == level.Zero {
 		leaveRetried(batch, known.Name, slices.Concat(deletion.Retried, known.Retried))

@@ -39,6 +39,7 @@ func TestTheLargestMapFitsOneMessage(t *testing.T) {
 	const retriedBytes = maxAllRetriedBytes * 17 / 12
 	namespace := fullest(&clusterpb.Namespace{}, nameBytes)
 	namespace.Founders, namespace.Replicas, namespace.Tombstone = make([]uint64, rootSize), make([]uint64, maxReplicas), nil
+	namespace.Keepers.Current, namespace.Keepers.Former = make([]uint32, 1), make([]uint32, maxKeepers-1)
 	// Only an heir names a backup, and only while it is its group's one replica.
 	heir, replica := fullest(&clusterpb.Replica{}, 0), fullest(&clusterpb.Replica{}, 0)
 	replica.Stage = Leaving

@@ -9,14 +9,12 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // A recovery may go back to the backup. So nothing that cannot be taken back is said before the backup has it (rule 5):
-// that a shard may be erased, and that a snapshot has been made or removed.
-
-// backupWait ends before the asker's search does.
-const backupWait = route.SlowTimeout - 2*time.Second
+// that a shard may be erased, that a snapshot has been made or removed, and that the namespace is sealed.
 
 func newBackups(c Config) *backup.Source {
 	if c.BackupEvery == 0 {
@@ -31,33 +29,85 @@ func (s *Server) BackedUp(group, index uint64) bool { return s.backups.Covers(gr
 // BackupFigures are those of the namespaces that this node leads.
 func (s *Server) BackupFigures() backup.Figures { return s.backups.Figures() }
 
-// answerOnceBackedUp is for verdicts on which a store will erase.
-func (c call) answerOnceBackedUp(answer *pb.Answer, leader consensus.ReplicaID) {
-	c.server.backups.Await(c.Group, answer.ProvedAt, route.AttemptTimeout, func(backedUp bool) {
-		if answer.ProvedAt = 0; backedUp {
-			c.answer(answer, leader)
+// backupWait is what a reply waits for. The zero value is nothing.
+type backupWait struct {
+	made, removed, proved uint64
+	ofCommand             bool
+}
+
+// takeWait leaves none in an answer, since replicas at different entries would differ in it.
+func takeWait(reply route.Encodable) (w backupWait) {
+	var awaited *pb.Awaited
+	switch reply := reply.(type) {
+	case *pb.Result:
+		awaited, w.ofCommand = reply.GetAwaited(), true
+	case *pb.Answer:
+		awaited, w.proved = reply.Awaited, reply.ProvedAt
+		reply.Awaited, reply.ProvedAt = nil, 0
+	}
+	w.made, w.removed = awaited.GetMade(), awaited.GetRemoved()
+	return w
+}
+
+func (c call) sendAfter(w backupWait, body []byte, leader consensus.ReplicaID) {
+	if max(w.made, w.removed, w.proved) == 0 {
+		c.sendBorrowed(body, leader)
+		return
+	}
+	timeout, code := route.AttemptTimeout, errs.Unavailable
+	if w.ofCommand {
+		timeout, code = route.SlowTimeout-2*time.Second, errs.Unknown // It ends before the asker's search does.
+	}
+	c.server.backups.Await(c.Group, backup.Mark{Made: w.made, Removed: max(w.removed, w.proved)}, timeout, func(backedUp bool) {
+		// Nothing is recovered once the root has its tombstone.
+		if backedUp || w.proved == 0 && route.IsDeleted(c.server.maps.Map(), c.Group) {
+			c.sendBorrowed(body, leader)
 		} else {
-			c.refuse(errs.New(errs.Unavailable, "the namespace's backup is behind"))
+			c.refuse(errs.New(code, "the answer would show a change that no store has backed up yet; see `varve status`"))
 		}
 	})
 }
 
-// onceSnapshotsAreBackedUp holds a result that tells of a snapshot back until every change of the snapshots before it is.
-func (s *Server) onceSnapshotsAreBackedUp(r *replica, done func(any, error)) func(any, error) {
-	return func(result any, err error) {
-		index := r.snapshotsIndex.Load()
-		if err != nil || index == 0 || !result.(*pb.Result).GetOfSnapshot() {
-			done(result, err)
-			return
-		}
-		s.backups.Await(r.group, index, backupWait, func(backedUp bool) {
-			if backedUp {
-				done(result, nil)
-			} else {
-				done(nil, errs.New(errs.Unknown, "the command was applied, but no store has backed it up yet"))
-			}
-		})
+// admitSnapshot refuses one that could only wait.
+func (s *Server) admitSnapshot(group uint64, body []byte) error {
+	if s.maps.Map().NamespaceByID(group).GetKeepers().GetLack() != clusterpb.Lack_LACK_OF_ROOM {
+		return nil
 	}
+	if command := new(pb.Command); command.UnmarshalVT(body) == nil && command.GetCreateSnapshot() != nil {
+		return errs.New(errs.Full, "no store has room to back a new snapshot up; delete files and let their versions expire, or add disks")
+	}
+	return nil
+}
+
+// backedUp is the backup.Replicas of a server.
+type backedUp struct {
+	*consensus.Host
+	server *Server
+}
+
+func (b backedUp) Logged(group uint64) (logged backup.Logged, open bool) {
+	if r := b.server.replica(group); r != nil {
+		return backup.Logged(r.now().Backup), true
+	}
+	return logged, false
+}
+
+func (b backedUp) Note(group, index, keepersEpoch uint64, done func(error)) {
+	r := b.server.replica(group)
+	if r == nil {
+		done(consensus.ErrNoGroup)
+		return
+	}
+	note := &pb.Command{Op: &pb.Command_NoteBackup{NoteBackup: &pb.NoteBackup{BackedUp: index, KeepersEpoch: keepersEpoch}}}
+	r.stamping.Lock()
+	defer r.stamping.Unlock()
+	b.Propose(group, r.stamp(route.Encode(note)), func(_ any, err error) { done(err) })
+}
+
+func (b backedUp) ChangeKeepers(ctx context.Context, changes []*clusterpb.KeepersChange) error {
+	op := &clusterpb.Command_ChangeKeepers{ChangeKeepers: &clusterpb.ChangeKeepers{Changes: changes}}
+	_, err := route.NewClient(b.server.net, b.server.maps).Root(ctx, &clusterpb.Command{Op: op})
+	return err
 }
 
 // Restoring reports whether this node is reading a namespace back from its backup, and no attempt at that has failed.

@@ -30,6 +30,7 @@ type markedRead struct {
 
 	rows    *tables.Reader
 	opinion metapb.Opinion
+	wait    backupWait
 }
 
 // opine is a follower's start.
@@ -99,6 +100,7 @@ func (r *markedRead) answer() (encoded []byte, err error) {
 	}
 	// Each replica reads the times of old versions at its own pace, so one that is not done yet disagrees with nobody.
 	later = later || r.query.GetCheckDate() != nil && answer.Error.GetInProgress()
+	r.wait = takeWait(answer)
 	encoded, r.opinion.Sum = encodeAndSum(answer)
 	r.opinion.Later, r.opinion.DueWork = later, uint64(r.rows.OverdueAt())
 	return encoded, nil

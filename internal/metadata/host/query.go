@@ -134,7 +134,9 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	if err == nil {
 		if answer.VouchedAmong = voters; c.ThisReplica {
 			status, _ := s.host.Status(c.Group)
-			answer.Origin = uint64(status.Origin)
+			if answer.Origin = uint64(status.Origin); query.Ref == "" {
+				answer.Awaited = nil // No client gets it, and a seal must reach the root even while the backup stalls.
+			}
 		}
 	}
 	return answer, err

@@ -33,8 +33,6 @@ type replica struct {
 	passedAt, passedEpoch uint64
 	// changeNoted is for backup.Source.Changed.
 	changeNoted atomic.Bool
-	// snapshotsIndex is the machine's, as of the last batch.
-	snapshotsIndex atomic.Uint64
 	// removing is set once the ticks have found it sealed.
 	removing bool
 	pieces   pieceSize
@@ -91,7 +89,6 @@ func (r *replica) Applied() {
 	r.mu.Unlock()
 	r.server.garbage.add(r.group, r.machine.TakeGarbage())
 	r.server.agenda.add(r)
-	r.snapshotsIndex.Store(r.machine.SnapshotsIndex())
 	r.server.backups.Changed(r.group, &r.changeNoted)
 	r.server.room.keepForDeleting(r.deleting, r.machine.DeletionBytes())
 	r.list(listed{true, progress.NeedsUpkeep(), progress.Asking, r.machine.OwedBytes()})

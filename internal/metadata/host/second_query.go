@@ -231,7 +231,7 @@ func (q *checkedQuery) give() {
 	}
 }
 
-func (q *checkedQuery) sendAnswer() { q.sendBorrowed(q.encoded, 0) }
+func (q *checkedQuery) sendAnswer() { q.sendAfter(q.own.wait, q.encoded, 0) }
 
 func (q *checkedQuery) giveUp() {
 	if q.differed {

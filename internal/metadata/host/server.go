@@ -30,7 +30,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
-	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
@@ -141,7 +140,7 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(func() { s.dropArchived(ctx) })
 	s.running.Go(func() { s.countRest(ctx, cmp.Or(c.NameRest, defaultNameRest)) })
 	s.running.Go(func() { s.lead(ctx) })
-	s.running.Go(func() { s.backups.Run(ctx, host) })
+	s.running.Go(func() { s.backups.Run(ctx, backedUp{host, s}) })
 	s.running.Go(s.room.keepWatch)
 	s.running.Go(func() { s.keepWord(ctx) })
 	for range queryWorkers {
@@ -224,11 +223,8 @@ func (s *Server) handle(kind transport.Kind, serve func(call)) {
 }
 
 func (c call) answer(result route.Encodable, leader consensus.ReplicaID) {
-	if answer, _ := result.(*pb.Answer); answer.GetProvedAt() != 0 {
-		c.answerOnceBackedUp(answer, leader)
-		return
-	}
-	c.sendBorrowed(route.EncodeBorrowing(result), leader)
+	wait := takeWait(result)
+	c.sendAfter(wait, route.EncodeBorrowing(result), leader)
 }
 
 func (c call) sendBorrowed(body []byte, leader consensus.ReplicaID) {
@@ -278,8 +274,9 @@ func (s *Server) propose(c call) {
 			c.refuse(err)
 			return
 		}
-	} else if namespace.MayTellOfSnapshot(c.Body) {
-		done = s.onceSnapshotsAreBackedUp(r, done)
+	} else if err := s.admitSnapshot(c.Group, c.Body); err != nil {
+		c.refuse(err)
+		return
 	}
 	if s.log.Enabled(context.Background(), slog.LevelDebug) {
 		done = s.logRequests(c, done)

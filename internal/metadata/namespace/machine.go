@@ -44,8 +44,6 @@ type Machine struct {
 	owedBytes uint64
 	// leftWeak is what that function says of the rows.
 	leftWeak bool
-	// snapshotsIndex is for SnapshotsIndex.
-	snapshotsIndex uint64
 }
 
 // Seed writes the rows that a namespace starts with. Its founders may do so under different builds, so these never change:
@@ -65,9 +63,6 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	}
 	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
 	m.leftWeak = leftWeak(rows, m.header)
-	if m.header.HadSnapshot {
-		m.snapshotsIndex = m.header.Applied
-	}
 	return m, rows.Err()
 }
 
@@ -113,6 +108,7 @@ type Progress struct {
 	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
 	SealIndex   uint64
 	HadSnapshot bool
+	Backup      Backup
 }
 
 // TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
@@ -130,7 +126,7 @@ func (m *Machine) Progress() Progress {
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex,
+		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.dueMs()
@@ -216,7 +212,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	if result.Outcome != nil {
 		result.Outcome.LoggedMs = s.header.LoggedMs
 	}
-	return result
+	return s.awaitBackup(result)
 }
 
 // AppliedPiece reports whether the last entry did a piece of large work, and nothing else that takes long.
@@ -241,9 +237,9 @@ func (s step) serve(command *pb.Command) *pb.Result {
 	case *pb.Command_Abort:
 		return s.abort(op.Abort)
 	case *pb.Command_CreateSnapshot:
-		return s.ofSnapshot(s.createSnapshot(op.CreateSnapshot))
+		return s.createSnapshot(op.CreateSnapshot)
 	case *pb.Command_DeleteSnapshot:
-		return s.ofSnapshot(s.deleteSnapshot(op.DeleteSnapshot))
+		return s.deleteSnapshot(op.DeleteSnapshot)
 	case *pb.Command_Configure:
 		return s.configure(op.Configure, command.IfRetention)
 	case *pb.Command_Settle:
@@ -263,7 +259,9 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 	case *pb.Command_EndLease:
 		return s.endLease(op.EndLease)
 	case *pb.Command_Begin:
-		return s.begin(op.Begin)
+		return s.markShown(command, s.begin(op.Begin))
+	case *pb.Command_NoteBackup:
+		return s.noteBackup(op.NoteBackup)
 	case *pb.Command_Renew:
 		return s.renewTransaction(op.Renew)
 	case *pb.Command_Abort:

@@ -66,8 +66,9 @@ func AnswerWith(scratch *QueryScratch, rows *tables.Reader, asked *pb.Query, log
 	q := query{rows: rows, header: scratch.header.read(rows), answer: &scratch.answer, watch: &scratch.watch, oldTimes: oldTimes, scratch: scratch}
 	q.loggedMs = max(loggedMs, q.header.LoggedMs)
 	if err := q.run(asked); err != nil {
-		return &pb.Answer{Error: errs.From(err, errs.Invalid), Withdrawn: q.withdrawn(asked)}
+		return &pb.Answer{Error: errs.From(err, errs.Invalid), Withdrawn: q.withdrawn(asked), Awaited: q.awaited(asked)}
 	}
+	q.answer.Awaited = q.awaited(asked)
 	return q.answer
 }
 
@@ -123,7 +124,7 @@ func (q query) run(asked *pb.Query) error {
 			q.answer.Description = q.describe()
 		}
 	case *pb.Query_ListSnapshots:
-		q.answer.Snapshots = listSnapshots(q.rows, op.ListSnapshots.GetFrom())
+		q.answer.Snapshots = q.listSnapshots(op.ListSnapshots.GetFrom())
 	case *pb.Query_ListTransactions:
 		q.answer.Transactions = &varvepb.ListTransactionsResponse{Transactions: q.transactions(op.ListTransactions.GetBranches())}
 	case *pb.Query_Census:

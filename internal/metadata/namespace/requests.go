@@ -63,7 +63,7 @@ func (s step) once(command *pb.Command) *pb.Result {
 	if err := s.checkRequest(command); err != nil {
 		return failed(err)
 	}
-	result := s.serve(command)
+	result := s.markShown(command, s.serve(command))
 	// These judge the attempt and not the request, which may be sent again in another form or later.
 	if len(result.Refusals) == 0 && !result.TooLarge && !result.Overtaken && !result.Error.GetInProgress() && !result.Error.GetSendBytes() {
 		s.record(id, result)

@@ -52,9 +52,9 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 		return failed(err)
 	}
 	pin := s.pin(version, false)
-	s.batch.Put(key, &pb.Snapshot{Version: version, UnixMs: s.unixMs, CommittedUnixMs: pin.Version.GetUnixMs()})
+	s.putSnapshot(create.GetName(), &pb.Snapshot{Version: version, UnixMs: s.unixMs, CommittedUnixMs: pin.Version.GetUnixMs()})
 	s.header.Snapshots++
-	s.header.HadSnapshot, s.snapshotsIndex = true, s.index
+	s.header.HadSnapshot = true
 	return succeeded(version)
 }
 
@@ -71,8 +71,8 @@ func (s step) removeSnapshot(name string) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
-	snapshot.Deleted, s.snapshotsIndex = true, s.index
-	s.batch.Put(textKey(tableSnapshots, name), snapshot)
+	snapshot.Deleted = true
+	s.putSnapshot(name, snapshot)
 	s.header.Snapshots--
 	if s.header.SnapshotEpoch > 0 {
 		s.header.SnapshotEpoch++
@@ -81,9 +81,9 @@ func (s step) removeSnapshot(name string) *pb.Result {
 	return succeeded(snapshot.Version)
 }
 
-func listSnapshots(rows *tables.Reader, from string) *varvepb.ListSnapshotsResponse {
+func (q query) listSnapshots(from string) *varvepb.ListSnapshotsResponse {
 	page := &varvepb.ListSnapshotsResponse{}
-	cursor := rows.ScanPrefix(tableKey(tableSnapshots))
+	cursor := q.rows.ScanPrefix(tableKey(tableSnapshots))
 	defer cursor.Close()
 	cursor.Seek(textKey(tableSnapshots, from))
 	for seen := 0; cursor.Valid(); cursor.Next() {
@@ -92,7 +92,8 @@ func listSnapshots(rows *tables.Reader, from string) *varvepb.ListSnapshotsRespo
 			page.Next = name
 			break
 		}
-		if cursor.Read(snapshot); !snapshot.Deleted {
+		cursor.Read(snapshot)
+		if q.answer.Awaited = showing(q.answer.Awaited, q.header, snapshot); !snapshot.Deleted {
 			page.Snapshots = append(page.Snapshots, &varvepb.Snapshot{
 				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.UnixMs, CommittedUnixMs: snapshot.CommittedUnixMs,
 			})

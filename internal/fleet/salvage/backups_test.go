@@ -1,0 +1,42 @@
+package salvage
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/backuppb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+func TestOnlyAForcedRecoveryGoesOnWhereABackupMayHaveHadMore(t *testing.T) {
+	const group, end = 7, 5
+	keeper, other := transport.Peer{Node: 1, Incarnation: 2}, transport.Peer{Node: 2, Incarnation: 1}
+	oldDisk := transport.Peer{Node: 1, Incarnation: 1}
+	for name, c := range map[string]struct {
+		record  *clusterpb.Keepers
+		had     uint64
+		refusal string
+	}{
+		"every listed disk answers":    {&clusterpb.Keepers{}, end, "<nil>"},
+		"every store has a replica":    {&clusterpb.Keepers{Lack: clusterpb.Lack_LACK_OF_STORES, Incomplete: true}, end, "<nil>"},
+		"a former keeper is silent":    {&clusterpb.Keepers{Former: []uint32{cluster.DiskNumber(other)}}, end, "no answer from n2,"},
+		"a keeper's disk was replaced": {&clusterpb.Keepers{Former: []uint32{cluster.DiskNumber(oldDisk)}}, end, "may have been on n1,"},
+		"a keeper's files have rotted": {&clusterpb.Keepers{}, end + 1, "may have been on n1,"},
+		"the backup was given up":      {&clusterpb.Keepers{Incomplete: true}, end, "none has caught up since on n1;"},
+	} {
+		c.record.Current = []uint32{cluster.DiskNumber(keeper)}
+		m := cluster.NewMap(&clusterpb.Delta{
+			Nodes:      []*clusterpb.Node{{Id: 1, Name: "n1", Incarnation: 2, Store: true}, {Id: 2, Name: "n2", Incarnation: 1}},
+			Namespaces: []*clusterpb.Namespace{{Id: group, Keepers: c.record}},
+		})
+		found := backups{keeper: m.Node(1), end: &clusterpb.BackupEnd{Index: end}}
+		found.account(m, group, map[transport.Peer]*backuppb.Holding{keeper: {Index: end, Had: c.had}})
+		survivors := findings{{node: m.Node(2)}}
+		if got, forced := found.check("tiles", survivors, false), found.check("tiles", survivors, true); !strings.Contains(fmt.Sprint(got), c.refusal) || forced != nil {
+			t.Errorf("where %s, a recovery gives %v, and a forced one %v", name, got, forced)
+		}
+	}
+}
