@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -156,7 +157,7 @@ func (s *Source) Run(ctx context.Context, replicas Replicas) {
 	}
 	s.ctx, s.replicas = ctx, replicas
 	defer s.helpers.Wait()
-	rounds, rechecks := time.NewTicker(s.Every), time.NewTicker(s.RecheckEvery)
+	rounds, rechecks := pulse.NewTicker(s.Every), pulse.NewTicker(s.RecheckEvery)
 	defer rounds.Stop()
 	defer rechecks.Stop()
 	changed := s.Maps.Changed()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 // A disk that hangs gives no error, and its node still answers its watchers. So each role's calls are watched, in
@@ -38,7 +40,7 @@ func (v *verdict) weigh(ageTicks uint64) (changed bool) {
 
 // watchDisks returns errDiskBack when replicas that it has stopped may be opened again, and nil when ctx ends.
 func (n *node) watchDisks(ctx context.Context) error {
-	ticker := time.NewTicker(max(n.HungAfter/hungTicks, time.Millisecond))
+	ticker := pulse.NewTicker(max(n.HungAfter/hungTicks, time.Millisecond))
 	defer ticker.Stop()
 	var shards, replicas verdict
 	for stopped := false; ; {

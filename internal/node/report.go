@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/build"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/upkeep/repair"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
@@ -44,7 +45,7 @@ func (p *reporter) sample() *sample {
 }
 
 func (p *reporter) run(ctx context.Context) {
-	ticker := time.NewTicker(sampleEvery)
+	ticker := pulse.NewTicker(sampleEvery)
 	defer ticker.Stop()
 	for last := p.base.Load(); ; last = p.sample() {
 		select {

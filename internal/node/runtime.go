@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/heap"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -30,6 +31,7 @@ func (n *node) tuneRuntime() {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < leastProcessors {
 		runtime.GOMAXPROCS(leastProcessors)
 	}
+	pulse.Begin()
 	// The ballast comes first: memory that the heap has had before is cleared, and so touched.
 	n.ballast = make([]byte, ballastBytes)
 	tuneKernel(n.memoryLimitBytes())

@@ -10,6 +10,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	gcPercent = 200
 	// The heap is looked at after a quarter of the time in which it should fill, within these bounds.
 	leastPause, maxPause = 20 * time.Millisecond, 100 * time.Millisecond
+	// One that would take over idleFilling is an idle node's, which is better left asleep.
+	idleFilling, idlePause = time.Minute, 500 * time.Millisecond
 )
 
 // sizes are in bytes. The runtime would end its next collection when used reaches goal.
@@ -64,5 +68,8 @@ func Collect(ctx context.Context, spareBytes int64) {
 		}
 		fills := float64(pause) * float64(now.roomBytes(spareBytes)) / float64(max(now.used-last.used, 1))
 		pause, last = time.Duration(min(max(fills/4, float64(leastPause)), float64(maxPause))), now
+		if fills > float64(idleFilling) {
+			pause = pulse.Next(idlePause)
+		}
 	}
 }

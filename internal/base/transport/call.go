@@ -121,6 +121,10 @@ func (l *link) take(id uint64) (call, bool) {
 		delete(l.calls, id)
 		l.outbox.noteOpen(-1)
 	}
+	if len(l.calls) == 0 && !l.expiresAt.IsZero() {
+		l.expiresAt = time.Time{}
+		l.expiry.Stop()
+	}
 	return c, ok
 }
 
@@ -137,8 +141,8 @@ func (l *link) suspectIfSilent(heard uint64, why error) {
 	}
 }
 
-// expireBy makes the link's one timer fire no later than deadline. Answers leave the timer alone, so a
-// healthy link sets it about once in a time-out, however many calls it makes.
+// expireBy makes the link's one timer fire no later than deadline. Only the answer to the last open call stops it, so a
+// busy link sets it about once in a time-out, and a quiet one wakes nobody.
 func (l *link) expireBy(deadline time.Time) {
 	if deadline.IsZero() || (!l.expiresAt.IsZero() && !deadline.Before(l.expiresAt)) {
 		return

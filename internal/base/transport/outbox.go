@@ -31,6 +31,7 @@ type outbox struct {
 	beat    *beat
 	lane    Lane
 	waiting atomic.Bool // for the end of the beat
+	wrote   atomic.Bool // since the sweep last asked
 	wake    chan struct{}
 
 	// writing is held from taking chunks until they are written, and guards the next two.
@@ -158,6 +159,7 @@ func (o *outbox) takeAndUnlock(batch [][]byte) [][]byte {
 	defer o.mu.Unlock()
 	if len(o.chunks) > 0 {
 		o.beat.written.Add(1)
+		o.wrote.Store(true)
 	}
 	batch = append(batch, o.chunks...)
 	clear(o.chunks)

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 // One goroutine looks over all connections on a slow tick, and finds those that have gone silent or
@@ -24,7 +26,7 @@ const (
 var errSilent = errors.New("the peer has gone silent")
 
 func (n *Net) sweepUntilClosed() {
-	ticker := time.NewTicker(tick)
+	ticker := pulse.NewTicker(tick)
 	defer ticker.Stop()
 	var w warming
 	for {
@@ -100,9 +102,12 @@ func (l *link) sweep() {
 	}
 }
 
-// sweep vouches for this node while bytes keep coming, since on a slow network a ping may be seconds
+// sweep vouches for this node while bytes keep coming and none go back, since on a slow network a ping may be seconds
 // behind them. It also ends a link whose dialler has vanished without closing it.
 func (a *acceptedLink) sweep() {
+	if a.outbox.wrote.Swap(false) {
+		a.busyTicks = 0
+	}
 	if a.heard.Swap(false) {
 		a.quietTicks = 0
 		if a.busyTicks++; a.busyTicks%pingTicks == 0 {

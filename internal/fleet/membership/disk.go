@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -123,7 +124,7 @@ func (m *Member) saveMaps(ctx context.Context) {
 			m.saving.Unlock()
 			return
 		}
-		pause(ctx, m.DownAfter, changed)
+		pause(ctx, pulse.Next(m.DownAfter), changed)
 	}
 }
 

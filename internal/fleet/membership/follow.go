@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 )
@@ -26,7 +27,7 @@ func (m *Member) followMap(ctx context.Context) {
 			m.suspectLost(current.Nodes(), before)
 		}
 		before = current
-		if !pause(ctx, m.DownAfter, changed) {
+		if !pause(ctx, pulse.Next(m.DownAfter), changed) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -133,7 +134,7 @@ func checkFormats(address, member, newcomer string) error {
 func (m *Member) seek(ctx context.Context) {
 	reached, foreign := map[string]bool{}, map[string]bool{}
 	for round := 0; ctx.Err() == nil; round++ {
-		rest := m.round
+		var rest time.Duration
 		if lost := m.lost(); lost || round < openingRounds {
 			addresses, began := slices.DeleteFunc(m.landmarks(), func(address string) bool { return !lost && reached[address] }), time.Now()
 			greeting := &membershippb.Greeting{ClusterId: m.Identity.ClusterId, Epoch: m.Maps.Map().Epoch(), Caller: m.whereabouts()}
@@ -148,10 +149,10 @@ func (m *Member) seek(ctx context.Context) {
 				}
 			}
 			if len(m.Maps.Map().Cells()) > 1 {
-				rest += crowdRest(began)
+				rest = crowdRest(began)
 			}
 		}
-		pause(ctx, rest, nil)
+		pause(ctx, pulse.Next(m.round)+rest, nil)
 	}
 }
 

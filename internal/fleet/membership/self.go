@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -63,7 +64,7 @@ func (m *Member) keepRecord(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(m.round):
+		case <-time.After(pulse.Next(m.round)):
 		case <-changed:
 		case <-slowed:
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -42,7 +43,7 @@ func (m *Member) watch(ctx context.Context) {
 		m.mu.Lock()
 		m.lonelyRounds++
 		m.mu.Unlock()
-		pause(ctx, m.round, nil)
+		pause(ctx, pulse.Next(m.round), nil)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -47,7 +48,7 @@ func (m *Member) writeOff(ctx context.Context) {
 		if _, leads := m.rootStatus(); leads {
 			m.proposeWriteOffs(due)
 		}
-		pause(ctx, m.round, changed)
+		pause(ctx, pulse.Next(m.round), changed)
 	}
 }
 

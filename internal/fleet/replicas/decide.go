@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -41,7 +42,7 @@ func (s *Manager) decide(ctx context.Context) {
 			planned = nil
 		}
 		surged = false
-		timer.Reset(s.lookEvery())
+		timer.Reset(pulse.Next(s.lookEvery()))
 		select {
 		case <-ctx.Done():
 		case <-timer.C:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -86,7 +87,7 @@ func (u *reconciler) run(ctx context.Context) {
 		m := u.Maps.Map()
 		u.follow(m)
 		if !u.look(ctx, m) {
-			patience = u.lookEvery()
+			patience = pulse.Next(u.lookEvery())
 		}
 		timer.Reset(patience)
 		select {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -88,7 +89,7 @@ func replaced(m *cluster.Map, peer transport.Peer) bool {
 
 // reachRoot reads the root afresh, however long that takes.
 func (w *Witness) reachRoot(ctx context.Context) {
-	for ; !w.Newborn && ctx.Err() == nil; pause(ctx, lookEvery) {
+	for ; !w.Newborn && ctx.Err() == nil; pause(ctx, pulse.Next(lookEvery)) {
 		if _, err := w.Meta.Refresh(ctx); err == nil {
 			w.mu.Lock()
 			w.freshEpoch = w.Maps.Map().Epoch()
@@ -102,7 +103,7 @@ func (w *Witness) reachRoot(ctx context.Context) {
 // The ID of such a disk says nothing: an image from before the voter joined has the voter's own, and none of its replicas.
 func (w *Witness) findVacated(ctx context.Context) {
 	greeter := membership.NewGreeter(w.Dial)
-	for pause(ctx, 2*lookEvery) {
+	for pause(ctx, pulse.Next(2*lookEvery)) {
 		m, awaited := w.Maps.Map(), w.awaitedByRoot()
 		addresses := convert(awaited, func(peer transport.Peer) string {
 			address, _ := w.Addresses.Lookup(peer.Node)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 )
@@ -109,7 +110,7 @@ func (w *Witness) takeUnnamed(host *consensus.Host, all bool) []uint64 {
 func (w *Witness) findJammed(ctx context.Context, host *consensus.Host) {
 	var jammed []transport.Peer
 	var notesSent uint64
-	for triedAt := time.Now(); pause(ctx, tryNeededEvery); {
+	for triedAt := time.Now(); pause(ctx, pulse.Next(tryNeededEvery)); {
 		if len(jammed) == 0 && host.NotesSent() == notesSent && time.Since(triedAt) < tryIdleEvery {
 			continue
 		}

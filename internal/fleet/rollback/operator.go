@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -70,7 +71,7 @@ func (w *Witness) DoneWithout(peer transport.Peer) {
 // while the root waited for another node too, and a member that the root has done without must not come back as a voter.
 // That is the lesser harm, though, if a group would lose its majority for good, and the operator has not said that it may.
 func (w *Witness) finishRemovals(ctx context.Context) {
-	for pause(ctx, lookEvery) {
+	for pause(ctx, pulse.Next(lookEvery)) {
 		m := w.Maps.Map()
 		w.mu.Lock()
 		w.doneWithout = slices.DeleteFunc(w.doneWithout, func(peer transport.Peer) bool { return replaced(m, peer) })

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -12,7 +13,7 @@ import (
 // That is so after every start, and whenever the store has lost files. An attempt that was in doubt may make it
 // count twice, which costs the namespaces one more check.
 func (w *Witness) haveChecked(ctx context.Context, shards *store.Store) {
-	for owed := !w.Newborn; shards != nil && ctx.Err() == nil; pause(ctx, lookEvery) {
+	for owed := !w.Newborn; shards != nil && ctx.Err() == nil; pause(ctx, pulse.Next(lookEvery)) {
 		if losses := shards.Losses(); (owed || losses > 0) && w.reportCrash(ctx) == nil {
 			if owed = false; losses > 0 {
 				shards.LossesReported(losses)

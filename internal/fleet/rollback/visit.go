@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -180,7 +181,7 @@ func (w *Witness) Screen(peer transport.Peer, address string) error {
 // compareRoots finds the disk behind if it leads the root alone, and a member knows of a replica that this root has never
 // listed. Only its watchers hold marks of it, and that member may be none.
 func (w *Witness) compareRoots(ctx context.Context) {
-	for !w.Newborn && pause(ctx, lookEvery) {
+	for !w.Newborn && pause(ctx, pulse.Next(lookEvery)) {
 		var newest uint32
 		var accuser transport.Peer
 		w.mu.Lock()

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -33,7 +34,7 @@ import (
 const (
 	// saveEvery is the least time between two writes of the ledger, but for those of starts.
 	saveEvery = time.Second
-	lookEvery = 200 * time.Millisecond
+	lookEvery = 250 * time.Millisecond
 	// stragglerTime is how long a start waits for watchers that are silent.
 	stragglerTime = 3 * time.Second
 )
@@ -152,7 +153,9 @@ func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.S
 func (w *Witness) keepLedger(ctx context.Context) error {
 	var savedAt time.Time
 	var counted uint64
-	for ticker := time.Tick(lookEvery); ; {
+	ticker := pulse.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for {
 		if behind, accuser := w.conclude(); behind != "" {
 			_ = w.save(false) // If it fails, the next start hears the same from the same watcher.
 			sponsor, _ := w.Addresses.Lookup(accuser)
@@ -173,7 +176,7 @@ func (w *Witness) keepLedger(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker:
+		case <-ticker.C:
 		case <-w.wake:
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -179,7 +180,7 @@ func (h *Host) writeEnd() error {
 
 // noteLoop keeps the files beside Dir current. What fails is tried again.
 func (h *Host) noteLoop() {
-	ticker := time.NewTicker(noteEvery)
+	ticker := pulse.NewTicker(noteEvery)
 	defer ticker.Stop()
 	for ; ; h.saveStarts() {
 		select {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
@@ -93,7 +94,7 @@ func newLoop(h *Host) loop {
 
 func (l *loop) run() {
 	h := l.host
-	ticker := time.NewTicker(h.config.Tick)
+	ticker := pulse.NewTicker(h.config.Tick)
 	defer ticker.Stop()
 	var spare []task
 	for h.ctx.Err() == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -97,7 +98,7 @@ func (a *agenda) take() (replicas []*replica) {
 
 // lead makes the entries that no client asks for, in the namespaces that this node leads.
 func (s *Server) lead(ctx context.Context) {
-	ticker := time.NewTicker(leadInterval)
+	ticker := pulse.NewTicker(leadInterval)
 	defer ticker.Stop()
 	for fates := uint64(0); ; {
 		select {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -66,7 +67,7 @@ func (s *Server) Rebuild(ctx context.Context, root *route.Client, readPatience t
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(rebuildInterval):
+		case <-time.After(pulse.Next(rebuildInterval)):
 		}
 	}
 }

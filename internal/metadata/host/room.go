@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -175,7 +176,7 @@ func (r *room) watch() {
 }
 
 func (r *room) keepWatch() {
-	ticker := time.NewTicker(idleMeasureEvery)
+	ticker := pulse.NewTicker(idleMeasureEvery)
 	defer ticker.Stop()
 	for {
 		select {

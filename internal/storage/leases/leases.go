@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -358,7 +359,7 @@ func (k *Keeper) endIfUnused(l *Lease) {
 // keep renews the leases that slow writers still use, and forgets the others once they are stale.
 func (k *Keeper) keep() {
 	const ticksPerLife = 10
-	ticker := time.NewTicker(k.life / ticksPerLife)
+	ticker := pulse.NewTicker(k.life / ticksPerLife)
 	defer ticker.Stop()
 	for tick := 1; ; tick++ {
 		select {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -52,7 +53,7 @@ func (s *Store) Scrub(ctx context.Context, every time.Duration) {
 	sc := &scrubber{Store: s, every: every, tick: max(time.Millisecond, min(maxScrubTick, every/minScrubSteps)), weighedAt: -every}
 	sc.load()
 	defer sc.save()
-	ticker := time.NewTicker(sc.tick)
+	ticker := pulse.NewTicker(sc.tick)
 	defer ticker.Stop()
 	for last, saved := time.Now(), time.Now(); ; {
 		select {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -57,7 +58,7 @@ func startTidier(d *disk, x *index, a *appender, every time.Duration) *tidier {
 }
 
 func (t *tidier) repeat(ctx context.Context, always func(), work func(context.Context) error) {
-	ticker := time.NewTicker(t.every)
+	ticker := pulse.NewTicker(t.every)
 	defer ticker.Stop()
 	for {
 		select {

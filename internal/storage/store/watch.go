@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -75,7 +76,7 @@ func (d *disk) verdict(err error) error {
 // Watch finds out, until ctx ends, whether the disk has died. A failed write or sync tells that by itself; but a store
 // may have nothing to write, or be unable to so much as open a file. On a disk that works it looks for bad sectors of the index.
 func (s *Store) Watch(ctx context.Context) {
-	ticker := time.NewTicker(probeEvery)
+	ticker := pulse.NewTicker(probeEvery)
 	defer ticker.Stop()
 	for failures := 0; !s.disk.dead.Load(); {
 		unread := s.index.fs.unread.Swap(nil)

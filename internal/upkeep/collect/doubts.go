@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 )
@@ -67,7 +68,7 @@ func (d *doubts) follow(m *cluster.Map, now time.Time, span time.Duration) {
 
 // settleDoubts sweeps those namespaces briskly, until each has answered.
 func (c *collector) settleDoubts(ctx context.Context) {
-	for pause(ctx, c.LeaseLife/roundsPerLife) {
+	for pause(ctx, pulse.Next(c.LeaseLife/roundsPerLife)) {
 		c.doubts.follow(c.Maps.Map(), time.Now(), max(c.LeaseLife, usualLife))
 		p := pass{collector: c, pace: brisk(), settles: true}
 		for _, ns := range c.doubts.take() {

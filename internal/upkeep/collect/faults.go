@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 )
 
@@ -19,7 +20,7 @@ const (
 // reportFaults tells the logs of the shards that this node's store has found unsound, until they have taken it.
 func (c *collector) reportFaults(ctx context.Context, path *packs.Packs) {
 	early := &sync.Map{} // of names, which stay in the store's list, and so are bounded
-	for repeatedAt := time.Now(); pause(ctx, reportInterval); {
+	for repeatedAt := time.Now(); pause(ctx, pulse.Next(reportInterval)); {
 		fresh := slices.DeleteFunc(c.Store.Faults(), func(name block.ShardName) bool {
 			_, known := early.Load(name)
 			return known

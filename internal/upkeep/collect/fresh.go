@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
 
@@ -106,7 +107,7 @@ func (f *freshLeases) putBack(name block.ShardName, lease freshLease) {
 
 // followLeases gives a lease the time to fall idle, and for its tally to come.
 func (c *collector) followLeases(ctx context.Context) {
-	for pause(ctx, c.LeaseLife/roundsPerLife) {
+	for pause(ctx, pulse.Next(c.LeaseLife/roundsPerLife)) {
 		c.fresh.count(c.Store.Fresh())
 		c.judgeLeases(ctx, c.LeaseLife*5/4)
 	}

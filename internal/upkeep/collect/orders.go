@@ -4,10 +4,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
@@ -61,7 +61,7 @@ func (w firstWords) second(name block.ShardName, node uint32) bool {
 // obey trashes a shard as confirmed once two replicas have ordered it. One that gets no second word is trashed all
 // the same, and is asked about when it has rested.
 func (c *collector) obey(ctx context.Context) {
-	turns := time.NewTicker(gathersPerTurn * gatherTime(c.LeaseLife))
+	turns := pulse.NewTicker(gathersPerTurn * gatherTime(c.LeaseLife))
 	defer turns.Stop()
 	for words := (firstWords{{}, {}}); ; {
 		select {

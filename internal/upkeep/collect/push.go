@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -58,7 +59,7 @@ func newPusher(c Config) *pusher {
 }
 
 func (p *pusher) run(ctx context.Context) {
-	for pause(ctx, gatherTime(p.LeaseLife)) {
+	for pause(ctx, pulse.Next(gatherTime(p.LeaseLife))) {
 		p.due.begin()
 		for group, garbage := range p.Server.TakeGarbage() {
 			p.slice.GiveWay()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -109,7 +110,7 @@ func newRewriter(c Config) *rewriter {
 func (r *rewriter) run(ctx context.Context) {
 	defer r.mover.leases.Close()
 	defer r.rounds.Wait()
-	ticker := time.NewTicker(pollInterval)
+	ticker := pulse.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		select {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -104,7 +105,7 @@ func (p *pass) rest(ctx context.Context, shards int) bool {
 	if p.swept += shards; p.swept > hurriedShards {
 		life = max(life, usualLife)
 	}
-	return pause(ctx, life/time.Duration(p.stepsPerLife))
+	return pause(ctx, pulse.Next(life/time.Duration(p.stepsPerLife)))
 }
 
 func firstNamespaces(shards []store.Shard, count int) []store.Shard {

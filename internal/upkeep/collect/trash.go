@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -18,7 +19,7 @@ const (
 
 // tendTrash empties the trash of what has rested long enough. Nothing else in Varve erases a shard.
 func (c *collector) tendTrash(ctx context.Context) {
-	for pause(ctx, min(trashInterval, c.TrashFor)) {
+	for pause(ctx, pulse.Next(min(trashInterval, c.TrashFor))) {
 		c.emptyTrash(ctx)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
@@ -63,7 +64,7 @@ func (l *Leader) Close() {
 
 // run works on each question for as long as it is open, and side by side, since one may take hours.
 func (l *Leader) run(ctx context.Context) {
-	ticker := time.NewTicker(lookEvery)
+	ticker := pulse.NewTicker(lookEvery)
 	defer ticker.Stop()
 	for working := map[host.Question]context.CancelFunc{}; ; {
 		open := l.server.Questions()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -122,7 +123,7 @@ func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory) 
 // inTurns gives each of some namespaces a turn, again and again, in a share of the time.
 func inTurns(ctx context.Context, some func() []host.Led, share float64, interval time.Duration, turn func(group uint64, p namespace.Progress) (worked bool)) {
 	budget := allowance{perSecond: share, saveFor: scanBurst}
-	for busy := false; ctx.Err() == nil && (busy || pause(ctx, interval)); {
+	for busy := false; ctx.Err() == nil && (busy || pause(ctx, pulse.Next(interval))); {
 		busy = false
 		for _, led := range some() {
 			if began := time.Now(); turn(led.Group, led.Progress) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -75,7 +76,7 @@ func newPlanner(c Config) *planner {
 func (p *planner) run(ctx context.Context) {
 	defer p.leases.Close()
 	defer p.working.Wait()
-	poll, scan := time.NewTicker(pollInterval), time.NewTimer(pollInterval)
+	poll, scan := pulse.NewTicker(pollInterval), time.NewTimer(pollInterval)
 	defer poll.Stop()
 	defer scan.Stop()
 	for slice := new(background.Slice); ; slice.GiveWay() {
