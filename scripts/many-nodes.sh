@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Runs a large cluster as processes on this machine, and prints what it costs by role: idle, and for each commit of a thin load.
-# Usage: many-nodes.sh FOLDER [STORES META GATEWAYS]. The data lies under FOLDER: /dev/shm keeps it in memory. Needs jq and curl.
-# BIN has the programs, PORT is the first port, and LOAD the share of tidewater.json. KEEP names a folder for logs and profiles.
+# Usage: many-nodes.sh FOLDER [STORES META GATEWAYS]. The data lies under FOLDER: /dev/shm keeps it in memory. Needs jq.
+# BIN has the programs, PORT is the first port, and LOAD the share of tidewater.json. KEEP names a folder for the logs.
+# LOOK is a command of a few seconds, such as a profiler, that is run after each measurement with "busy" or "idle" and the cluster's folder.
 set -euo pipefail
 
 work=$(mktemp -d "$1/varve-many-nodes.XXXX")
@@ -42,8 +43,7 @@ within_a_minute() {
 	done
 }
 
-all_up() { "$bin/varve" status --json | grep -Eq "\"nodes_up\": ?$nodes\b"; }
-ask() { curl --no-progress-meter --max-time 60 --parallel --parallel-immediate --user "$(jq -r '.access_key + ":" + .secret_key' "$VARVE_CONFIG")" "$@"; }
+all_up() { "$bin/varve" status --json | jq -e ".nodes_up == $nodes"; }
 cpu_s() { sed 's|.*|/proc/&/stat|' "$work/$1.pids" | xargs awk -v tick="$(getconf CLK_TCK)" '{ sum += $14 + $15 } END { print sum / tick }'; }
 mib() { sed 's|.*|/proc/&/status|' "$work/$1.pids" | xargs awk '/^RssAnon/ { sum += $2 } END { print int(sum / 1024) }'; }
 packets() { awk '$1 == "lo:" { print $3 }' /proc/net/dev; }
@@ -54,18 +54,6 @@ rates() {
 	{ counters && sleep "$1" && counters; } | awk 'NR == 1 { split($0, was) } NR == 2 { for (i = 2; i <= NF; i++) printf "%f ", ($i - was[i]) / ($1 - was[1]) }'
 }
 
-# profile keeps the figures and a CPU profile of up to 40 nodes of each role.
-profile() {
-	[ -n "${KEEP:-}" ] || return 0
-	local role asking=()
-	for role in "${roles[@]}"; do
-		ask "http://{$(head -n 40 "$work/$role.addresses" | paste -sd,)}/debug/pprof/profile?seconds=8" -o "$KEEP/$1-$role-#1.cpu" &
-		asking+=($!)
-	done
-	wait "${asking[@]}"
-	${AFTER_PROFILE:-true} "$1" "$work"
-}
-
 trap finish EXIT
 mkdir "$work/logs"
 start
@@ -74,7 +62,7 @@ within_a_minute "$bin/varve" config "$VARVE_CONFIG" --endpoint "$(paste -sd, "$w
 within_a_minute all_up
 echo "$nodes nodes are up after $SECONDS s"
 
-"$bin/varve-lab" load workloads/tidewater.json --load "${LOAD:-0.05}" --namespaces "${NAMESPACES:-200}" --data 0.002 --duration $((settle_s + busy_s + ${KEEP:+18} + 2)) --read-back 5000 --json \
+"$bin/varve-lab" load workloads/tidewater.json --load "${LOAD:-0.05}" --namespaces "${NAMESPACES:-200}" --data 0.002 --duration $((settle_s + busy_s + ${LOOK:+9} + 2)) --read-back 5000 --json \
 	--keep thin >"$work/logs/report.json" 2>"$work/logs/load.log" &
 generator=$!
 echo $generator >"$work/generator.pids"
@@ -82,7 +70,7 @@ until grep -qs 'the timed part starts' "$work/logs/load.log"; do kill -0 $genera
 sleep "$settle_s"
 busy=$(rates "$busy_s")
 echo "MiB under load: meta $(mib meta), gateways $(mib gateway), stores $(mib store)"
-profile busy
+${LOOK:-true} busy "$work"
 wait $generator
 rm "$work/generator.pids"
 jq -r 'walk(if type == "number" then . * 10 | round / 10 else . end) |
@@ -92,7 +80,7 @@ jq -r 'walk(if type == "number" then . * 10 | round / 10 else . end) |
 # What was written expires after 20 s, and is then collected.
 sleep "${REST_S:-35}"
 idle=$(rates "$idle_s")
-profile idle
+${LOOK:-true} idle "$work"
 echo "$idle $busy ${count[meta]} ${count[gateway]} ${count[store]} $(jq .commits_per_s "$work/logs/report.json")" | awk '{
 	printf "idle, %% of a core a node: %.2f (meta %.2f, gateway %.2f, store %.2f); %.1f packets a second\n",
 		100 * ($1 + $2 + $3) / ($9 + $10 + $11), 100 * $1 / $9, 100 * $2 / $10, 100 * $3 / $11, $4 / ($9 + $10 + $11)

@@ -188,9 +188,124 @@ func (x *Replica) GetNotaries() []uint64 {
 	return nil
 }
 
+// Branch asks a node for its report, and for those of the nodes below it.
+type Branch struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// How long its answer is waited for.
+	PatienceMs    uint32    `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	Below         []*Branch `protobuf:"bytes,4,rep,name=below,proto3" json:"below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Branch) Reset() {
+	*x = Branch{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Branch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Branch) ProtoMessage() {}
+
+func (x *Branch) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
+func (*Branch) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Branch) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Branch) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Branch) GetPatienceMs() uint32 {
+	if x != nil {
+		return x.PatienceMs
+	}
+	return 0
+}
+
+func (x *Branch) GetBelow() []*Branch {
+	if x != nil {
+		return x.Below
+	}
+	return nil
+}
+
+type Reports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reports) Reset() {
+	*x = Reports{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reports) ProtoMessage() {}
+
+func (x *Reports) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reports.ProtoReflect.Descriptor instead.
+func (*Reports) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Reports) GetReports() []*Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 // Report is a node's part of the status. Its rates are of the last few seconds.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,230,opt,name=node,proto3" json:"node,omitempty"`
 	Build string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	// Its log or tables are damaged, and it has not yet begun to have its replicas replaced.
 	MetaDamaged bool `protobuf:"varint,2,opt,name=meta_damaged,json=metaDamaged,proto3" json:"meta_damaged,omitempty"`
@@ -226,7 +341,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[2]
+	mi := &file_fleetpb_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +353,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[2]
+	mi := &file_fleetpb_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +366,14 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{2}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Report) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
 }
 
 func (x *Report) GetBuild() string {
@@ -400,7 +522,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +534,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[3]
+	mi := &file_fleetpb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +547,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{3}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pulse) GetWorried() bool {
@@ -453,7 +575,7 @@ type Formats struct {
 
 func (x *Formats) Reset() {
 	*x = Formats{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[4]
+	mi := &file_fleetpb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +587,7 @@ func (x *Formats) String() string {
 func (*Formats) ProtoMessage() {}
 
 func (x *Formats) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[4]
+	mi := &file_fleetpb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +600,7 @@ func (x *Formats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Formats.ProtoReflect.Descriptor instead.
 func (*Formats) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Formats) GetData() uint32 {
@@ -510,7 +632,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleetpb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +644,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[5]
+	mi := &file_fleetpb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +657,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Survey) GetGroup() uint64 {
@@ -595,7 +717,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleetpb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +729,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[6]
+	mi := &file_fleetpb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +742,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Remains) GetReplica() uint64 {
@@ -725,8 +847,17 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x03(\x06R\bcaughtUp\x12\x1a\n" +
-	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\xcd\b\n" +
-	"\x06Report\x12\x14\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"\x8a\x01\n" +
+	"\x06Branch\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1f\n" +
+	"\vpatience_ms\x18\x03 \x01(\rR\n" +
+	"patienceMs\x12)\n" +
+	"\x05below\x18\x04 \x03(\v2\x13.varve.fleet.BranchR\x05below\"8\n" +
+	"\aReports\x12-\n" +
+	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\xe2\b\n" +
+	"\x06Report\x12\x13\n" +
+	"\x04node\x18\xe6\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
 	"\fmeta_damaged\x18\x02 \x01(\bR\vmetaDamaged\x12\x1f\n" +
 	"\vmeta_failed\x18\x03 \x01(\bR\n" +
@@ -796,34 +927,38 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Replicas)(nil),            // 0: varve.fleet.Replicas
 	(*Replica)(nil),             // 1: varve.fleet.Replica
-	(*Report)(nil),              // 2: varve.fleet.Report
-	(*Pulse)(nil),               // 3: varve.fleet.Pulse
-	(*Formats)(nil),             // 4: varve.fleet.Formats
-	(*Survey)(nil),              // 5: varve.fleet.Survey
-	(*Remains)(nil),             // 6: varve.fleet.Remains
-	nil,                         // 7: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                         // 8: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                         // 9: varve.fleet.Report.WritesPerSecondEntry
-	(*clusterpb.BackupEnd)(nil), // 10: varve.cluster.BackupEnd
-	(*clusterpb.Delta)(nil),     // 11: varve.cluster.Delta
+	(*Branch)(nil),              // 2: varve.fleet.Branch
+	(*Reports)(nil),             // 3: varve.fleet.Reports
+	(*Report)(nil),              // 4: varve.fleet.Report
+	(*Pulse)(nil),               // 5: varve.fleet.Pulse
+	(*Formats)(nil),             // 6: varve.fleet.Formats
+	(*Survey)(nil),              // 7: varve.fleet.Survey
+	(*Remains)(nil),             // 8: varve.fleet.Remains
+	nil,                         // 9: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 10: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 11: varve.fleet.Report.WritesPerSecondEntry
+	(*clusterpb.BackupEnd)(nil), // 12: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 13: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
-	7,  // 1: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	8,  // 2: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	9,  // 3: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
-	1,  // 4: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	10, // 5: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
-	11, // 6: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	2,  // 1: varve.fleet.Branch.below:type_name -> varve.fleet.Branch
+	4,  // 2: varve.fleet.Reports.reports:type_name -> varve.fleet.Report
+	9,  // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	10, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	11, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	1,  // 6: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
+	12, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	13, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fleetpb_fleet_proto_init() }
@@ -837,7 +972,7 @@ func file_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

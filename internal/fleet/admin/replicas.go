@@ -15,7 +15,7 @@ import (
 
 const (
 	kindReplicas = transport.KindFleet + iota // empty, answered by Replicas
-	kindReport                                // empty, answered by Report
+	kindReport                                // Branch, answered by Reports
 
 	answerPatience = 2 * time.Second
 	// syncPatience is the longest sync under which commits go on.
@@ -41,12 +41,10 @@ func Serve(net *transport.Net, server *host.Server, storeInDoubt, storeDead func
 			reply(replicas, nil)
 		}
 	})
-	net.Handle(kindReport, func(_ transport.Peer, _ []byte, reply transport.Reply) {
-		if reply != nil {
-			said := withSoundness(report(), groups)
-			said.MetaLow, said.StoreDead = low(), storeDead()
-			reply(said, nil)
-		}
+	serveReports(net, func() *fleetpb.Report {
+		said := withSoundness(report(), groups)
+		said.MetaLow, said.StoreDead = low(), storeDead()
+		return said
 	})
 }
 

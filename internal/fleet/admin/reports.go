@@ -23,26 +23,6 @@ type nodeReport struct {
 
 type nodeReports []nodeReport
 
-// askReports asks each node that is not marked down. The root cannot be asked in their place: what is wrong may be
-// what keeps it from hearing of it.
-func (f *Fleet) askReports(m *cluster.Map) nodeReports {
-	asked := filter(m.Members(), func(node *clusterpb.Node) bool { return !node.Down })
-	reports := make(nodeReports, len(asked))
-	var calls sync.WaitGroup
-	for i, node := range asked {
-		calls.Add(1)
-		reports[i].node = node
-		f.net.Go(cluster.Peer(node), transport.Control, kindReport, transport.Raw(nil), answerPatience, func(response []byte, err error) {
-			defer calls.Done()
-			if answer := new(fleetpb.Report); err == nil && answer.UnmarshalVT(response) == nil {
-				reports[i].Report = answer
-			}
-		})
-	}
-	calls.Wait()
-	return reports
-}
-
 // TellGateways sends this node's map to every gateway, even one that is marked down, and names those that have not taken it.
 func (f *Fleet) TellGateways(ctx context.Context) (unheard []string) {
 	ctx, cancel := context.WithTimeout(ctx, answerPatience)

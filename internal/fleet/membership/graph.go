@@ -59,6 +59,11 @@ func newRing(r int, nodes []*clusterpb.Node) []*clusterpb.Node {
 // Watchers returns the nodes that watch a node, by a map. It takes time in proportion to the cluster.
 func Watchers(m *cluster.Map, node uint32) []*clusterpb.Node { return newGraph(m.Nodes()).peers(node) }
 
+// AllWatchers is Watchers for one who asks about many nodes, and takes that time once.
+func AllWatchers(m *cluster.Map) func(node uint32) []*clusterpb.Node {
+	return newGraph(m.Nodes()).peers
+}
+
 func ringOrder(ring int, a *clusterpb.Node, b uint32) int {
 	return cmp.Compare(cluster.Lot(uint64(ring), a.Id), cluster.Lot(uint64(ring), b))
 }

@@ -158,7 +158,9 @@ func wouldWaitFor(host *consensus.Host, group uint64, away map[uint32]bool) []tr
 func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node, away ...uint32) []Wait {
 	var peers []transport.Peer
 	for _, node := range nodes {
-		peers = append(peers, cluster.Peer(node))
+		if node.Meta { // Only replicas wait.
+			peers = append(peers, cluster.Peer(node))
+		}
 	}
 	var waits []Wait
 	for peer, response := range callAll(ctx, net, peers, kindWaits, &pb.Absent{Nodes: away}) {
