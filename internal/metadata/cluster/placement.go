@@ -73,6 +73,18 @@ func (m *Map) PlaceIn(ids []uint32, s *block.Scheme, shardBytes int, usable func
 	return nil
 }
 
+// Again places another pack on the same copyset. It returns nil unless all of its stores can serve.
+func (p *Placement) Again(shardBytes int, usable func(node uint32) bool) *Placement {
+	next := &Placement{
+		Chosen: make([]*clusterpb.Node, p.sets.width), sets: p.sets, anywhere: p.anywhere, scheme: p.scheme, copyset: p.copyset,
+		shardBytes: uint64(shardBytes), usable: usable,
+	}
+	if !next.takeCopyset() {
+		return nil
+	}
+	return next
+}
+
 // SurvivesZone reports whether a pack that is placed now could do without any one zone.
 func (m *Map) SurvivesZone(s *block.Scheme) bool {
 	return m.anywhere.forScheme(s).zoneLimit <= int(s.GetParity())

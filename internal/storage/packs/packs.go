@@ -45,6 +45,7 @@ type Packs struct {
 	unhurried bool
 	laggards  laggards
 	traffic   traffic
+	stays     stays
 	readPace  pace
 	faults    faults
 }

@@ -160,7 +160,7 @@ func (w *write) streamed() bool { return len(w.packs) == 1 && w.shardBytes > sto
 
 func (w *write) store(ctx context.Context) error {
 	w.busy = w.traffic.note()
-	err := w.placeNear(w.scheme())
+	err := w.placeSteadily()
 	if errs.Is(err, errs.Full) && w.packs[0].MakesRoom {
 		err = w.place(w.scheme(), 0) // The map does not say what is left of a reserve, so the stores are tried.
 	}

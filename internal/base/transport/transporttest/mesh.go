@@ -28,7 +28,7 @@ type Mesh struct {
 
 type node struct {
 	// The port stays bound while the node is stopped, so that no other test can take it meanwhile.
-	address string
+	dial func(context.Context) (net.Conn, error)
 	net     *transport.Net
 	conns   map[net.Conn]struct{} // accepted, and not links, which the Net closes by itself
 	broken  func(node uint32)
@@ -39,16 +39,25 @@ type node struct {
 // New starts nodes 1 to n as incarnation 1, and stops them when the test ends.
 func New(t testing.TB, nodes int) *Mesh {
 	t.Helper()
+	return start(t, nodes, func(n *node) net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.dial = func(ctx context.Context) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", listener.Addr().String())
+		}
+		return listener
+	})
+}
+
+func start(t testing.TB, nodes int, listen func(*node) net.Listener) *Mesh {
 	m := &Mesh{nodes: map[uint32]*node{}, changed: make(chan struct{})}
 	for id := uint32(1); id <= uint32(nodes); id++ {
 		m.nodes[id] = &node{conns: map[net.Conn]struct{}{}}
 	}
 	for id, n := range m.nodes {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		n.address = listener.Addr().String()
+		listener := listen(n)
 		n.net = m.newNet(transport.Peer{Node: id, Incarnation: 1})
 		server := &http.Server{
 			Handler:   http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { m.Net(id).ServeHTTP(w, r) }),
@@ -168,7 +177,7 @@ func (m *Mesh) dial(ctx context.Context, from, to *node) (net.Conn, error) {
 	if stopped {
 		return nil, errors.New("connection refused")
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", to.address)
+	conn, err := to.dial(ctx)
 	if err != nil {
 		return nil, err
 	}
