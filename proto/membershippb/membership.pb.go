@@ -558,8 +558,11 @@ type Ping struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In a push: the latest changes, unless they are too large.
 	Delta *clusterpb.Delta `protobuf:"bytes,2,opt,name=delta,proto3" json:"delta,omitempty"`
-	// In an answer: the sender's wall clock.
-	UnixMs        int64 `protobuf:"varint,340,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// In an answer, and from a watcher: the sender's wall clock.
+	UnixMs int64 `protobuf:"varint,340,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// From a watcher: the number of its round, and that of the last ping which it has had from the receiver.
+	Round         uint64 `protobuf:"varint,230,opt,name=round,proto3" json:"round,omitempty"`
+	Echo          uint64 `protobuf:"varint,231,opt,name=echo,proto3" json:"echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +614,20 @@ func (x *Ping) GetDelta() *clusterpb.Delta {
 func (x *Ping) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Ping) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Ping) GetEcho() uint64 {
+	if x != nil {
+		return x.Echo
 	}
 	return 0
 }
@@ -775,11 +792,13 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\aformats\x18s \x01(\tR\aformats\"\\\n" +
 	"\tAdmission\x12'\n" +
 	"\x04disk\x18\x01 \x01(\v2\x13.varve.cluster.DiskR\x04disk\x12&\n" +
-	"\x03map\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x03map\"b\n" +
+	"\x03map\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x03map\"\x8e\x01\n" +
 	"\x04Ping\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\x05delta\x18\x02 \x01(\v2\x14.varve.cluster.DeltaR\x05delta\x12\x18\n" +
-	"\aunix_ms\x18\xd4\x02 \x01(\x03R\x06unixMs\"t\n" +
+	"\aunix_ms\x18\xd4\x02 \x01(\x03R\x06unixMs\x12\x15\n" +
+	"\x05round\x18\xe6\x01 \x01(\x04R\x05round\x12\x13\n" +
+	"\x04echo\x18\xe7\x01 \x01(\x04R\x04echo\"t\n" +
 	"\x05Doubt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +

@@ -96,7 +96,7 @@ type acceptedLink struct {
 	from       Peer
 	outbox     *outbox
 	abort      context.CancelCauseFunc
-	heard      atomic.Bool // since the last sweep
+	heardBytes atomic.Int64 // since the last sweep
 	unanswered atomic.Int64
 
 	busyTicks, quietTicks int // only the sweep uses these
@@ -118,8 +118,8 @@ func (n *Net) serveLink(w http.ResponseWriter, r *http.Request, from Peer, remot
 
 	if err = switchProtocols(conn, buffered, w.Header()); err == nil {
 		cleared := false
-		frames := newLinkReader(conn, func() {
-			a.heard.Store(true)
+		frames := newLinkReader(conn, func(bytes int) {
+			a.heardBytes.Add(int64(bytes))
 			cleared = remote.noteHeard(from) || cleared
 		})
 		// Handlers get the new goroutine: on this one, net/http would swallow a failed assertion.

@@ -19,11 +19,19 @@ type call struct {
 	deadline time.Time // zero if a context ends it instead
 	heard    uint64    // the remote's count when the call began
 	stays    bool      // open past its deadline, as a Pending
+	echoed   bool      // it is no call, but a message of SendEchoed
 }
 
 // Send queues a one-way message, and reports false if it was dropped at once. It never blocks.
 func (n *Net) Send(to Peer, lane Lane, kind Kind, m Message) bool {
 	_, _, err := n.queue(route{to, lane}, header{typ: frameSend, kind: kind}, m, call{})
+	return err == nil
+}
+
+// SendEchoed is Send for a message whose sender finds out by other means whether it has arrived, and calls the peer if not.
+// So the link asks for no sign of life on its account.
+func (n *Net) SendEchoed(to Peer, lane Lane, kind Kind, m Message) bool {
+	_, _, err := n.queue(route{to, lane}, header{typ: frameSend, kind: kind}, m, call{echoed: true})
 	return err == nil
 }
 
@@ -103,7 +111,7 @@ func (l *link) add(h header, m Message, c call) (id uint64, due bool, err error)
 	if due, err = l.outbox.put(h, m, l.outbox.usualHaste()); err != nil {
 		return 0, false, err
 	}
-	l.used = true
+	l.used, l.sentBlind = true, l.sentBlind || h.typ != frameCall && !c.echoed
 	if h.typ == frameCall {
 		c.heard = l.remote.heard.Load()
 		l.calls[h.id] = c

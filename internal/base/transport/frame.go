@@ -103,7 +103,7 @@ type frameReader struct {
 const readBufferBytes = 32 << 10
 
 // newLinkReader reads a link's frames in batches, and calls heard whenever bytes arrive.
-func newLinkReader(conn io.Reader, heard func()) *frameReader {
+func newLinkReader(conn io.Reader, heard func(bytes int)) *frameReader {
 	buffer := bufio.NewReaderSize(noticingReader{conn, heard}, readBufferBytes)
 	return &frameReader{from: buffer, buffer: buffer}
 }
@@ -154,13 +154,13 @@ func decodeError(from Peer, payload []byte) error {
 
 type noticingReader struct {
 	from   io.Reader
-	notice func()
+	notice func(bytes int)
 }
 
 func (r noticingReader) Read(p []byte) (int, error) {
 	n, err := r.from.Read(p)
 	if n > 0 {
-		r.notice()
+		r.notice(n)
 	}
 	return n, err
 }

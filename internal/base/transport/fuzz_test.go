@@ -50,7 +50,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, wire, damage []byte) {
 		var sent [][]byte
 		read := func(wire []byte, each func(frame []byte)) {
-			frames := newLinkReader(bytes.NewReader(wire), func() {})
+			frames := newLinkReader(bytes.NewReader(wire), func(int) {})
 			for h, payload, err := frames.next(); err == nil; h, payload, err = frames.next() {
 				frame := frameOf(h, Raw(payload))
 				if !bytes.HasPrefix(wire, frame) {

@@ -43,7 +43,8 @@ type link struct {
 	lastID    uint64
 	expiry    *time.Timer
 	expiresAt time.Time
-	used      bool // since the last sweep
+	// Since the last sweep: whether anything was queued, and whether some of that has no answer to show that it arrived.
+	used, sentBlind bool
 
 	// Only the sweep uses these.
 	owed                  bool // something was queued, and nothing heard since
@@ -116,11 +117,11 @@ func (l *link) run(ctx context.Context) {
 
 // carry moves frames both ways until ctx has ended.
 func (l *link) carry(ctx context.Context, conn net.Conn, from Peer) {
-	heard := func() {
+	heard := func(int) {
 		l.heard.Store(true)
 		l.remote.noteAnswer(from)
 	}
-	heard()
+	heard(0)
 	l.up.Store(true)
 	l.remote.cold.Store(false)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })

@@ -55,7 +55,7 @@ func TestFramesKeepTheirOrderWhoeverWritesThem(t *testing.T) {
 		synctest.Wait()
 		o.close()
 		running.Wait()
-		reader, next := newLinkReader(&conn.written, func() {}), [senders]uint64{}
+		reader, next := newLinkReader(&conn.written, func(int) {}), [senders]uint64{}
 		for range senders * frames {
 			h, _, err := reader.next()
 			if err != nil || h.id != next[h.kind] {

@@ -21,6 +21,9 @@ const (
 	unreadTicks   = int(time.Minute / tick)        // before giving up on a silent peer that reads no answers
 	idleTicks     = int(2 * time.Minute / tick)    // before an unused link is closed
 	interestTicks = int32(10 * time.Second / tick) // of probing a suspect, after the last question about it
+
+	// A backlog arrives in full packets, so nothing waits behind fewer bytes than these.
+	leastBacklogBytes = 256
 )
 
 var errSilent = errors.New("the peer has gone silent")
@@ -80,11 +83,11 @@ func (l *link) sweep() {
 	if l.heard.Swap(false) {
 		l.owed, l.quietTicks = false, 0
 	}
-	busy := l.used || len(l.calls) > 0
-	l.used = false
-	if l.idleTicks++; busy {
-		l.owed, l.idleTicks = true, 0
+	if l.idleTicks++; l.used || len(l.calls) > 0 {
+		l.idleTicks = 0
 	}
+	l.owed = l.owed || l.sentBlind || len(l.calls) > 0
+	l.used, l.sentBlind = false, false
 	if !l.owed {
 		if l.idleTicks >= idleTicks {
 			// Closing under the lock sends the next message to a new link, instead of losing it.
@@ -108,11 +111,14 @@ func (a *acceptedLink) sweep() {
 	if a.outbox.wrote.Swap(false) {
 		a.busyTicks = 0
 	}
-	if a.heard.Swap(false) {
-		a.quietTicks = 0
+	bytes := a.heardBytes.Swap(0)
+	if bytes >= leastBacklogBytes {
 		if a.busyTicks++; a.busyTicks%pingTicks == 0 {
 			a.signal(header{typ: framePong})
 		}
+	}
+	if bytes > 0 {
+		a.quietTicks = 0
 		return
 	}
 	a.quietTicks++

@@ -54,3 +54,15 @@ func TestAWantedLinkThatIsUnusedBesideABusyOneIsNotTakenForAbandoned(t *testing.
 		}
 	})
 }
+
+func TestCallsThatAreAnsweredCostNoSignsOfLife(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		for range 20 {
+			p.connect()
+			time.Sleep(3 * time.Second)
+		}
+		if asked, answered := p.caller.Messages(), p.server.Messages(); asked != 20 || answered != 20 {
+			t.Errorf("20 calls took %d messages, and their answers %d", asked, answered)
+		}
+	})
+}

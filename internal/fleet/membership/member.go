@@ -102,6 +102,7 @@ type Member struct {
 
 	mu      sync.Mutex
 	watched map[transport.Peer]*watched
+	rounds  uint64
 	// lonelyRounds counts the rounds since any ping was answered.
 	lonelyRounds int
 	graph        *graph

@@ -85,10 +85,11 @@ func (m *Member) epochOf(peer transport.Peer) uint64 {
 func (m *Member) handlePing(from transport.Peer, request []byte, reply transport.Reply) {
 	ping := &membershippb.Ping{}
 	if err := ping.UnmarshalVT(request); err == nil {
+		m.noteEcho(from, ping)
 		m.learn(from, ping)
 	}
 	if reply != nil {
-		reply(&membershippb.Ping{Epoch: m.Maps.Map().Epoch(), UnixMs: time.Now().UnixMilli()}, nil)
+		reply(m.newPing(), nil)
 	}
 }
 

@@ -19,10 +19,16 @@ const suspectRounds = 3
 
 // watched is what a node knows of one of its peers. Only an answer to a ping counts as hearing,
 // so a peer that can send but not receive is silent.
+//
+// Peers watch each other, so each ping also echoes the last one that came the other way. While that goes on, the echo is the only
+// answer that is asked for, which halves the messages (journal 260).
 type watched struct {
 	// silentRounds counts this node's own rounds, not the clock, so that a pause here is not blamed on the peer.
 	silentRounds int
 	everHeard    bool
+	// round is that of its last ping, and echo the latest of this node's that it has echoed. echoed says that it did so in this round.
+	round, echo uint64
+	echoed      bool
 	// epoch is the newest that the peer is known to have.
 	epoch uint64
 	// Its wall clock had reached `clock` by `clockAt`, which serves only to measure the time since.
@@ -33,12 +39,15 @@ func (m *Member) tooLong(rounds int) bool { return time.Duration(rounds)*m.round
 
 func (m *Member) watch(ctx context.Context) {
 	for round := 0; ctx.Err() == nil; round++ {
+		m.mu.Lock()
+		m.rounds++
+		m.mu.Unlock()
 		for _, peer := range m.peers() {
 			m.watchPeer(peer)
 		}
 		// Calling on the absent tells one that is back of its mark, and one that was wiped that its cluster lives.
 		if absent := m.currentGraph().absent(m.self.Node); len(absent) > 0 {
-			m.ping(cluster.Peer(absent[round%len(absent)]), m.round, func(bool) {})
+			m.ping(cluster.Peer(absent[round%len(absent)]), m.newPing(), m.round, func(bool) {})
 		}
 		m.mu.Lock()
 		m.lonelyRounds++
@@ -69,14 +78,19 @@ func (m *Member) peers() []transport.Peer {
 }
 
 func (m *Member) watchPeer(peer transport.Peer) {
-	silentRounds := 0
+	silentRounds, echoed, ping := 0, false, m.newPing()
 	m.mu.Lock()
 	if w := m.watched[peer]; w != nil {
 		w.silentRounds++
-		silentRounds = w.silentRounds
+		silentRounds, echoed, w.echoed = w.silentRounds, w.echoed, false
+		ping.Round, ping.Echo = m.rounds, w.round
 	}
 	m.mu.Unlock()
-	m.ping(peer, m.DownAfter, func(bool) {})
+	if echoed {
+		m.Net.SendEchoed(peer, transport.Control, kindPing, ping)
+	} else {
+		m.ping(peer, ping, m.DownAfter, func(bool) {})
+	}
 	if silentRounds == suspectRounds && m.Host != nil {
 		m.Host.Suspect(peer.Node)
 	}
@@ -92,8 +106,11 @@ func (m *Member) doubt(doubt *membershippb.Doubt) {
 	}
 }
 
-func (m *Member) ping(peer transport.Peer, timeout time.Duration, done func(answered bool)) {
-	ping := &membershippb.Ping{Epoch: m.Maps.Map().Epoch()}
+func (m *Member) newPing() *membershippb.Ping {
+	return &membershippb.Ping{Epoch: m.Maps.Map().Epoch(), UnixMs: time.Now().UnixMilli()}
+}
+
+func (m *Member) ping(peer transport.Peer, ping *membershippb.Ping, timeout time.Duration, done func(answered bool)) {
 	m.Net.Go(peer, transport.Control, kindPing, ping, timeout, func(response []byte, err error) {
 		answer := &membershippb.Ping{}
 		if err != nil || answer.UnmarshalVT(response) != nil {
@@ -103,13 +120,32 @@ func (m *Member) ping(peer transport.Peer, timeout time.Duration, done func(answ
 		m.mu.Lock()
 		m.lonelyRounds = 0
 		if w := m.watched[peer]; w != nil {
-			w.silentRounds, w.everHeard = 0, true
-			w.clock, w.clockAt = time.UnixMilli(answer.UnixMs), time.Now()
+			w.hear(answer)
 		}
 		m.mu.Unlock()
 		m.learn(peer, answer)
 		done(true)
 	})
+}
+
+func (w *watched) hear(answer *membershippb.Ping) {
+	w.silentRounds, w.everHeard = 0, true
+	w.clock, w.clockAt = time.UnixMilli(answer.UnixMs), time.Now()
+}
+
+// noteEcho takes a peer's ping as an answer if it echoes a new one of this node's, for which a call would still be waiting.
+func (m *Member) noteEcho(from transport.Peer, ping *membershippb.Ping) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w := m.watched[from]
+	if w == nil || ping.Round == 0 {
+		return
+	}
+	w.round = ping.Round
+	if ping.Echo > w.echo && ping.Echo <= m.rounds && !m.tooLong(int(m.rounds-ping.Echo)+1) {
+		w.hear(ping)
+		w.echo, w.echoed, m.lonelyRounds = ping.Echo, true, 0
+	}
 }
 
 // handleInquiry pings the node once more before it answers, since a watcher that was itself cut off
@@ -124,7 +160,7 @@ func (m *Member) handleInquiry(_ transport.Peer, request []byte, reply transport
 		return
 	}
 	peer := transport.Peer{Node: doubt.Node, Incarnation: doubt.Incarnation}
-	m.ping(peer, m.round, func(answered bool) {
+	m.ping(peer, m.newPing(), m.round, func(answered bool) {
 		reply(&membershippb.Testimony{Hearing: m.hearing(peer, answered)}, nil)
 	})
 }
