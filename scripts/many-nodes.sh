@@ -20,12 +20,12 @@ finish() {
 	until rm -rf "${work:?}" 2>/dev/null; do sleep 1; done
 }
 
-# The timers are those of fleet.sh, and so are the cores.
+# The timers are those of fleet.sh, and so are the cores. Each node would let 100 MiB of garbage gather, for which one machine has no room.
 start() {
 	local next=$port role i
 	for role in "${roles[@]}"; do
 		for i in $(seq "${count[$role]}"); do
-			"$bin/varve" serve --dir "$work/$role$i" --listen "127.0.0.1:$next" --name "$role$i" --zone "z$((i % 4))" --roles "$role" \
+			GOGC=$([ "$role" = store ] && echo 15 || echo 50) "$bin/varve" serve --dir "$work/$role$i" --listen "127.0.0.1:$next" --name "$role$i" --zone "z$((i % 4))" --roles "$role" \
 				--processors "$([ "$role" = store ] && echo 1 || echo 2)" --table-memory 256MiB --join "127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))" \
 				--down-after 3s --lease-life 10s --txn-ttl 10s --trash-for 3s --repair-after 90s --replace-after 5s --recode-after 10s --reserve-bytes 64MiB \
 				>"$work/logs/$role$i.log" 2>&1 &
@@ -69,6 +69,7 @@ echo $generator >"$work/generator.pids"
 until grep -qs 'the timed part starts' "$work/logs/load.log"; do kill -0 $generator && sleep 0.2 || exit 1; done
 sleep "$settle_s"
 busy=$(rates "$busy_s")
+echo "under load, cores by role and packets a second: $busy"
 echo "MiB under load: meta $(mib meta), gateways $(mib gateway), stores $(mib store)"
 ${LOOK:-true} busy "$work"
 wait $generator

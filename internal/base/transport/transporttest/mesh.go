@@ -28,7 +28,7 @@ type Mesh struct {
 
 type node struct {
 	// The port stays bound while the node is stopped, so that no other test can take it meanwhile.
-	dial func(context.Context) (net.Conn, error)
+	dial    func(context.Context) (net.Conn, error)
 	net     *transport.Net
 	conns   map[net.Conn]struct{} // accepted, and not links, which the Net closes by itself
 	broken  func(node uint32)
