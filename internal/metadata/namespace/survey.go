@@ -95,8 +95,14 @@ func (s *surveyor) add(row *packRow, from uint32, mostBytes uint64) bool {
 	defer s.probe.reset()
 	end := uint32(0)
 	// Where no byte is dead, the blocks' own rows have nothing to add, and they are the dearest to find.
-	allLive := noneIsDead(row)
-	for _, b := range s.blocks(row) {
+	allLive, blocks := noneIsDead(row), s.blocks(row)
+	if !allLive && len(row.slices) == 0 && len(blocks) <= maxSurveyed {
+		for _, b := range blocks {
+			s.probe.unread(b.Sha256)
+		}
+		s.probe.readAll(s.rows)
+	}
+	for _, b := range blocks {
 		offset := end
 		if end += b.Size; offset < from || isSliced(row, offset) || !allLive && !s.probe.liesAt(s.rows, b.Sha256, row.name, offset) {
 			continue

@@ -15,6 +15,8 @@ import (
 const (
 	kindGetMany = transport.KindStore + 5
 	maxGets     = 1024
+	// To read and send a gap of joinedGapBytes costs about as much as another read does.
+	joinedGapBytes = 2 << 10
 )
 
 // Range is a part of a shard, of at most SmallBytes, and where it goes.
@@ -55,7 +57,7 @@ func planGets(ranges []Range) (request *storepb.GetMany, getOf []int) {
 	var gets arena.Slab[storepb.Get]
 	var names []byte
 	for i, r := range ranges {
-		joins := i > 0 && r.Name == ranges[i-1].Name && r.Offset >= end && r.Offset-end < pieceBytes
+		joins := i > 0 && r.Name == ranges[i-1].Name && r.Offset >= end && r.Offset-end < joinedGapBytes
 		if !joins {
 			end = r.Offset
 		}
