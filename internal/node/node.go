@@ -129,6 +129,7 @@ func (n *node) openStore(identity *membershippb.Identity) (err error) {
 	}
 	dir := n.FS.PathJoin(n.Dir, storeFolder)
 	config := store.Config{FS: owingFS{n.storeFS, n}, Dir: dir, ReserveBytes: n.ReserveBytes, MustExist: identity.HasRun, Log: n.Log}
+	config.IndexMemoryBytes = n.TableMemoryBytes / indexShare
 	n.store, err = store.Open(config)
 	// The incarnation goes on, since a new one would cost the replicas and the other shards, which may be needed.
 	// A lone node has nobody to repair from, so it waits for the part to be put back.

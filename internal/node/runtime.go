@@ -16,6 +16,8 @@ const (
 	ballastBytes = 96 << 20
 	// Garbage may take one part in garbageShare of the memory that the node may have.
 	garbageShare = 12
+	// The store's index may take one part in indexShare as much memory as the tables, which follow the machine.
+	indexShare = 32
 	// leastProcessors lets the kernel interrupt background work for a request. Go would let it run for 10 ms.
 	leastProcessors = 2
 )
