@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -32,32 +33,45 @@ func (n *Net) sweepUntilClosed() {
 	ticker := pulse.NewTicker(tick)
 	defer ticker.Stop()
 	var w warming
+	var all swept
 	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-ticker.C:
-			n.sweep()
+			n.sweep(&all)
 			n.warm(&w)
 		}
 	}
 }
 
-func (n *Net) sweep() {
+// swept keeps its memory from tick to tick, which would be most of an idle node's garbage.
+type swept struct {
+	links    []*link
+	accepted []*acceptedLink
+	remotes  []*remote
+}
+
+func refill[T any](list []T, from iter.Seq[T]) []T {
+	clear(list)
+	return slices.AppendSeq(list[:0], from)
+}
+
+func (n *Net) sweep(all *swept) {
 	n.mu.RLock()
-	accepted := slices.Collect(maps.Keys(n.accepted))
+	*all = swept{refill(all.links, maps.Values(n.links)), refill(all.accepted, maps.Keys(n.accepted)), refill(all.remotes, maps.Values(n.remotes))}
 	n.mu.RUnlock()
-	for _, l := range n.allLinks() {
+	for _, l := range all.links {
 		if e := l.ended.Load(); e == nil {
 			l.sweep()
 		} else if time.Since(e.retryAt) > time.Minute {
 			n.forget(l)
 		}
 	}
-	for _, a := range accepted {
+	for _, a := range all.accepted {
 		a.sweep()
 	}
-	for _, r := range n.allRemotes() {
+	for _, r := range all.remotes {
 		wanted := r.probeTicks.Load() > 0 && r.probeTicks.Add(-1) >= 0 && r.suspect.Load()
 		if r.sweepStreams() || wanted {
 			n.probe(r.node)

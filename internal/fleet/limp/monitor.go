@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 )
@@ -143,7 +144,7 @@ func awaitPeriod(ctx context.Context, busy, examined bool) time.Duration {
 	case busy:
 		return sleep(period/2 + rand.N(period)) // A fixed length could fall in step with a quota.
 	}
-	return sleep(idlePeriod)
+	return sleep(pulse.Next(idlePeriod))
 }
 
 // judge takes a period's sample in, and reports whether the node has reason to compare itself with its peers.
