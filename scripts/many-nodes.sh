@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Runs a large cluster as processes on this machine, and prints what it costs by role: idle, and for each commit of a thin load.
-# Usage: many-nodes.sh FOLDER [STORES META GATEWAYS]. The data lies under FOLDER: /dev/shm keeps it in memory. Needs jq.
-# BIN has the programs, PORT is the first port, and LOAD the share of tidewater.json. KEEP names a folder for the logs.
+# Usage: many-nodes.sh FOLDER [STORES META GATEWAYS [FLAGS of varve serve]]. The data lies under FOLDER: /dev/shm keeps it in memory. Needs jq.
+# BIN has the programs, PORT is the first port, and LOAD the share of tidewater.json.
+# SETTLE_S, BUSY_S, REST_S and IDLE_S are the lengths of its stages. KEEP names a folder for the logs.
 # LOOK is a command of a few seconds, such as a profiler, that is run after each measurement with "busy" or "idle" and the cluster's folder.
 set -euo pipefail
 
@@ -28,7 +29,7 @@ start() {
 			GOGC=$([ "$role" = store ] && echo 15 || echo 50) "$bin/varve" serve --dir "$work/$role$i" --listen "127.0.0.1:$next" --name "$role$i" --zone "z$((i % 4))" --roles "$role" \
 				--processors "$([ "$role" = store ] && echo 1 || echo 2)" --table-memory 256MiB --join "127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))" \
 				--down-after 3s --lease-life 10s --txn-ttl 10s --trash-for 3s --repair-after 90s --replace-after 5s --recode-after 10s --reserve-bytes 64MiB \
-				>"$work/logs/$role$i.log" 2>&1 &
+				"$@" >"$work/logs/$role$i.log" 2>&1 &
 			echo $! >>"$work/$role.pids"
 			echo "127.0.0.1:$((next++))" >>"$work/$role.addresses"
 		done
@@ -56,7 +57,7 @@ rates() {
 
 trap finish EXIT
 mkdir "$work/logs"
-start
+start "${@:5}"
 within_a_minute "$bin/varve" init "127.0.0.1:$port"
 within_a_minute "$bin/varve" config "$VARVE_CONFIG" --endpoint "$(paste -sd, "$work/gateway.addresses")"
 within_a_minute all_up
