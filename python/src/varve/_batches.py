@@ -33,6 +33,10 @@ class Content(NamedTuple):
     file: File
     data: bytes
 
+    @staticmethod
+    def decode(file: Message, data: bytes) -> "Content":
+        return Content(File._decode(file), data)
+
 
 def in_batches(files: Iterable[T], size_of: Callable[[T], int]) -> Iterator[list[T]]:
     batch: list[T] = []
@@ -55,32 +59,33 @@ def in_requests(paths: Sequence[str]) -> Iterator[Sequence[str]]:
         yield from in_requests(paths[len(paths) // 2 :])
 
 
-def read_files(session: Session, at: Address, paths: Sequence[str]) -> list[Content | VarveError]:
+def read_files(session: Session, at: Address, paths: Sequence[str], take: Callable[[Message, bytes], T]) -> list[T | VarveError]:
     """Reads paths at a ref that does not move. A file that is absent, damaged or large gives its error."""
-    contents: list[Content | VarveError] = []
+    contents: list[T | VarveError] = []
     same = same_for(session.config, at)
     while asked := next(in_requests(paths[len(contents) :])):
         reply = session.query(at.namespace, "ReadFiles", {"namespace": at.namespace, "ref": at.ref, "paths": asked}, same)
         try:
             entries = reply["contents"]
-            contents += (_checked(at, *each) for each in zip(asked[: len(entries) or 1], entries, strict=True))
+            contents += [_checked(at, path, entry, take) for path, entry in zip(asked[: len(entries) or 1], entries, strict=True)]
         except (AttributeError, KeyError, OverflowError, TypeError, ValueError):
             raise Unavailable(f"the reply to a read of {at.host} is not Varve's") from None
     return contents
 
 
-def _checked(at: Address, path: str, entry: Message) -> Content | VarveError:
+def _checked(at: Address, path: str, entry: Message, take: Callable[[Message, bytes], T]) -> T | VarveError:
     if "error" in entry:
         return Failure.refusal(0, entry["error"]).error
     file, data, end = entry["file"], binascii.a2b_base64(entry["data"]), 0
-    if file["path"] != path or not all([isinstance(value, str) for value in file["metadata"].values()]):
+    "".join(file["metadata"].values())  # It takes only strings.
+    if file["path"] != path:
         raise ValueError(path)
     sound = True
     for block in file["blocks"]:
         start, end = end, end + int(block["size"])
         sound &= hashlib.sha256(data[start:end]).hexdigest() == block["sha256"]
     if sound and end == len(data) == int(file["size"]):
-        return Content(File._decode(file), data)
+        return take(file, data)
     return Damaged(f"the bytes that arrived for {at.with_path(path)} do not have their hash")
 
 
@@ -106,7 +111,7 @@ class ReadAhead:
         if self._newer_bytes > _KEPT_BYTES // 2:
             self._older, self._newer, self._newer_bytes = self._newer, {}, 0
         with suppress(VarveError):
-            for path, content in zip(batch, read_files(self._session, self._at, batch), strict=True):
+            for path, content in zip(batch, read_files(self._session, self._at, batch, Content.decode), strict=True):
                 if isinstance(content, Content):
                     self._newer[path] = content
                     self._newer_bytes += len(content.data) + 1024

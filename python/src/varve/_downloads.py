@@ -5,21 +5,23 @@ import os
 import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 
-from ._batches import SMALL_FILE_BYTES, Content, in_batches, read_files
+from ._batches import SMALL_FILE_BYTES, in_batches, read_files
 from ._lookalikes import check_apart
-from ._session import Session
+from ._session import Message, Session
 from ._sources import CHUNK_BYTES
-from ._trees import LastFolder, apply_attributes, entered, is_link, is_partial, partial_name
+from ._trees import apply_attributes, entered, is_link, is_partial, partial_name
 from ._turns import Turns
+from ._unnamed import EmptyFolders, Unnamed
 from .address import Address
 from .errors import Conflict, Damaged, Invalid, VarveError
 from .reader import Download, Found, look_up
-from .records import Blocks, Stamp
+from .records import Blocks, Stamp, stamp_of
 from .transfers import SHARE_BYTES, Progress, Transfer
 
 #: A larger file is fetched by its blocks, and what there is of it is kept if that fails.
@@ -28,6 +30,9 @@ KEPT_BYTES = 4 << 20
 # Each holds its folder and a file or two open.
 _LARGE_AT_ONCE = 32
 _MOST_LINK_BYTES = 4095
+_FOLDER, _HOST = attrgetter("folder", "top"), attrgetter("address.namespace", "address.ref")
+
+_Content = tuple[Stamp, Mapping[str, str], bytes]
 
 
 @dataclass(slots=True)
@@ -52,19 +57,20 @@ class Wanted:
 
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
-    check_apart((file.address, file.folder, file.name, file.top) for file in files)
+    check_apart(files)
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
     saver = _Saver(session, transfer.count, transfer.turns)
     # One that is named like a partial file comes last, since the download of another would take it for its own.
-    for last in (False, True):
-        _save_all(transfer, saver, [file for file in files if is_partial(file.name) == last])
+    last = [file for file in files if is_partial(file.name)]
+    _save_all(transfer, saver, [file for file in files if not is_partial(file.name)] if last else files)
+    _save_all(transfer, saver, last)
 
 
 def _save_all(transfer: Transfer, saver: "_Saver", files: Sequence[Wanted]) -> None:
     links = [file for file in files if file.metadata and is_link(file.metadata)]
     plain = [file for file in files if not is_link(file.metadata or {})] if links else files
-    small = groupby((file for file in plain if file.size <= SMALL_FILE_BYTES), lambda file: file.address.host)
-    batches = [batch for _, of_host in small for batch in in_batches(of_host, lambda file: file.size)]
+    small = groupby((file for file in plain if file.size <= SMALL_FILE_BYTES), _HOST)
+    batches = [batch for _, of_host in small for batch in in_batches(of_host, attrgetter("size"))]
     batches += ([file] for file in plain if SMALL_FILE_BYTES < file.size <= SHARE_BYTES)
     transfer.run([partial(saver.save_batch, batch) if len(batch) > 1 else partial(saver.save, *batch) for batch in batches])
     large = [file for file in plain if file.size > SHARE_BYTES]
@@ -81,6 +87,8 @@ class _Saver:
     session: Session
     count: Callable[[int], None]
     turns: Turns
+    empty_folders: EmptyFolders = field(default_factory=EmptyFolders)
+    unnamed: Unnamed = field(default_factory=Unnamed)
 
     def _look_up(self, file: Wanted) -> tuple[Wanted, Found]:
         now, found = look_up(self.session, file.address)
@@ -88,15 +96,19 @@ class _Saver:
 
     def save_batch(self, files: Sequence[Wanted]) -> None:
         """Saves small files of one version, with one request for those that are not there."""
-        with self.turns.take(), LastFolder() as last:
-            lacking = [file for file in files if not self._keep(last.enter(file.folder, file.top), file)]
-        contents = read_files(self.session, files[0].address, [file.address.path for file in lacking])
-        with self.turns.take(), LastFolder() as last:
-            for file, content in zip(lacking, contents, strict=True):
-                if isinstance(content, VarveError):
-                    self.save(file)  # It may have grown meanwhile. If not, this says what is wrong.
-                else:
-                    self._write(last.enter(file.folder, file.top), file, content)
+        lacking = []
+        with self.turns.take():
+            for (path, top), neighbours in groupby(files, _FOLDER):
+                with entered(path, top) as folder:
+                    empty = self.empty_folders.include(path)
+                    lacking += [file for file in neighbours if empty or not self._keep(folder, file)]
+        contents = iter(read_files(self.session, files[0].address, [file.address.path for file in lacking], _to_save))
+        with self.turns.take():
+            for (path, top), neighbours in groupby(lacking, _FOLDER):
+                with entered(path, top) as folder:
+                    empty = self.empty_folders.include(path)
+                    for file in neighbours:
+                        self._write(folder, empty, file, next(contents))
 
     def _keep(self, folder: int, file: Wanted) -> bool:
         """Gives a local file that has the right hashes its attributes, and says whether there is one."""
@@ -114,13 +126,18 @@ class _Saver:
         self.count(file.size)
         return True
 
-    def _write(self, folder: int, file: Wanted, content: Content) -> None:
-        file = _as_found(file, content.file._stamp, content.file.metadata)
+    def _write(self, folder: int, was_empty: bool, file: Wanted, content: _Content | VarveError) -> None:
+        if isinstance(content, VarveError):
+            return self.save(file)  # It may have grown meanwhile. If not, this says what is wrong.
+        stamp, metadata, data = content
+        file = _as_found(file, stamp, metadata)
+        self.count(len(data))
+        if was_empty and file.place is None and self.unnamed.save(folder, file.name, data, file.metadata):
+            return
         with _replacing(folder, file) as fd:
-            _write_at(fd, content.data, 0)
-            if os.lseek(fd, 0, os.SEEK_END) > len(content.data):
-                os.ftruncate(fd, len(content.data))
-            self.count(len(content.data))
+            _write_at(fd, data, 0)
+            if os.lseek(fd, 0, os.SEEK_END) > len(data):
+                os.ftruncate(fd, len(data))
 
     def save(self, file: Wanted) -> None:
         with self.draft(file) as tasks:
@@ -178,6 +195,10 @@ class _Saver:
                 return
             self.count(start - end)
         raise Damaged(f"the bytes of {found.address} from {start} on do not have their hash")
+
+
+def _to_save(file: Message, data: bytes) -> _Content:
+    return stamp_of(file), file["metadata"], data
 
 
 def _as_found(file: Wanted, stamp: Stamp, metadata: Mapping[str, str]) -> Wanted:

@@ -3,29 +3,42 @@
 import os
 import unicodedata
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import cache
 from pathlib import Path
+from typing import Protocol
 
 from ._trees import entered
 from .address import Address
 from .errors import Invalid
 
 
-def check_apart(places: Iterable[tuple[Address, Path, str, Path | None]]) -> None:
-    """Raises if two files would land on one local file. Each comes with its folder, its name, and the top of its download."""
-    suspects: defaultdict[str, list[tuple[Address, Path, str]]] = defaultdict(list)
+class Place(Protocol):
+    """Where a file is to go, and the top of its download."""
+
+    address: Address
+    folder: Path
+    name: str
+    top: Path | None
+
+
+def check_apart(places: Sequence[Place]) -> None:
+    """Raises if two files would land on one local file."""
     whole = cache(lambda folder: Path(os.path.abspath(folder)))
     plainest = cache(lambda folder: "\0".join(map(_plainest, whole(folder).parts)))
-    for address, folder, name, top in places:
-        earlier = suspects[f"{plainest(folder)}\0{_plainest(name)}"]
-        for other, its_folder, its_name in earlier:
-            if other != address and _is_same_place(whole(its_folder) / its_name, whole(folder) / name, top and whole(top)):
+    first: dict[str, Place] = {}
+    later: defaultdict[str, list[Place]] = defaultdict(list)
+    for place in places:
+        if first.setdefault(key := f"{plainest(place.folder)}\0{_plainest(place.name)}", place) is place:
+            continue
+        local, top = whole(place.folder) / place.name, place.top and whole(place.top)
+        for other in (first[key], *later[key]):
+            if other.address != place.address and _is_same_place(whole(other.folder) / other.name, local, top):
                 raise Invalid(
-                    f"{str(other)!a} and {str(address)!a} would both be the file {folder / name}, so no file was saved; get "
-                    "each under a name of its own, or to a file system that tells such names apart"
+                    f"{str(other.address)!a} and {str(place.address)!a} would both be the file {place.folder / place.name}, so "
+                    "no file was saved; get each under a name of its own, or to a file system that tells such names apart"
                 )
-        earlier.append((address, folder, name))
+        later[key].append(place)
 
 
 def _plainest(name: str) -> str:

@@ -4,8 +4,9 @@ import hashlib
 import os
 import re
 import stat
+import time
 from collections.abc import Collection, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
 
@@ -92,7 +93,7 @@ def _mode(metadata: Mapping[str, str]) -> int:
 
 
 def is_link(metadata: Mapping[str, str]) -> bool:
-    return stat.S_ISLNK(_mode(metadata))
+    return "mode" in metadata and stat.S_ISLNK(_mode(metadata))
 
 
 def apply_attributes(fd: int, metadata: Mapping[str, str]) -> None:
@@ -100,10 +101,21 @@ def apply_attributes(fd: int, metadata: Mapping[str, str]) -> None:
     status, mode = os.fstat(fd), _mode(metadata)
     if (executable := stat.S_ISREG(mode) and bool(mode & stat.S_IXUSR)) != bool(status.st_mode & stat.S_IXUSR):
         os.fchmod(fd, status.st_mode & 0o666 | ((status.st_mode & 0o444) >> 2 if executable else 0))
-    if time := _TIME.fullmatch(metadata.get("mtime", "")):
-        modified_ns = int(time[1]) * 10**9 + int((time[2] or "").ljust(9, "0")[:9])
-        if modified_ns != status.st_mtime_ns:
-            os.utime(fd, ns=(status.st_atime_ns, modified_ns))
+    if (modified_ns := _modified_ns(metadata)) is not None and modified_ns != status.st_mtime_ns:
+        os.utime(fd, ns=(status.st_atime_ns, modified_ns))
+
+
+def apply_first_attributes(fd: int, metadata: Mapping[str, str]) -> None:
+    """A file that has just been made need not be asked for those that it has."""
+    if "mode" in metadata:
+        apply_attributes(fd, metadata)
+    elif (modified_ns := _modified_ns(metadata)) is not None:
+        os.utime(fd, ns=(time.time_ns(), modified_ns))
+
+
+def _modified_ns(metadata: Mapping[str, str]) -> int | None:
+    match = _TIME.fullmatch(metadata.get("mtime", ""))
+    return int(match[1]) * 10**9 + int((match[2] or "").ljust(9, "0")[:9]) if match else None
 
 
 def partial_name(name: str, salt: bytes = b"") -> str:
@@ -144,18 +156,6 @@ def entered(folder: Path, top: Path | None) -> Iterator[int]:
         yield fd
     finally:
         os.close(fd)
-
-
-class LastFolder(ExitStack):
-    """Keeps the folder of one file `entered` for the next, which as a rule lies in it too."""
-
-    _folder: Path | None = None
-
-    def enter(self, folder: Path, top: Path | None) -> int:
-        if folder is not self._folder:
-            self.close()
-            self._fd, self._folder = self.enter_context(entered(folder, top)), folder
-        return self._fd
 
 
 def lay_out(paths: Collection[str], top: Path) -> Iterator[tuple[str, Path, str]]:

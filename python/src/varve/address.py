@@ -67,7 +67,9 @@ class Address:
 
     def with_path(self, path: str) -> "Address":
         other = object.__new__(Address)  # Its host has been checked, and a folder may have very many files.
-        other.__dict__.update(namespace=self.namespace, ref=self.ref, path=path)
+        object.__setattr__(other, "namespace", self.namespace)
+        object.__setattr__(other, "ref", self.ref)
+        object.__setattr__(other, "path", path)
         return other
 
     def as_folder(self) -> "Address":
