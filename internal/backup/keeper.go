@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
@@ -26,9 +27,10 @@ import (
 
 const (
 	maxRequests = 256
-	// itemsAtOnce lets the syncs of a parcel's files share the file system's commits.
-	itemsAtOnce = 16
-	fetchBytes  = 512 << 10
+	// Files are synced one at a time, since a burst would hold up the syncs of commits (journal 250). After longestInTurn a parcel's
+	// go itemsAtOnce, and share the file system's commits.
+	longestInTurn, itemsAtOnce = 150 * time.Millisecond, 16
+	fetchBytes                 = 512 << 10
 	// maxVerifiedBytes is what a recovery's question may have read. Damage in a larger backup is found as that is fetched.
 	maxVerifiedBytes = 256 << 20
 	// A backup may take one part in reserveParts of the disk's reserve, so that it goes on while a full cluster deletes.
@@ -53,6 +55,7 @@ type Keeper struct {
 	KeeperConfig
 	// requests has a place for each that is under way. Close takes them all.
 	requests chan struct{}
+	disk     background.Turn
 	opening  sync.Mutex
 	opened   bool
 	// borrowedBytes have been written since the disk last had its whole reserve free.
@@ -65,7 +68,7 @@ type Keeper struct {
 
 // Keep answers other nodes from now on. It touches no disk until it is asked something.
 func Keep(config KeeperConfig) *Keeper {
-	k := &Keeper{KeeperConfig: config, requests: make(chan struct{}, maxRequests), chains: map[uint64]*chain{}}
+	k := &Keeper{KeeperConfig: config, requests: make(chan struct{}, maxRequests), disk: background.NewTurn(), chains: map[uint64]*chain{}}
 	k.handle(kindParcel, k.answerParcel)
 	k.handle(kindFetch, k.answerFetch)
 	return k
@@ -161,8 +164,12 @@ func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
 	answer, noRoom := &backuppb.Holdings{Holdings: make([]*backuppb.Holding, len(parcel.Items))}, k.takeRoom(parcel)
 	var work errgroup.Group
 	work.SetLimit(itemsAtOnce)
+	hurryAt := time.Now().Add(longestInTurn)
 	for i, item := range parcel.Items {
 		work.Go(func() (err error) {
+			if len(item.Record) > 0 {
+				defer k.disk.Take(hurryAt)()
+			}
 			if answer.Holdings[i], err = k.take(item, parcel.Verify, noRoom); err != nil {
 				answer.Holdings[i] = &backuppb.Holding{Failure: err.Error(), Full: errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)}
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
@@ -227,12 +228,16 @@ func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // rest follows a slice of background writes.
 func (d *disk) rest() {
-	if since := d.awaitedSince.Load(); since != nil && time.Since(*since) > maxRestfulWait {
-		return
-	}
-	if !d.compactionsBehind.Load() && !d.flushesBehind.Load() && !d.closing.Load() {
+	if d.mayRest() {
 		time.Sleep(restPause)
 	}
+}
+
+func (d *disk) mayRest() bool {
+	if since := d.awaitedSince.Load(); since != nil && time.Since(*since) > maxRestfulWait {
+		return false
+	}
+	return !d.compactionsBehind.Load() && !d.flushesBehind.Load() && !d.closing.Load()
 }
 
 // giveWay follows a slice of background reads. It must sleep: Go looks at the network only when it has nothing else to run.
@@ -313,6 +318,9 @@ func (f *file) sync(step func() error) error {
 }
 
 func (f *file) SyncTo(length int64) (bool, error) {
+	if f.background && f.disk.mayRest() {
+		return false, f.synced(background.WriteBack(f.File, length))
+	}
 	whole, err := f.File.SyncTo(length)
 	return whole, f.synced(err)
 }

@@ -15,8 +15,6 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxBatchBytes keeps the first record of a batch from waiting long for the last.
 	maxBatchBytes = 2 << 20
-	// On a busy store upkeep's shards gather for this many times as long as their last sync took, which leaves the disk to commits.
-	upkeepRestFactor, maxUpkeepRest = 4, 25 * time.Millisecond
 	// No disk takes roomyBytes in roomyFor.
 	roomyBytes, roomyFor = 1 << 30, 50 * time.Millisecond
 )
@@ -43,6 +41,8 @@ type writer struct {
 	batch   []*parcel
 	mayRest bool // after the last batch
 	entries []entry
+
+	gathering gathering
 }
 
 func startAppender(d *disk, x *index, last segmentID) *appender {
@@ -83,11 +83,15 @@ func (a *appender) stop() {
 
 func (w *writer) run(t *tail) {
 	for first := range w.queue {
+		if w.disk.busy.Load() && t.life < Recoded {
+			time.Sleep(w.gathering.pause())
+		}
 		w.batch = append(w.batch[:0], first)
 		began := time.Now()
 		t.inTurn(w.writeBatch)
+		w.gathering.note(len(w.batch), len(w.queue))
 		if clear(w.batch); w.mayRest && w.disk.busy.Load() {
-			time.Sleep(min(upkeepRestFactor*time.Since(began), maxUpkeepRest))
+			time.Sleep(w.gathering.upkeepRest(time.Since(began)))
 		}
 	}
 }
@@ -194,7 +198,7 @@ func (w *writer) write(t *tail, parcels []*parcel) (int, error) {
 		}
 	}
 	if err == nil {
-		err = t.sync()
+		err = w.gathering.time(t.sync)
 	}
 	if err == nil {
 		t.prepare()

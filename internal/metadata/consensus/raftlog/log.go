@@ -113,6 +113,7 @@ func (l *Log) Close() error {
 	}
 	l.queueMu.Unlock()
 	close(l.closing)
+	l.spares.urgent.Store(true)
 	l.running.Wait()
 	return l.closeFiles()
 }

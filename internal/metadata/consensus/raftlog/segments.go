@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -20,7 +21,9 @@ const (
 	spareSuffix   = ".spare"
 	// maxSpares is enough to reuse every file that one round of reclaiming frees.
 	maxSpares = 10
-	zeroBytes = 256 << 10
+	zeroBytes = background.WriteBackBytes
+	// longestLeisure is for how long the zeros of a spare give way to other writes.
+	longestLeisure = time.Second
 )
 
 type segment struct {
@@ -39,6 +42,7 @@ type spares struct {
 	ready, wanted chan struct{}
 	full          atomic.Bool
 	refused       atomic.Bool // the last attempt to make one failed, for whatever reason
+	urgent        atomic.Bool // somebody waits for the one that is being made
 }
 
 func (s *spares) count() int {
@@ -53,6 +57,7 @@ func (s *spares) add(path string) {
 	s.mu.Unlock()
 	s.full.Store(false)
 	s.refused.Store(false)
+	s.urgent.Store(false)
 	signal(s.ready)
 }
 
@@ -113,11 +118,18 @@ func (l *Log) makeSpare() (again bool, err error) {
 	if err != nil {
 		return true, err
 	}
-	if err = writeZeros(f, 0, l.config.SegmentBytes); err != nil {
-		return true, errors.Join(err, f.Close(), fs.Remove(path))
+	began := time.Now()
+	for at, size := int64(0), l.config.SegmentBytes; at < size && err == nil; at += zeroBytes {
+		end := min(at+zeroBytes, size)
+		if err := writeZeros(f, at, end); err != nil {
+			return true, errors.Join(err, f.Close(), fs.Remove(path))
+		}
+		if end < size && !l.spares.urgent.Load() && time.Since(began) < longestLeisure {
+			err = background.WriteBack(f, end)
+		}
 	}
 	// Some file systems find that they are full only now. The file holds nothing, and is not used.
-	if err = errors.Join(f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return vfs.IsNoSpaceError(err), errors.Join(err, fs.Remove(path))
 	}
 	l.spares.add(path)
@@ -206,6 +218,7 @@ func (l *Log) awaitSpare() (string, error) {
 		if path, ok := l.spares.take(); ok {
 			return path, nil
 		}
+		l.spares.urgent.Store(true)
 		select {
 		case <-l.spares.ready:
 		case <-l.closing:
@@ -220,6 +233,7 @@ func (l *Log) awaitSpare() (string, error) {
 // awaitWordOfSpare waits until there is a spare, or it is known that there can be none just now.
 func (l *Log) awaitWordOfSpare() {
 	for l.spares.count() == 0 && !l.spares.refused.Load() && l.failure() == nil {
+		l.spares.urgent.Store(true)
 		select {
 		case <-l.spares.ready:
 		case <-l.closing:
