@@ -149,6 +149,16 @@ func (b *batcher) nextBatchWithin() time.Duration {
 	return b.beatLength() + b.beat/2
 }
 
+// untilNextBatch is 0 unless one is sure to follow.
+func (b *batcher) untilNextBatch() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.lastSize < steadyBatch {
+		return 0
+	}
+	return time.Until(b.nextBeat())
+}
+
 // beatLength doubles while many publishes are under way and even the quickest entries are slow, which shows a cluster that is short of
 // something. Most costs go by the entry, so a longer beat then takes more off the queues than it adds (journal 132).
 func (b *batcher) beatLength() time.Duration {

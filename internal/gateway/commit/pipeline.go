@@ -278,6 +278,9 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 	piece := p.describePiece(&p.room.piece)
 	piece.Call, piece.Attempt, piece.Awaited = p.to.Call, p.to.Attempt, p.to.Transaction != ""
 	if p.gathered = !spills && p.small(); !p.gathered {
+		if !spills && p.smallButForItsBlocks() {
+			time.Sleep(p.pl.batches.untilNextBatch())
+		}
 		if err := p.storeRest(piece); err != nil {
 			return nil, r.doubt.Explain(err)
 		}
@@ -333,6 +336,12 @@ func (p *Publish) small() bool {
 		len(p.changes) <= maxMemberChanges && p.blocks <= maxMemberChanges &&
 		!slices.ContainsFunc(p.changes, func(c *pb.Change) bool { return c.Change.Recursive }) &&
 		(p.upload == nil || !p.upload.Began() && p.upload.GatheredBytes() <= maxMemberBytes)
+}
+
+// smallButForItsBlocks reports whether the publish has few bytes, though they have packs of their own. Those leave with the next
+// batch's, and so share its syncs in the stores, and as a rule in the log (journal 250).
+func (p *Publish) smallButForItsBlocks() bool {
+	return p.to.Transaction == "" && p.upload != nil && p.upload.Began() && p.upload.WrittenBytes() <= maxMemberBytes
 }
 
 // send makes attempts at a piece until the log has decided it, or nothing is left to remedy.
