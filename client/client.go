@@ -135,7 +135,7 @@ func New(config Config) (*Client, error) {
 		if err := config.Secure(c.own.Transport); err != nil {
 			return nil, err
 		}
-		c.transport = c.own.Transport
+		c.transport, c.own.DialTLSContext = c.own.Transport, c.own.dialForUploads
 	}
 	if config.ClusterID != "" {
 		c.cluster.id.Store(&[]string{config.ClusterID})

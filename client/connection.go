@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/socket"
+	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -78,6 +79,19 @@ func (c *Client) dial(ctx context.Context, gateway string) (*connection, error) 
 	}
 	conn.in.Reset(conn.Conn)
 	return conn, nil
+}
+
+// dialForUploads takes the place of net/http's own TLS, which makes a system call for each 16 KiB, and so wakes the gateway as often (journal 252).
+func (p *pool) dialForUploads(ctx context.Context, network, address string) (net.Conn, error) {
+	plain, err := p.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	config := p.TLSClientConfig.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address) // It has just been dialled.
+	ctx, cancel := context.WithTimeout(ctx, p.TLSHandshakeTimeout)
+	defer cancel()
+	return trust.Client(ctx, plain, config)
 }
 
 // send writes a request, unless the connection is spoiled.

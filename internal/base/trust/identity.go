@@ -108,15 +108,13 @@ func (id *Identity) Dial(plain Dial) Dial {
 		if err != nil {
 			return nil, err
 		}
-		c := encrypt(newSocket(raw), tls.Client, id.peers)
-		if err := c.HandshakeContext(ctx); err != nil {
-			_ = raw.Close()
+		c, err := Client(ctx, raw, id.peers)
+		if err != nil {
 			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 				err = errs.New(errs.Denied, "it does not speak TLS; was it started without the token?")
 			}
 			return nil, &net.OpError{Op: "dial", Net: "tls", Addr: raw.RemoteAddr(), Err: err}
 		}
-		c.abrupt.Store(true)
 		return c, nil
 	}
 }
