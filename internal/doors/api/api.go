@@ -166,8 +166,8 @@ func tellsOfChange(response proto.Message) bool {
 
 // nameGateways tells a caller that may use a namespace where its small requests should go.
 func (d *door) nameGateways(w http.ResponseWriter, namespace string) {
-	if named := d.gateway.HomeGateways(namespace); named != nil {
-		w.Header()[varvepb.HeaderGateways] = named
+	for _, named := range d.gateway.HomeGateways(namespace) {
+		addHeaders(w, varvepb.HeaderGateways, named)
 	}
 }
 
@@ -296,14 +296,18 @@ func encode(binary bool, m proto.Message) (contentType string, body []byte) {
 }
 
 func beginMessage(w http.ResponseWriter, status int, contentType string, body []byte) {
-	setHeaders(w.Header(), "Content-Type", contentType, "Content-Length", strconv.Itoa(len(body)))
+	addHeaders(w, "Content-Type", contentType, "Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
 }
 
-// setHeaders takes canonical names, each followed by its value, and allocates once for all.
-func setHeaders(h http.Header, pairs ...string) {
-	values := make([]string, len(pairs)/2)
-	for i := range values {
-		values[i], h[pairs[2*i]] = pairs[2*i+1], values[i:i+1:i+1]
+// addHeaders takes canonical names that the reply does not have yet, each followed by its value.
+func addHeaders(w http.ResponseWriter, pairs ...string) {
+	lean, isLean := w.(interface{ AddHeader(name, value string) })
+	for i := 0; i < len(pairs); i += 2 {
+		if isLean {
+			lean.AddHeader(pairs[i], pairs[i+1])
+		} else {
+			w.Header().Set(pairs[i], pairs[i+1])
+		}
 	}
 }

@@ -25,7 +25,7 @@ import (
 
 func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Caller, address string) error {
 	// Whatever its ref, an address can come to mean another file, or none. A cache that keeps one must ask again.
-	w.Header().Set("Cache-Control", "no-cache")
+	addHeaders(w, "Cache-Control", "no-cache")
 	where, path, _ := strings.Cut(address, "/")
 	namespace, ref, err := splitRef(where)
 	if err != nil {
@@ -49,7 +49,7 @@ func (d *door) getFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return errs.New(errs.Conflict, "%q has other contents than it had", path)
 	}
 	if lists(r.Header.Get("If-None-Match"), download.File.Etag, true) {
-		describeFile(w.Header(), download)
+		describeFile(w, download)
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	}
@@ -122,19 +122,19 @@ func (f *fileReply) start() {
 		return
 	}
 	f.started = true
-	d, h := f.download, f.w.Header()
-	setHeaders(h, "Content-Type", cmp.Or(d.File.ContentType, "application/octet-stream"), "Content-Length", strconv.FormatUint(d.Length, 10))
-	describeFile(h, d)
+	d := f.download
+	addHeaders(f.w, "Content-Type", cmp.Or(d.File.ContentType, "application/octet-stream"), "Content-Length", strconv.FormatUint(d.Length, 10))
+	describeFile(f.w, d)
 	if !f.partial {
 		f.w.WriteHeader(http.StatusOK)
 		return
 	}
-	h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.Offset, d.Offset+d.Length-1, d.File.Size))
+	addHeaders(f.w, "Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.Offset, d.Offset+d.Length-1, d.File.Size))
 	f.w.WriteHeader(http.StatusPartialContent)
 }
 
-func describeFile(h http.Header, d *read.Download) {
-	setHeaders(h,
+func describeFile(w http.ResponseWriter, d *read.Download) {
+	addHeaders(w,
 		"Accept-Ranges", "bytes",
 		"Last-Modified", time.UnixMilli(d.File.ModifiedUnixMs).UTC().Format(http.TimeFormat),
 		"Etag", `"`+d.File.Etag+`"`,
@@ -148,7 +148,7 @@ func describeFile(h http.Header, d *read.Download) {
 		for name, value := range d.File.Metadata {
 			values.Set(name, value)
 		}
-		h.Set(varvepb.HeaderMetadata, values.Encode())
+		addHeaders(w, varvepb.HeaderMetadata, values.Encode())
 	}
 }
 

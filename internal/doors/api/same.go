@@ -33,7 +33,7 @@ func withCaller(r *http.Request, caller access.Caller) (context.Context, error) 
 // nameFound says which namespace a request has been answered from.
 func nameFound(ctx context.Context, w http.ResponseWriter) {
 	if ns := bind.Found(ctx); ns != nil {
-		w.Header().Set(varvepb.HeaderNamespace, ns.Name+"="+strconv.FormatUint(ns.Id, 10))
+		addHeaders(w, varvepb.HeaderNamespace, ns.Name+"="+strconv.FormatUint(ns.Id, 10))
 	}
 }
 

@@ -90,6 +90,11 @@ func (rig *rig) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Length", "1000")
 		_, _ = io.WriteString(w, answer)
 		return
+	case "/v1/lines":
+		w.Header().Set("Set", "in the map")
+		w.(*reply).AddHeader("Added", string(body))
+		w.(*reply).AddHeader("Content-Length", "0")
+		return
 	case "/v1/panic":
 		panic("a bug")
 	}
@@ -310,6 +315,24 @@ func TestFieldsAreWrittenAsNetHTTPWritesThem(t *testing.T) {
 	if _ = header.Write(want); string(appendFields(nil, header)) != want.String() {
 		t.Errorf("got %q, want %q", appendFields(nil, header), want)
 	}
+}
+
+func TestAnAddedHeaderIsOneLineOfOneReply(t *testing.T) {
+	withRig(t, func(r *rig) {
+		for value, want := range map[string]string{"plain": "plain", "two\r\nSet: x": "two  Set: x"} {
+			r.send(post("/v1/lines", value))
+			response, err := http.ReadResponse(r.in, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = response.Body.Close()
+			if h := response.Header; response.Close || fmt.Sprint(h["Added"], h["Set"]) != "["+want+"] [in the map]" {
+				t.Errorf("the reply has %q", h)
+			}
+		}
+		r.send(post("/v1/a", "next"))
+		r.expect("lean next")
+	})
 }
 
 func TestStopLetsARequestFinishInTime(t *testing.T) {

@@ -1,6 +1,7 @@
 package lean
 
 import (
+	"cmp"
 	"net/http"
 	"net/textproto"
 	"slices"
@@ -24,6 +25,9 @@ const (
 type reply struct {
 	conn   *conn
 	header http.Header
+	// lines are those of AddHeader, and length is the Content-Length among them.
+	lines  []byte
+	length string
 	status int
 	// held is nil until the header has been written.
 	held []byte
@@ -62,11 +66,17 @@ func appendFields(to []byte, header http.Header) []byte {
 	slices.Sort(names)
 	for _, name := range names {
 		for _, value := range header[name] {
-			value = textproto.TrimString(strings.ReplaceAll(strings.ReplaceAll(value, "\r", " "), "\n", " "))
-			to = append(append(append(append(to, name...), ": "...), value...), "\r\n"...)
+			to = appendField(to, name, value)
 		}
 	}
 	return to
+}
+
+func appendField(to []byte, name, value string) []byte {
+	if strings.IndexByte(value, '\r') >= 0 || strings.IndexByte(value, '\n') >= 0 {
+		value = strings.NewReplacer("\r", " ", "\n", " ").Replace(value)
+	}
+	return append(append(append(append(to, name...), ": "...), textproto.TrimString(value)...), "\r\n"...)
 }
 
 func appendStatus(to []byte, status int) []byte {
@@ -82,6 +92,14 @@ func (w *reply) Header() http.Header {
 	return w.header
 }
 
+// AddHeader spares a handler the map, which costs more than the rest of a small reply. The name must be valid and canonical,
+// and the reply must not have it yet. Header does not show it.
+func (w *reply) AddHeader(name, value string) {
+	if w.lines = appendField(w.lines, name, value); name == "Content-Length" {
+		w.length = value
+	}
+}
+
 func (w *reply) WriteHeader(status int) {
 	switch {
 	case w.held != nil:
@@ -93,11 +111,11 @@ func (w *reply) WriteHeader(status int) {
 	w.conn.prefetch()
 	var err error
 	w.status = status
-	if w.leftBytes, err = strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64); err != nil {
+	if w.leftBytes, err = strconv.ParseInt(cmp.Or(w.length, w.header.Get("Content-Length")), 10, 64); err != nil {
 		w.leftBytes = -1
-		w.header.Set("Connection", "close")
+		w.Header().Set("Connection", "close")
 	}
-	w.held = appendFields(appendStatus(recycle.Get(heldBytes)[:0], status), w.header)
+	w.held = append(appendFields(appendStatus(recycle.Get(heldBytes)[:0], status), w.header), w.lines...)
 	w.held = append(append(w.conn.server.appendBusy(w.held), w.conn.server.dateLine()...), endOfHead...)
 }
 
@@ -129,9 +147,11 @@ func (w *reply) send(data []byte) {
 // finish reports whether the reply is whole, and another may follow it.
 func (w *reply) finish() bool {
 	w.WriteHeader(http.StatusOK)
-	last := endsConnection(w.header)
-	clear(w.header)
-	w.conn.server.headers.Put(w.header)
+	last := w.header["Connection"] != nil
+	if w.header != nil {
+		clear(w.header)
+		w.conn.server.headers.Put(w.header)
+	}
 	w.send(w.held)
 	recycle.Put(w.held)
 	return w.err == nil && w.leftBytes == 0 && !last

@@ -18,6 +18,8 @@ const (
 	maxHeadBytes = 4 << 10
 	maxBodyBytes = 28 << 10
 	endOfHead    = "\r\n\r\n"
+
+	usualLinesBytes = 640
 )
 
 // request is all that is allocated for one, but for the text of its head. Work that outlives it may keep it.
@@ -34,15 +36,19 @@ type exchange struct {
 	header http.Header
 	values []string
 	reply  reply
+	// The reply's lines begin here.
+	room [usualLinesBytes]byte
 }
 
 func newExchange() *exchange {
-	return &exchange{header: http.Header{}}
+	e := &exchange{header: http.Header{}}
+	e.reply.lines = e.room[:0]
+	return e
 }
 
 func (e *exchange) reset() {
 	clear(e.header)
-	e.values, e.reply = e.values[:0], reply{}
+	e.values, e.reply = e.values[:0], reply{lines: e.reply.lines[:0]}
 }
 
 // parseHead reads a request's lines, each with its CRLF. It takes only what every reader of HTTP/1.1 reads alike.
