@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/socket"
-	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -91,7 +90,7 @@ func (p *pool) dialForUploads(ctx context.Context, network, address string) (net
 	config.ServerName, _, _ = net.SplitHostPort(address) // It has just been dialled.
 	ctx, cancel := context.WithTimeout(ctx, p.TLSHandshakeTimeout)
 	defer cancel()
-	return trust.Client(ctx, plain, config)
+	return socket.Client(ctx, plain, config)
 }
 
 // send writes a request, unless the connection is spoiled.

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 const (
@@ -42,7 +44,7 @@ func (h *handshakes) await(conn net.Conn) error {
 	h.mu.Lock()
 	h.waiting--
 	h.mu.Unlock()
-	if s, is := conn.(*socket); is && s.descriptor != nil && s.descriptor.HasEnded() {
+	if s, is := conn.(*socket.Gathering); is && s.Descriptor() != nil && s.Descriptor().HasEnded() {
 		return net.ErrClosed
 	}
 	return nil

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 func TestOnlyABusyNodePacesHandshakesAndItKeepsNoneForLong(t *testing.T) {
@@ -57,7 +59,7 @@ func TestAClientThatHasLeftBeforeItsTurnCostsNoHandshake(t *testing.T) {
 			_, _ = conn.Read(make([]byte, 1))
 		}
 		h := &handshakes{busy: func() bool { return true }, nextTurn: time.Now().Add(time.Hour)}
-		if err := h.await(newSocket(conn)); (err != nil) != leaves {
+		if err := h.await(socket.NewGathering(conn)); (err != nil) != leaves {
 			t.Errorf("leaves %v: %v", leaves, err)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 const (
@@ -108,7 +109,7 @@ func (id *Identity) Dial(plain Dial) Dial {
 		if err != nil {
 			return nil, err
 		}
-		c, err := Client(ctx, raw, id.peers)
+		c, err := socket.Client(ctx, raw, id.peers)
 		if err != nil {
 			if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 				err = errs.New(errs.Denied, "it does not speak TLS; was it started without the token?")

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 // handshakeRecord is the first byte of TLS, and of no HTTP request.
@@ -70,7 +72,7 @@ type Conn struct {
 	opening sync.Once
 	inner   io.ReadWriter
 	failure error
-	tls     atomic.Pointer[encrypted]
+	tls     atomic.Pointer[socket.Encrypted]
 	peer    bool
 	// unplaced says that its handshake began before the port's Join.
 	unplaced bool
@@ -79,30 +81,30 @@ type Conn struct {
 }
 
 func (c *Conn) open() {
-	s := newSocket(c.Conn)
-	s.ahead = make([]byte, 1)
-	if _, c.failure = io.ReadFull(c.Conn, s.ahead); c.failure != nil {
+	s, first := socket.NewGathering(c.Conn), make([]byte, 1)
+	if _, c.failure = io.ReadFull(c.Conn, first); c.failure != nil {
 		return
 	}
-	if s.ahead[0] != handshakeRecord {
-		c.inner = plain{c.Conn, &s.ahead}
+	if first[0] != handshakeRecord {
+		c.inner = plain{c.Conn, &first}
 		return
 	}
 	config := c.port.config
 	if c.unplaced = !c.port.joined.Load(); c.unplaced {
 		config = c.port.before
 	}
-	e := encrypt(s, tls.Server, config)
+	s.Unread(first)
+	e := socket.Server(s, config)
 	if c.failure = e.Handshake(); c.failure != nil {
 		c.failure = &net.OpError{Op: "read", Net: "tls", Err: c.failure}
 		return
 	}
 	// Only the config for peers asks for a certificate, and it has checked it.
 	if c.peer = len(e.ConnectionState().PeerCertificates) > 0; c.peer {
-		e.abrupt.Store(true)
+		e.Abrupt.Store(true)
 		c.Vouch()
 	}
-	if d := s.descriptor; d != nil && !c.peer {
+	if d := s.Descriptor(); d != nil && !c.peer {
 		d.CoverTLS(e.Conn)
 		d.Footprint.Add(e, "socket")
 		d.Footprint.Add(c, "Conn")
@@ -142,7 +144,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	return c.inner.Write(data)
 }
 
-// Offerer returns the connection's way to write without waiting, or nil. See encrypted.Offerer.
+// Offerer returns the connection's way to write without waiting, or nil. See socket.Encrypted.Offerer.
 func (c *Conn) Offerer() func(data []byte) (whole bool) {
 	if e := c.tls.Load(); e != nil {
 		return e.Offerer()

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/socket"
 	"github.com/tidewater-imaging/varve/internal/base/trust/trusttest"
 )
 
@@ -90,6 +91,7 @@ func TestBytesArriveWholeAndABatchIsOneWrite(t *testing.T) {
 	})(t.Context(), address)
 	must(t, err)
 	defer conn.Close()
+	const recordBytes, gatherBytes = 16 << 10, 128 << 10
 	for _, size := range []int{1, 5000, recordBytes, recordBytes + 1, 64 << 10, gatherBytes, gatherBytes + 1, 7, 10<<20 + 3, 100} {
 		sent, got, done := make([]byte, size), make([]byte, size), make(chan error)
 		_, _ = rand.Read(sent)
@@ -232,7 +234,7 @@ func TestAnOfferNeverWaitsAndTheNextWriteSendsItsRest(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	// Nothing is read yet, so the buffers of both directions fill.
-	offer, sent := conn.(*encrypted).Offerer(), []byte{}
+	offer, sent := conn.(*socket.Encrypted).Offerer(), []byte{}
 	for whole := true; whole; {
 		piece := bytes.Repeat([]byte{byte(len(sent) >> 10)}, 50_000)
 		sent, whole = append(sent, piece...), offer(piece)

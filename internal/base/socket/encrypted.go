@@ -1,14 +1,13 @@
-package trust
+package socket
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
-
-	sockets "github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
 // The library makes a system call for each record of 16 KiB, and those cost more than the cipher does.
@@ -24,22 +23,35 @@ type buffer = [gatherBytes + framingBytes]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// encrypted is a TLS connection that writes up to gatherBytes with one call.
-type encrypted struct {
+// Encrypted is a TLS connection that writes up to gatherBytes with one call.
+type Encrypted struct {
 	*tls.Conn
-	socket  *socket
+	socket  *Gathering
 	writing sync.Mutex
 	behind  bool // the socket still holds part of an offer
-	// abrupt is set between nodes, whose messages show their own ends. A farewell could wait seconds on a dead link.
-	abrupt atomic.Bool
+	// Abrupt is for those whose messages show their own ends. A farewell could wait seconds on a dead link.
+	Abrupt atomic.Bool
 }
 
-func encrypt(s *socket, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *encrypted {
-	return &encrypted{Conn: side(s, config), socket: s}
+// Server is tls.Server.
+func Server(s *Gathering, config *tls.Config) *Encrypted {
+	return &Encrypted{Conn: tls.Server(s, config), socket: s}
+}
+
+// Client makes the handshake, and closes `raw` if that fails. The connection is Abrupt.
+func Client(ctx context.Context, raw net.Conn, config *tls.Config) (net.Conn, error) {
+	s := NewGathering(raw)
+	c := &Encrypted{Conn: tls.Client(s, config), socket: s}
+	if err := c.HandshakeContext(ctx); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	c.Abrupt.Store(true)
+	return c, nil
 }
 
 // Read takes all the records that have come, where the library takes one. Its callers set deadlines and timers for each call.
-func (c *encrypted) Read(into []byte) (n int, err error) {
+func (c *Encrypted) Read(into []byte) (n int, err error) {
 	n, err = c.Conn.Read(into)
 	for more := 0; err == nil && n < len(into) && len(c.socket.ahead) >= recordBytes+framingBytes; n += more {
 		more, err = c.Conn.Read(into[n:])
@@ -47,7 +59,7 @@ func (c *encrypted) Read(into []byte) (n int, err error) {
 	return n, err
 }
 
-func (c *encrypted) Write(data []byte) (written int, err error) {
+func (c *Encrypted) Write(data []byte) (written int, err error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	if c.behind {
@@ -79,7 +91,7 @@ func (c *encrypted) Write(data []byte) (written int, err error) {
 
 // Offerer returns a write that never waits, or nil if the connection has none. It takes up to 128 KiB, after the handshake.
 // Unless all has left, the caller's next call must be a Write, if only of nothing, which sends the rest first.
-func (c *encrypted) Offerer() func(data []byte) (whole bool) {
+func (c *Encrypted) Offerer() func(data []byte) (whole bool) {
 	if c.socket.descriptor == nil {
 		return nil
 	}
@@ -93,17 +105,17 @@ func (c *encrypted) Offerer() func(data []byte) (whole bool) {
 	}
 }
 
-func (c *encrypted) Close() error {
-	if c.abrupt.Load() {
+func (c *Encrypted) Close() error {
+	if c.Abrupt.Load() {
 		return c.socket.Close()
 	}
 	return c.Conn.Close()
 }
 
-// socket lies beneath TLS. It has one reader at a time.
-type socket struct {
+// Gathering lies beneath TLS. It has one reader at a time.
+type Gathering struct {
 	net.Conn
-	descriptor *sockets.Conn // or nil
+	descriptor *Conn // or nil
 	reader     io.Reader
 
 	// ahead has been read and not yet taken. It lies in `held`, if that is set.
@@ -118,10 +130,11 @@ type socket struct {
 	broken error
 }
 
-func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn, descriptor: sockets.Of(conn), reader: conn}
+// NewGathering takes any connection, though the system's own costs least.
+func NewGathering(conn net.Conn) *Gathering {
+	s := &Gathering{Conn: conn, descriptor: Of(conn), reader: conn}
 	if s.descriptor == nil {
-		s.descriptor = sockets.New(conn)
+		s.descriptor = New(conn)
 	}
 	if s.descriptor != nil {
 		s.reader = s.descriptor
@@ -129,7 +142,13 @@ func newSocket(conn net.Conn) *socket {
 	return s
 }
 
-func (s *socket) Read(into []byte) (int, error) {
+// Descriptor is nil unless the connection is the system's own.
+func (s *Gathering) Descriptor() *Conn { return s.descriptor }
+
+// Unread puts back what was read from the connection before anything else.
+func (s *Gathering) Unread(first []byte) { s.ahead = first }
+
+func (s *Gathering) Read(into []byte) (int, error) {
 	if len(s.ahead) == 0 && !s.streaming {
 		n, err := s.reader.Read(into)
 		s.streaming = n >= recordBytes
@@ -150,14 +169,14 @@ func (s *socket) Read(into []byte) (int, error) {
 	return n, nil
 }
 
-func (s *socket) release() {
+func (s *Gathering) release() {
 	if s.held != nil {
 		buffers.Put(s.held)
 	}
 	s.held, s.ahead = nil, nil
 }
 
-func (s *socket) Write(data []byte) (int, error) {
+func (s *Gathering) Write(data []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -171,7 +190,7 @@ func (s *socket) Write(data []byte) (int, error) {
 }
 
 // send waits only for what the socket does not take at once.
-func (s *socket) send(data []byte) (int, error) {
+func (s *Gathering) send(data []byte) (int, error) {
 	taken := s.descriptor.Offer(data)
 	if taken == len(data) {
 		return taken, nil
@@ -180,13 +199,13 @@ func (s *socket) send(data []byte) (int, error) {
 	return taken + n, err
 }
 
-func (s *socket) gather() {
+func (s *Gathering) gather() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.gathered = buffers.Get().(*buffer)[:0]
 }
 
-func (s *socket) flush() error {
+func (s *Gathering) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.broken == nil {
@@ -197,7 +216,7 @@ func (s *socket) flush() error {
 }
 
 // offer is flush for a caller that cannot wait. What is left stays gathered, and an error is kept for the flush.
-func (s *socket) offer(err error) (whole bool) {
+func (s *Gathering) offer(err error) (whole bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.broken = cmp.Or(s.broken, err); s.broken != nil {
@@ -211,7 +230,7 @@ func (s *socket) offer(err error) (whole bool) {
 	return true
 }
 
-func (s *socket) endGathering() {
+func (s *Gathering) endGathering() {
 	buffers.Put((*buffer)(s.gathered[:len(buffer{})]))
 	s.gathered = nil
 }
