@@ -48,6 +48,8 @@ type Namespace struct {
 	Oldest uint64 `json:"oldest"`
 	// Recoveries have left gaps among those. They are oldest first.
 	Recoveries []Recovery `json:"recoveries,omitempty"`
+	// Mirror is set while it is being filled from another cluster, and takes no writes.
+	Mirror *Mirror `json:"mirror,omitempty"`
 	// Leader and Replicas are node names.
 	Leader      string   `json:"leader"`
 	Replicas    []string `json:"replicas"`
@@ -207,32 +209,32 @@ func (c *Client) UpdateNamespaceIf(ctx context.Context, name string, settings Se
 
 // DeleteNamespace deletes a namespace with all its versions. One that has snapshots or open transactions is refused.
 func (c *Client) DeleteNamespace(ctx context.Context, name string) error {
-	return c.deleteNamed(ctx, name, false)
+	return c.deleteNamed(ctx, &varvepb.DeleteNamespaceRequest{Name: name})
 }
 
 // DeleteEmptyNamespace is DeleteNamespace, but is a Conflict if the newest version has a file, or an older one is kept.
 func (c *Client) DeleteEmptyNamespace(ctx context.Context, name string) error {
-	return c.deleteNamed(ctx, name, true)
+	return c.deleteNamed(ctx, &varvepb.DeleteNamespaceRequest{Name: name, IfEmpty: true, IfNoHistory: true})
 }
 
-func (c *Client) deleteNamed(ctx context.Context, name string, ifEmpty bool) error {
+func (c *Client) deleteNamed(ctx context.Context, in *varvepb.DeleteNamespaceRequest) error {
 	// By its ID, so that a late retry cannot delete a successor of the same name.
-	id, err := c.namespaceID(ctx, name)
+	id, err := c.namespaceID(ctx, in.Name)
 	if Code(err) == NotFound {
 		// An earlier deletion may not have reached every replica, which only a deletion looks at. No namespace has this ID.
-		if again := c.deleteNamespace(ctx, name, math.MaxUint32, ifEmpty); Code(again) != Denied {
+		if again := c.deleteNamespace(ctx, in, math.MaxUint32); Code(again) != Denied {
 			return cmp.Or(again, err)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return c.deleteNamespace(ctx, name, id, ifEmpty)
+	return c.deleteNamespace(ctx, in, id)
 }
 
-func (c *Client) deleteNamespace(ctx context.Context, name string, id uint64, ifEmpty bool) error {
-	defer c.clocks.forget(name)
-	in := &varvepb.DeleteNamespaceRequest{Name: name, Id: id, IfEmpty: ifEmpty, IfNoHistory: ifEmpty}
+func (c *Client) deleteNamespace(ctx context.Context, in *varvepb.DeleteNamespaceRequest, id uint64) error {
+	defer c.clocks.forget(in.Name)
+	in.Id = id
 	return c.change(ctx, "DeleteNamespace", in, &varvepb.DeleteNamespaceResponse{},
 		"delete it again, unless its name has a new owner: once it is gone everywhere, it is not found")
 }
@@ -303,7 +305,7 @@ func decodeNamespace(ns *varvepb.Namespace) Namespace {
 		Name: ns.Name, ID: ns.Id, Head: ns.Head, Leader: ns.Leader, Replicas: orEmpty(ns.Replicas), Recoveries: recoveriesOf(ns.Recoveries...),
 		StagedBytes: ns.StagedBytes, UncappedBytes: ns.UncappedBytes, Files: ns.Files, Bytes: ns.Bytes, Notes: orEmpty(ns.Notes),
 		Oldest: ns.Oldest, HistoricalBytes: ns.HistoricalBytes, StoredBytes: ns.StoredBytes, ReclaimableBytes: ns.ReclaimableBytes,
-		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public,
+		RawBytes: ns.RawBytes, Snapshots: ns.Snapshots, Transactions: ns.Transactions, Branches: ns.Branches, Public: ns.Public, Mirror: decodeMirror(ns.Mirror),
 		Settings: Settings{
 			Protection:     s.GetProtection(),
 			Copies:         s.GetCopies().GetData() + s.GetCopies().GetParity(),

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/cite"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) citeCommand() *cobra.Command {
@@ -106,6 +107,9 @@ func replaceWhole(name string, mode os.FileMode, write func(io.Writer) error) er
 func citedFiles(ctx context.Context, c *client.Client, cited *cite.Citation) iter.Seq2[cite.File, error] {
 	return func(yield func(cite.File, error) bool) {
 		snapshot := client.Address{Namespace: cited.Namespace, Ref: cited.Snapshot}
+		if names.IsDayName(cited.Snapshot) {
+			snapshot.Ref = names.VersionRef(cited.Version) // The day may be none that a ref can name.
+		}
 		for listed, err := range c.Files(ctx, snapshot, client.ListOptions{Recursive: true, Blocks: true, Limit: pageFiles}) {
 			file := cite.File{Path: listed.Path, Size: listed.Size}
 			for _, b := range listed.Blocks {

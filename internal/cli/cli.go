@@ -49,6 +49,8 @@ type app struct {
 	interrupted bool
 	// afterInterrupt replaces the advice at a signal, once the command has done something that stands.
 	afterInterrupt string
+	// resumable replaces all advice, once the command has done a part of its work that a repeat goes on from.
+	resumable string
 	// onContest is the advice for a commit that has lost on some paths.
 	onContest string
 	// rawOutput is set once a file's bytes are on standard output, where an error must then not follow.
@@ -100,7 +102,7 @@ func (a *app) rootCommand() *cobra.Command {
 	addGroup(root, "Files:", a.putCommand(), a.syncCommand(), a.getCommand(), a.catCommand(), a.lsCommand(), a.statCommand(), a.duCommand(),
 		a.rmCommand(), a.cpCommand(), a.mvCommand(), a.verifyCommand())
 	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
-	addGroup(root, "Namespaces:", a.nsCommand(), a.auditCommand(), a.lostCommand())
+	addGroup(root, "Namespaces:", a.nsCommand(), a.mirrorCommand(), a.auditCommand(), a.lostCommand())
 	addGroup(root, "Access:", a.keyCommand(), a.tokenCommand(), a.configCommand())
 	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.rootGroupCommand(), a.versionCommand())
 	a.addCompletions(root)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) logCommand() *cobra.Command {
@@ -92,7 +93,7 @@ func impliedPair(ctx context.Context, c *client.Client, one client.Address) (fro
 	if changing {
 		return head.Pin(page.At), one, err
 	}
-	return head.Pin(max(page.At, 1) - 1), head.Pin(page.At), err
+	return versionBefore(head, page.At), head.Pin(page.At), err
 }
 
 func readDiff(ctx context.Context, c *client.Client, from, to client.Address) ([]client.Difference, error) {
@@ -186,4 +187,9 @@ func checkNoFile(ctx context.Context, c *client.Client, address client.Address) 
 		return err
 	}
 	return nil
+}
+
+func versionBefore(a client.Address, version uint64) client.Address {
+	a.Ref = names.RefBefore(version)
+	return a
 }

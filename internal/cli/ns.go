@@ -218,6 +218,9 @@ func shown(ns client.Namespace) shownNamespace { return shownNamespace{ns, ns.By
 func describeNamespace(p page, ns client.Namespace) {
 	p.line("name\t%s", ns.Name)
 	p.line("head\tversion %d: %s", ns.Head, count(ns.Files, "file"))
+	if ns.Mirror != nil {
+		p.line("mirror\tof %s; it takes no writes until it is finished", printable(ns.Mirror.Source))
+	}
 	p.line("replicas\t%s (led by %s)", strings.Join(ns.Replicas, " "), ns.Leader)
 	p.line("protection\t%s", formatProtection(ns.Settings))
 	p.line("block size\t%s", formatBytes(ns.Settings.BlockSize))

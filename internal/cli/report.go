@@ -64,6 +64,9 @@ func (a *app) report(err error) int {
 		out.Message, out.RetryAfterMs = "interrupted", 0
 		out.Advice = cmp.Or(a.afterInterrupt, "Nothing was applied. Repeat the command, and a large transfer goes on where it stopped.")
 	}
+	if a.resumable != "" {
+		out.Message, out.Advice = strings.ReplaceAll(out.Message, "; nothing was applied", ""), a.resumable
+	}
 	for _, p := range e.Paths {
 		out.Paths = append(out.Paths, pathJSON{p.Path, p.Version})
 	}

@@ -60,7 +60,7 @@ func (a *app) revert(ctx context.Context, c *client.Client, commit client.Addres
 	if err != nil {
 		return err
 	}
-	r := reversal{head: head, before: head.Pin(max(page.At, 1) - 1), after: head.Pin(page.At)}
+	r := reversal{head: head, before: versionBefore(head, page.At), after: head.Pin(page.At)}
 	_, release := hold(ctx, c, r.before)
 	defer release()
 	if r.differences, err = readDiff(ctx, c, r.before, r.after); err != nil {

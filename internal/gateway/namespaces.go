@@ -51,7 +51,7 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 		return nil, err
 	}
 	before := g.maps.Map().Epoch()
-	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, Reuse: r.Reuse}
+	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, Reuse: r.Reuse, MirrorOf: r.MirrorOf, Origin: r.Origin}
 	result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}})
 	if err != nil {
 		return nil, err
@@ -95,11 +95,18 @@ func (g *Gateway) ListNamespaces(ctx context.Context, _ *varvepb.ListNamespacesR
 	list := &varvepb.ListNamespacesResponse{}
 	for _, ns := range g.maps.Map().Namespaces() {
 		if ns.Tombstone == nil {
-			list.Namespaces = append(list.Namespaces, &varvepb.Namespace{Name: ns.Name, Id: ns.Id, Replicas: g.Namespaces.ReplicaNames(ns.Replicas)})
+			list.Namespaces = append(list.Namespaces, &varvepb.Namespace{Name: ns.Name, Id: ns.Id, Replicas: g.Namespaces.ReplicaNames(ns.Replicas), Mirror: mirrorOf(ns)})
 		}
 	}
 	slices.SortFunc(list.Namespaces, func(a, b *varvepb.Namespace) int { return cmp.Compare(a.Name, b.Name) })
 	return list, nil
+}
+
+func mirrorOf(ns *clusterpb.Namespace) *varvepb.Mirror {
+	if ns.MirrorOf == 0 {
+		return nil
+	}
+	return &varvepb.Mirror{SourceId: ns.MirrorOf}
 }
 
 // DeleteNamespace seals a namespace in its own log, and then has the root cite the seal (rule 5).
@@ -124,7 +131,7 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	if ns, err = g.Namespaces.KeepTo(ctx, ns); err != nil {
 		return nil, err
 	}
-	if !r.IfEmpty && !r.IfNoHistory && g.maps.Map().Hopeless(ns.Id) {
+	if !r.IfEmpty && !r.IfNoHistory && !r.IfMirror && g.maps.Map().Hopeless(ns.Id) {
 		// No log is left to seal, or to say whether it had snapshots.
 		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: &clusterpb.Tombstone{Abandoned: true, NameRetired: true}}
 		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
@@ -133,7 +140,8 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		return &varvepb.DeleteNamespaceResponse{}, err
 	}
 	var doubt route.Doubt
-	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{IfEmpty: r.IfEmpty, IfNoHistory: r.IfNoHistory, Turn: turn}}}, &doubt)
+	seal := &pb.Seal{IfEmpty: r.IfEmpty, IfNoHistory: r.IfNoHistory, IfMirror: r.IfMirror, Turn: turn}
+	sealed, err := g.meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Seal{Seal: seal}}, &doubt)
 	if err == nil && sealed.Error != nil {
 		err = sealed.Error
 	}

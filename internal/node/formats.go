@@ -22,6 +22,8 @@ const (
 	// formerBuild is the release of that format. It takes over directories from oldestConvertedFormat on.
 	formerBuild           = "f68191e"
 	oldestConvertedFormat = 2
+	// mirrorStep is the way from any older format.
+	mirrorStep = ", start a new cluster beside it, and bring each namespace with its history by `varve mirror create NS --from OLD_CONFIG --once`"
 )
 
 func ownFormats() *fleetpb.Formats {
@@ -38,7 +40,7 @@ func Formats() string { return describeFormats(ownFormats()) }
 // is written anew: to refuse would cost a node for the sake of a few bytes.
 func checkFormats(c Config) error {
 	if membership.HasOlderRecords(c.FS, c.Dir) {
-		return errs.New(errs.Invalid, "%s holds data of an older format, and this build opens only %s; nothing was changed. Run the build that wrote it", c.Dir, Formats())
+		return errs.New(errs.Invalid, "%s holds data of an older format, and this build opens only %s; nothing was changed. Run the build that wrote it"+mirrorStep, c.Dir, Formats())
 	}
 	found, own := &fleetpb.Formats{}, ownFormats()
 	switch err := membership.LoadRecord(c.FS, c.Dir, formatsFile, found); {
@@ -62,10 +64,10 @@ func checkFormats(c Config) error {
 		return errs.New(errs.Invalid, "%s holds data of an older format, %s; nothing was changed. Upgrade the whole cluster to build %s first, "+
 			"wait until it is healthy, and then upgrade to this one", c.Dir, describeFormats(found), formerBuild)
 	}
-	age := "an older"
+	age, step := "an older", mirrorStep
 	if found.Data > own.Data || found.Entries > own.Entries {
-		age = "a newer"
+		age, step = "a newer", ""
 	}
-	return errs.New(errs.Invalid, "%s holds data of %s format, %s, and this build opens only %s; nothing was changed. Run the build that wrote it",
-		c.Dir, age, describeFormats(found), describeFormats(own))
+	return errs.New(errs.Invalid, "%s holds data of %s format, %s, and this build opens only %s; nothing was changed. Run the build that wrote it%s",
+		c.Dir, age, describeFormats(found), describeFormats(own), step)
 }

@@ -35,7 +35,7 @@ func eraClauses() []clause {
 		inFile("trust-a-survivors-rows", "TestARecoveryHasTheStoresCheckedAndKeepsTheLostShardsForAWeek",
 			"metadata/namespace/era.go", "\ts.doubtStores()\n", ""),
 		inFile("give-a-lost-version-again", "TestRefsStepOverTheGapsOfRecoveries",
-			"metadata/namespace/era.go", "gap.ResumedTransaction, s.index-1", "gap.ResumedTransaction, h.Head"),
+			"metadata/namespace/era.go", "\th.Head = gap.Recovery.ResumedVersion - 1\n", ""),
 		inFile("promise-an-era-twice", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",
 			"metadata/cluster/root_era.go", "next <= c.Era()", "next < c.Era()"),
 		inFile("take-a-fenced-roots-map", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",

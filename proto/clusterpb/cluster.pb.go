@@ -763,7 +763,11 @@ type Namespace struct {
 	// That of its last recovery (internal/base/era), or 0.
 	Era uint32 `protobuf:"varint,80,opt,name=era,proto3" json:"era,omitempty"`
 	// One that was made at level 0 has none until its leader says.
-	Keepers       *Keepers `protobuf:"bytes,250,opt,name=keepers,proto3" json:"keepers,omitempty"`
+	Keepers *Keepers `protobuf:"bytes,250,opt,name=keepers,proto3" json:"keepers,omitempty"`
+	// The ID of the namespace of which it was made a mirror, or 0.
+	MirrorOf uint64 `protobuf:"fixed64,270,opt,name=mirror_of,json=mirrorOf,proto3" json:"mirror_of,omitempty"`
+	// Set just before that mirror is finished: the last era that its versions may reach without a recovery.
+	VersionEra    uint32 `protobuf:"varint,271,opt,name=version_era,json=versionEra,proto3" json:"version_era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +905,20 @@ func (x *Namespace) GetKeepers() *Keepers {
 		return x.Keepers
 	}
 	return nil
+}
+
+func (x *Namespace) GetMirrorOf() uint64 {
+	if x != nil {
+		return x.MirrorOf
+	}
+	return 0
+}
+
+func (x *Namespace) GetVersionEra() uint32 {
+	if x != nil {
+		return x.VersionEra
+	}
+	return 0
 }
 
 // ReplicaSet says where a group's replicas are, and where they are going.
@@ -1165,9 +1183,11 @@ func (x *Tombstone) GetAbandoned() bool {
 
 // FreedName is what the next namespace of a name starts with.
 type FreedName struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Origin        uint64                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	RestsUntil    uint32                 `protobuf:"varint,2,opt,name=rests_until,json=restsUntil,proto3" json:"rests_until,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Origin     uint64                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	RestsUntil uint32                 `protobuf:"varint,2,opt,name=rests_until,json=restsUntil,proto3" json:"rests_until,omitempty"`
+	// Set if its last owner was a mirror that was never finished.
+	Mirror        *UnfinishedMirror `protobuf:"bytes,270,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1216,6 +1236,119 @@ func (x *FreedName) GetRestsUntil() uint32 {
 	return 0
 }
 
+func (x *FreedName) GetMirror() *UnfinishedMirror {
+	if x != nil {
+		return x.Mirror
+	}
+	return nil
+}
+
+// UnfinishedMirror has shown only its source's versions and snapshots, which another mirror of that source may show again.
+type UnfinishedMirror struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SourceId      uint64                 `protobuf:"fixed64,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	HadSnapshots  bool                   `protobuf:"varint,2,opt,name=had_snapshots,json=hadSnapshots,proto3" json:"had_snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfinishedMirror) Reset() {
+	*x = UnfinishedMirror{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfinishedMirror) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfinishedMirror) ProtoMessage() {}
+
+func (x *UnfinishedMirror) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfinishedMirror.ProtoReflect.Descriptor instead.
+func (*UnfinishedMirror) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UnfinishedMirror) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
+func (x *UnfinishedMirror) GetHadSnapshots() bool {
+	if x != nil {
+		return x.HadSnapshots
+	}
+	return false
+}
+
+// ReserveEra raises a namespace's version_era.
+type ReserveEra struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Era           uint32                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveEra) Reset() {
+	*x = ReserveEra{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveEra) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveEra) ProtoMessage() {}
+
+func (x *ReserveEra) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveEra.ProtoReflect.Descriptor instead.
+func (*ReserveEra) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReserveEra) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReserveEra) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // RestClock counts the time for which freed names rest, in ticks. It stands still at `until`.
 type RestClock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1227,7 +1360,7 @@ type RestClock struct {
 
 func (x *RestClock) Reset() {
 	*x = RestClock{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1372,7 @@ func (x *RestClock) String() string {
 func (*RestClock) ProtoMessage() {}
 
 func (x *RestClock) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[10]
+	mi := &file_clusterpb_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1385,7 @@ func (x *RestClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestClock.ProtoReflect.Descriptor instead.
 func (*RestClock) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{10}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestClock) GetNow() uint32 {
@@ -1290,7 +1423,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1435,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[11]
+	mi := &file_clusterpb_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1448,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{11}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Key) GetAccessKey() string {
@@ -1396,7 +1529,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1541,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[12]
+	mi := &file_clusterpb_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1554,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{12}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Delta) GetClusterId() string {
@@ -1547,6 +1680,7 @@ type Command struct {
 	//	*Command_ChooseSurvivor
 	//	*Command_BeginEra
 	//	*Command_ChangeKeepers
+	//	*Command_ReserveEra
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -1558,7 +1692,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1704,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[13]
+	mi := &file_clusterpb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1717,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{13}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetOp() isCommand_Op {
@@ -1710,6 +1844,15 @@ func (x *Command) GetChangeKeepers() *ChangeKeepers {
 	return nil
 }
 
+func (x *Command) GetReserveEra() *ReserveEra {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ReserveEra); ok {
+			return x.ReserveEra
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
@@ -1782,6 +1925,10 @@ type Command_ChangeKeepers struct {
 	ChangeKeepers *ChangeKeepers `protobuf:"bytes,250,opt,name=change_keepers,json=changeKeepers,proto3,oneof"`
 }
 
+type Command_ReserveEra struct {
+	ReserveEra *ReserveEra `protobuf:"bytes,270,opt,name=reserve_era,json=reserveEra,proto3,oneof"`
+}
+
 func (*Command_CreateNamespace) isCommand_Op() {}
 
 func (*Command_DeleteNamespace) isCommand_Op() {}
@@ -1808,6 +1955,8 @@ func (*Command_BeginEra) isCommand_Op() {}
 
 func (*Command_ChangeKeepers) isCommand_Op() {}
 
+func (*Command_ReserveEra) isCommand_Op() {}
+
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1823,7 +1972,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1984,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[14]
+	mi := &file_clusterpb_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1997,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{14}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Join) GetNode() *Node {
@@ -1899,7 +2048,7 @@ type UpdateNode struct {
 
 func (x *UpdateNode) Reset() {
 	*x = UpdateNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2060,7 @@ func (x *UpdateNode) String() string {
 func (*UpdateNode) ProtoMessage() {}
 
 func (x *UpdateNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[15]
+	mi := &file_clusterpb_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2073,7 @@ func (x *UpdateNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNode.ProtoReflect.Descriptor instead.
 func (*UpdateNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{15}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UpdateNode) GetId() uint32 {
@@ -2049,7 +2198,7 @@ type RemoveNode struct {
 
 func (x *RemoveNode) Reset() {
 	*x = RemoveNode{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2210,7 @@ func (x *RemoveNode) String() string {
 func (*RemoveNode) ProtoMessage() {}
 
 func (x *RemoveNode) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[16]
+	mi := &file_clusterpb_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2223,7 @@ func (x *RemoveNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNode.ProtoReflect.Descriptor instead.
 func (*RemoveNode) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{16}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveNode) GetId() uint32 {
@@ -2124,7 +2273,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2285,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[17]
+	mi := &file_clusterpb_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2298,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{17}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeReplicas) GetChanges() []*ReplicaChange {
@@ -2188,7 +2337,7 @@ type ReplicaChange struct {
 
 func (x *ReplicaChange) Reset() {
 	*x = ReplicaChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2349,7 @@ func (x *ReplicaChange) String() string {
 func (*ReplicaChange) ProtoMessage() {}
 
 func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[18]
+	mi := &file_clusterpb_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2362,7 @@ func (x *ReplicaChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChange.ProtoReflect.Descriptor instead.
 func (*ReplicaChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{18}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaChange) GetGroup() uint64 {
@@ -2295,13 +2444,16 @@ type CreateNamespace struct {
 	Call []byte `protobuf:"bytes,555,opt,name=call,proto3" json:"call,omitempty"`
 	// As in BindCall.
 	SharedAttempt uint32 `protobuf:"varint,557,opt,name=shared_attempt,json=sharedAttempt,proto3" json:"shared_attempt,omitempty"`
+	// As in the client's request.
+	MirrorOf      uint64 `protobuf:"fixed64,270,opt,name=mirror_of,json=mirrorOf,proto3" json:"mirror_of,omitempty"`
+	Origin        uint64 `protobuf:"varint,271,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateNamespace) Reset() {
 	*x = CreateNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2465,7 @@ func (x *CreateNamespace) String() string {
 func (*CreateNamespace) ProtoMessage() {}
 
 func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[19]
+	mi := &file_clusterpb_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2478,7 @@ func (x *CreateNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateNamespace.ProtoReflect.Descriptor instead.
 func (*CreateNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{19}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateNamespace) GetId() uint64 {
@@ -2392,6 +2544,20 @@ func (x *CreateNamespace) GetSharedAttempt() uint32 {
 	return 0
 }
 
+func (x *CreateNamespace) GetMirrorOf() uint64 {
+	if x != nil {
+		return x.MirrorOf
+	}
+	return 0
+}
+
+func (x *CreateNamespace) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 // BindCall has all attempts of one S3 call mean the namespace that had the name when the first of them came, or else none.
 type BindCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2405,7 +2571,7 @@ type BindCall struct {
 
 func (x *BindCall) Reset() {
 	*x = BindCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2583,7 @@ func (x *BindCall) String() string {
 func (*BindCall) ProtoMessage() {}
 
 func (x *BindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[20]
+	mi := &file_clusterpb_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2596,7 @@ func (x *BindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BindCall.ProtoReflect.Descriptor instead.
 func (*BindCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{20}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BindCall) GetCall() []byte {
@@ -2470,7 +2636,7 @@ type BoundCall struct {
 
 func (x *BoundCall) Reset() {
 	*x = BoundCall{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2648,7 @@ func (x *BoundCall) String() string {
 func (*BoundCall) ProtoMessage() {}
 
 func (x *BoundCall) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[21]
+	mi := &file_clusterpb_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2661,7 @@ func (x *BoundCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoundCall.ProtoReflect.Descriptor instead.
 func (*BoundCall) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{21}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BoundCall) GetId() uint64 {
@@ -2540,7 +2706,7 @@ type DeleteNamespace struct {
 
 func (x *DeleteNamespace) Reset() {
 	*x = DeleteNamespace{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2718,7 @@ func (x *DeleteNamespace) String() string {
 func (*DeleteNamespace) ProtoMessage() {}
 
 func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[22]
+	mi := &file_clusterpb_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2731,7 @@ func (x *DeleteNamespace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNamespace.ProtoReflect.Descriptor instead.
 func (*DeleteNamespace) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{22}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteNamespace) GetId() uint64 {
@@ -2611,7 +2777,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2789,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[23]
+	mi := &file_clusterpb_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2802,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{23}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2680,7 +2846,7 @@ type Eras struct {
 
 func (x *Eras) Reset() {
 	*x = Eras{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2858,7 @@ func (x *Eras) String() string {
 func (*Eras) ProtoMessage() {}
 
 func (x *Eras) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[24]
+	mi := &file_clusterpb_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2871,7 @@ func (x *Eras) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eras.ProtoReflect.Descriptor instead.
 func (*Eras) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{24}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Eras) GetHighest() uint32 {
@@ -2733,7 +2899,7 @@ type EndEra struct {
 
 func (x *EndEra) Reset() {
 	*x = EndEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2911,7 @@ func (x *EndEra) String() string {
 func (*EndEra) ProtoMessage() {}
 
 func (x *EndEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[25]
+	mi := &file_clusterpb_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2924,7 @@ func (x *EndEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndEra.ProtoReflect.Descriptor instead.
 func (*EndEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{25}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndEra) GetGroup() uint64 {
@@ -2787,7 +2953,7 @@ type ChooseSurvivor struct {
 
 func (x *ChooseSurvivor) Reset() {
 	*x = ChooseSurvivor{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2965,7 @@ func (x *ChooseSurvivor) String() string {
 func (*ChooseSurvivor) ProtoMessage() {}
 
 func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[26]
+	mi := &file_clusterpb_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2978,7 @@ func (x *ChooseSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseSurvivor.ProtoReflect.Descriptor instead.
 func (*ChooseSurvivor) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{26}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChooseSurvivor) GetGroup() uint64 {
@@ -2852,7 +3018,7 @@ type BeginEra struct {
 
 func (x *BeginEra) Reset() {
 	*x = BeginEra{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +3030,7 @@ func (x *BeginEra) String() string {
 func (*BeginEra) ProtoMessage() {}
 
 func (x *BeginEra) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[27]
+	mi := &file_clusterpb_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3043,7 @@ func (x *BeginEra) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginEra.ProtoReflect.Descriptor instead.
 func (*BeginEra) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{27}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BeginEra) GetMap() *Delta {
@@ -2921,7 +3087,7 @@ type BackupEnd struct {
 
 func (x *BackupEnd) Reset() {
 	*x = BackupEnd{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3099,7 @@ func (x *BackupEnd) String() string {
 func (*BackupEnd) ProtoMessage() {}
 
 func (x *BackupEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[28]
+	mi := &file_clusterpb_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3112,7 @@ func (x *BackupEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
 func (*BackupEnd) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{28}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupEnd) GetIndex() uint64 {
@@ -2986,7 +3152,7 @@ type Keepers struct {
 
 func (x *Keepers) Reset() {
 	*x = Keepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3164,7 @@ func (x *Keepers) String() string {
 func (*Keepers) ProtoMessage() {}
 
 func (x *Keepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[29]
+	mi := &file_clusterpb_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3177,7 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{29}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Keepers) GetCurrent() []uint32 {
@@ -3052,7 +3218,7 @@ type ChangeKeepers struct {
 
 func (x *ChangeKeepers) Reset() {
 	*x = ChangeKeepers{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3230,7 @@ func (x *ChangeKeepers) String() string {
 func (*ChangeKeepers) ProtoMessage() {}
 
 func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[30]
+	mi := &file_clusterpb_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3243,7 @@ func (x *ChangeKeepers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeKeepers.ProtoReflect.Descriptor instead.
 func (*ChangeKeepers) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{30}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeKeepers) GetChanges() []*KeepersChange {
@@ -3101,7 +3267,7 @@ type KeepersChange struct {
 
 func (x *KeepersChange) Reset() {
 	*x = KeepersChange{}
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3279,7 @@ func (x *KeepersChange) String() string {
 func (*KeepersChange) ProtoMessage() {}
 
 func (x *KeepersChange) ProtoReflect() protoreflect.Message {
-	mi := &file_clusterpb_cluster_proto_msgTypes[31]
+	mi := &file_clusterpb_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3292,7 @@ func (x *KeepersChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepersChange.ProtoReflect.Descriptor instead.
 func (*KeepersChange) Descriptor() ([]byte, []int) {
-	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeepersChange) GetGroup() uint64 {
@@ -3219,7 +3385,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xfd\x03\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xbd\x04\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -3238,7 +3404,10 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x17\n" +
 	"\x06former\x18\x97\x04 \x03(\x06R\x06former\x12\x10\n" +
 	"\x03era\x18P \x01(\rR\x03era\x121\n" +
-	"\akeepers\x18\xfa\x01 \x01(\v2\x16.varve.cluster.KeepersR\akeepers\"\xe7\x01\n" +
+	"\akeepers\x18\xfa\x01 \x01(\v2\x16.varve.cluster.KeepersR\akeepers\x12\x1c\n" +
+	"\tmirror_of\x18\x8e\x02 \x01(\x06R\bmirrorOf\x12 \n" +
+	"\vversion_era\x18\x8f\x02 \x01(\rR\n" +
+	"versionEra\"\xe7\x01\n" +
 	"\n" +
 	"ReplicaSet\x122\n" +
 	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
@@ -3262,11 +3431,19 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"seal_index\x18\x01 \x01(\x04R\tsealIndex\x12!\n" +
 	"\fname_retired\x18\x02 \x01(\bR\vnameRetired\x12\x1c\n" +
-	"\tabandoned\x18P \x01(\bR\tabandoned\"D\n" +
+	"\tabandoned\x18P \x01(\bR\tabandoned\"~\n" +
 	"\tFreedName\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\x04R\x06origin\x12\x1f\n" +
 	"\vrests_until\x18\x02 \x01(\rR\n" +
-	"restsUntil\"3\n" +
+	"restsUntil\x128\n" +
+	"\x06mirror\x18\x8e\x02 \x01(\v2\x1f.varve.cluster.UnfinishedMirrorR\x06mirror\"T\n" +
+	"\x10UnfinishedMirror\x12\x1b\n" +
+	"\tsource_id\x18\x01 \x01(\x06R\bsourceId\x12#\n" +
+	"\rhad_snapshots\x18\x02 \x01(\bR\fhadSnapshots\".\n" +
+	"\n" +
+	"ReserveEra\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\rR\x03era\"3\n" +
 	"\tRestClock\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\rR\x03now\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\rR\x05until\"\xd0\x01\n" +
@@ -3298,7 +3475,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
 	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\x12'\n" +
 	"\x04eras\x18P \x01(\v2\x13.varve.cluster.ErasR\x04eras\x12!\n" +
-	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\xc9\x06\n" +
+	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\x88\a\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -3314,7 +3491,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\aend_era\x18P \x01(\v2\x15.varve.cluster.EndEraH\x00R\x06endEra\x12H\n" +
 	"\x0fchoose_survivor\x18Q \x01(\v2\x1d.varve.cluster.ChooseSurvivorH\x00R\x0echooseSurvivor\x126\n" +
 	"\tbegin_era\x18R \x01(\v2\x17.varve.cluster.BeginEraH\x00R\bbeginEra\x12F\n" +
-	"\x0echange_keepers\x18\xfa\x01 \x01(\v2\x1c.varve.cluster.ChangeKeepersH\x00R\rchangeKeepers\x12\x1e\n" +
+	"\x0echange_keepers\x18\xfa\x01 \x01(\v2\x1c.varve.cluster.ChangeKeepersH\x00R\rchangeKeepers\x12=\n" +
+	"\vreserve_era\x18\x8e\x02 \x01(\v2\x19.varve.cluster.ReserveEraH\x00R\n" +
+	"reserveEra\x12\x1e\n" +
 	"\n" +
 	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
 	"\x05level\x18\x0f \x01(\rR\x05levelB\x04\n" +
@@ -3379,7 +3558,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
 	"\x04home\x18\a \x01(\rR\x04home\x12\x1b\n" +
 	"\bremember\x18\x98\x04 \x01(\bR\bremember\x12\x16\n" +
-	"\x06voters\x18P \x03(\x06R\x06voters\"\xad\x02\n" +
+	"\x06voters\x18P \x03(\x06R\x06voters\"\xe4\x02\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -3389,7 +3568,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0emark_successor\x18\xcd\x01 \x01(\bR\rmarkSuccessor\x12/\n" +
 	"\x13mark_old_successors\x18\xd1\x03 \x01(\bR\x11markOldSuccessors\x12\x13\n" +
 	"\x04call\x18\xab\x04 \x01(\fR\x04call\x12&\n" +
-	"\x0eshared_attempt\x18\xad\x04 \x01(\rR\rsharedAttempt\"Z\n" +
+	"\x0eshared_attempt\x18\xad\x04 \x01(\rR\rsharedAttempt\x12\x1c\n" +
+	"\tmirror_of\x18\x8e\x02 \x01(\x06R\bmirrorOf\x12\x17\n" +
+	"\x06origin\x18\x8f\x02 \x01(\x04R\x06origin\"Z\n" +
 	"\bBindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
@@ -3488,7 +3669,7 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
@@ -3503,80 +3684,84 @@ var file_clusterpb_cluster_proto_goTypes = []any{
 	(*Replica)(nil),          // 10: varve.cluster.Replica
 	(*Tombstone)(nil),        // 11: varve.cluster.Tombstone
 	(*FreedName)(nil),        // 12: varve.cluster.FreedName
-	(*RestClock)(nil),        // 13: varve.cluster.RestClock
-	(*Key)(nil),              // 14: varve.cluster.Key
-	(*Delta)(nil),            // 15: varve.cluster.Delta
-	(*Command)(nil),          // 16: varve.cluster.Command
-	(*Join)(nil),             // 17: varve.cluster.Join
-	(*UpdateNode)(nil),       // 18: varve.cluster.UpdateNode
-	(*RemoveNode)(nil),       // 19: varve.cluster.RemoveNode
-	(*ChangeReplicas)(nil),   // 20: varve.cluster.ChangeReplicas
-	(*ReplicaChange)(nil),    // 21: varve.cluster.ReplicaChange
-	(*CreateNamespace)(nil),  // 22: varve.cluster.CreateNamespace
-	(*BindCall)(nil),         // 23: varve.cluster.BindCall
-	(*BoundCall)(nil),        // 24: varve.cluster.BoundCall
-	(*DeleteNamespace)(nil),  // 25: varve.cluster.DeleteNamespace
-	(*Result)(nil),           // 26: varve.cluster.Result
-	(*Eras)(nil),             // 27: varve.cluster.Eras
-	(*EndEra)(nil),           // 28: varve.cluster.EndEra
-	(*ChooseSurvivor)(nil),   // 29: varve.cluster.ChooseSurvivor
-	(*BeginEra)(nil),         // 30: varve.cluster.BeginEra
-	(*BackupEnd)(nil),        // 31: varve.cluster.BackupEnd
-	(*Keepers)(nil),          // 32: varve.cluster.Keepers
-	(*ChangeKeepers)(nil),    // 33: varve.cluster.ChangeKeepers
-	(*KeepersChange)(nil),    // 34: varve.cluster.KeepersChange
-	(*varvepb.Settings)(nil), // 35: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 36: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 37: varve.v1.Error
+	(*UnfinishedMirror)(nil), // 13: varve.cluster.UnfinishedMirror
+	(*ReserveEra)(nil),       // 14: varve.cluster.ReserveEra
+	(*RestClock)(nil),        // 15: varve.cluster.RestClock
+	(*Key)(nil),              // 16: varve.cluster.Key
+	(*Delta)(nil),            // 17: varve.cluster.Delta
+	(*Command)(nil),          // 18: varve.cluster.Command
+	(*Join)(nil),             // 19: varve.cluster.Join
+	(*UpdateNode)(nil),       // 20: varve.cluster.UpdateNode
+	(*RemoveNode)(nil),       // 21: varve.cluster.RemoveNode
+	(*ChangeReplicas)(nil),   // 22: varve.cluster.ChangeReplicas
+	(*ReplicaChange)(nil),    // 23: varve.cluster.ReplicaChange
+	(*CreateNamespace)(nil),  // 24: varve.cluster.CreateNamespace
+	(*BindCall)(nil),         // 25: varve.cluster.BindCall
+	(*BoundCall)(nil),        // 26: varve.cluster.BoundCall
+	(*DeleteNamespace)(nil),  // 27: varve.cluster.DeleteNamespace
+	(*Result)(nil),           // 28: varve.cluster.Result
+	(*Eras)(nil),             // 29: varve.cluster.Eras
+	(*EndEra)(nil),           // 30: varve.cluster.EndEra
+	(*ChooseSurvivor)(nil),   // 31: varve.cluster.ChooseSurvivor
+	(*BeginEra)(nil),         // 32: varve.cluster.BeginEra
+	(*BackupEnd)(nil),        // 33: varve.cluster.BackupEnd
+	(*Keepers)(nil),          // 34: varve.cluster.Keepers
+	(*ChangeKeepers)(nil),    // 35: varve.cluster.ChangeKeepers
+	(*KeepersChange)(nil),    // 36: varve.cluster.KeepersChange
+	(*varvepb.Settings)(nil), // 37: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 38: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 39: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	35, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	37, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	11, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	9,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
-	32, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
+	34, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
 	10, // 5: varve.cluster.ReplicaSet.replicas:type_name -> varve.cluster.Replica
 	0,  // 6: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
-	31, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
-	36, // 8: varve.cluster.Key.grants:type_name -> varve.v1.Grant
-	3,  // 9: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
-	8,  // 10: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
-	9,  // 11: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
-	14, // 12: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
-	4,  // 13: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
-	13, // 14: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
-	27, // 15: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
-	22, // 16: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
-	25, // 17: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
-	17, // 18: varve.cluster.Command.join:type_name -> varve.cluster.Join
-	18, // 19: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
-	19, // 20: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
-	20, // 21: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
-	14, // 22: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
-	23, // 23: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
-	28, // 24: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
-	29, // 25: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
-	30, // 26: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
-	33, // 27: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
-	3,  // 28: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	19, // 29: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	21, // 30: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	4,  // 31: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 32: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	35, // 33: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	11, // 34: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	37, // 35: varve.cluster.Result.error:type_name -> varve.v1.Error
-	7,  // 36: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	31, // 37: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
-	15, // 38: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
-	2,  // 39: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
-	34, // 40: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
-	2,  // 41: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	33, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
+	13, // 8: varve.cluster.FreedName.mirror:type_name -> varve.cluster.UnfinishedMirror
+	38, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	3,  // 10: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
+	8,  // 11: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
+	9,  // 12: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
+	16, // 13: varve.cluster.Delta.keys:type_name -> varve.cluster.Key
+	4,  // 14: varve.cluster.Delta.homes:type_name -> varve.cluster.Home
+	15, // 15: varve.cluster.Delta.rest_clock:type_name -> varve.cluster.RestClock
+	29, // 16: varve.cluster.Delta.eras:type_name -> varve.cluster.Eras
+	24, // 17: varve.cluster.Command.create_namespace:type_name -> varve.cluster.CreateNamespace
+	27, // 18: varve.cluster.Command.delete_namespace:type_name -> varve.cluster.DeleteNamespace
+	19, // 19: varve.cluster.Command.join:type_name -> varve.cluster.Join
+	20, // 20: varve.cluster.Command.update_node:type_name -> varve.cluster.UpdateNode
+	21, // 21: varve.cluster.Command.remove_node:type_name -> varve.cluster.RemoveNode
+	22, // 22: varve.cluster.Command.changeReplicas:type_name -> varve.cluster.ChangeReplicas
+	16, // 23: varve.cluster.Command.put_key:type_name -> varve.cluster.Key
+	25, // 24: varve.cluster.Command.bind_call:type_name -> varve.cluster.BindCall
+	30, // 25: varve.cluster.Command.end_era:type_name -> varve.cluster.EndEra
+	31, // 26: varve.cluster.Command.choose_survivor:type_name -> varve.cluster.ChooseSurvivor
+	32, // 27: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
+	35, // 28: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
+	14, // 29: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
+	3,  // 30: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	21, // 31: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	23, // 32: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	4,  // 33: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 34: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	37, // 35: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	11, // 36: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	39, // 37: varve.cluster.Result.error:type_name -> varve.v1.Error
+	7,  // 38: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	33, // 39: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
+	17, // 40: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	2,  // 41: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
+	36, // 42: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
+	2,  // 43: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -3584,7 +3769,7 @@ func file_clusterpb_cluster_proto_init() {
 	if File_clusterpb_cluster_proto != nil {
 		return
 	}
-	file_clusterpb_cluster_proto_msgTypes[13].OneofWrappers = []any{
+	file_clusterpb_cluster_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_CreateNamespace)(nil),
 		(*Command_DeleteNamespace)(nil),
 		(*Command_Join)(nil),
@@ -3598,16 +3783,17 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_ChooseSurvivor)(nil),
 		(*Command_BeginEra)(nil),
 		(*Command_ChangeKeepers)(nil),
+		(*Command_ReserveEra)(nil),
 	}
-	file_clusterpb_cluster_proto_msgTypes[15].OneofWrappers = []any{}
-	file_clusterpb_cluster_proto_msgTypes[21].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_clusterpb_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -285,6 +285,7 @@ type Command struct {
 	//	*Command_DeleteSnapshot
 	//	*Command_Configure
 	//	*Command_CommitTransaction
+	//	*Command_Import
 	//	*Command_Begin
 	//	*Command_Abort
 	//	*Command_Reserve
@@ -424,6 +425,15 @@ func (x *Command) GetCommitTransaction() *CommitTransaction {
 	if x != nil {
 		if x, ok := x.Op.(*Command_CommitTransaction); ok {
 			return x.CommitTransaction
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetImport() *Import {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Import); ok {
+			return x.Import
 		}
 	}
 	return nil
@@ -637,6 +647,10 @@ type Command_CommitTransaction struct {
 	CommitTransaction *CommitTransaction `protobuf:"bytes,11,opt,name=commit_transaction,json=commitTransaction,proto3,oneof"`
 }
 
+type Command_Import struct {
+	Import *Import `protobuf:"bytes,270,opt,name=import,proto3,oneof"`
+}
+
 type Command_Begin struct {
 	// These may come with a request ID or without.
 	Begin *Begin `protobuf:"bytes,12,opt,name=begin,proto3,oneof"`
@@ -733,6 +747,8 @@ func (*Command_DeleteSnapshot) isCommand_Op() {}
 func (*Command_Configure) isCommand_Op() {}
 
 func (*Command_CommitTransaction) isCommand_Op() {}
+
+func (*Command_Import) isCommand_Op() {}
 
 func (*Command_Begin) isCommand_Op() {}
 
@@ -1017,6 +1033,87 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
+// Import is a step in filling a mirror.
+type Import struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without its namespace and its ID.
+	Request *varvepb.ImportRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// For a begin, as in a Begin.
+	Salt   uint64 `protobuf:"varint,2,opt,name=salt,proto3" json:"salt,omitempty"`
+	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// As in a Commit.
+	Unconfirmed *varvepb.Error `protobuf:"bytes,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// For a finish: the number of the next version, whose era the root has noted.
+	NextVersion   uint64 `protobuf:"varint,5,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_namespacepb_commands_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Import) GetRequest() *varvepb.ImportRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Import) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+func (x *Import) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Import) GetUnconfirmed() *varvepb.Error {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
+func (x *Import) GetNextVersion() uint64 {
+	if x != nil {
+		return x.NextVersion
+	}
+	return 0
+}
+
 type Begin struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   Transaction_Kind       `protobuf:"varint,1,opt,name=kind,proto3,enum=varve.namespace.Transaction_Kind" json:"kind,omitempty"`
@@ -1046,7 +1143,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_namespacepb_commands_proto_msgTypes[4]
+	mi := &file_namespacepb_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1155,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[4]
+	mi := &file_namespacepb_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1168,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{4}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Begin) GetKind() Transaction_Kind {
@@ -1187,7 +1284,7 @@ type CommitTransaction struct {
 
 func (x *CommitTransaction) Reset() {
 	*x = CommitTransaction{}
-	mi := &file_namespacepb_commands_proto_msgTypes[5]
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1296,7 @@ func (x *CommitTransaction) String() string {
 func (*CommitTransaction) ProtoMessage() {}
 
 func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[5]
+	mi := &file_namespacepb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1309,7 @@ func (x *CommitTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransaction.ProtoReflect.Descriptor instead.
 func (*CommitTransaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{5}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommitTransaction) GetTransaction() string {
@@ -1284,7 +1381,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1393,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[6]
+	mi := &file_namespacepb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1406,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{6}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vouch) GetLease() uint64 {
@@ -1342,7 +1439,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1451,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[7]
+	mi := &file_namespacepb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1464,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{7}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Renew) GetTransaction() string {
@@ -1390,7 +1487,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1499,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[8]
+	mi := &file_namespacepb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1512,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{8}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Abort) GetTransaction() string {
@@ -1448,7 +1545,7 @@ type Advance struct {
 
 func (x *Advance) Reset() {
 	*x = Advance{}
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1557,7 @@ func (x *Advance) String() string {
 func (*Advance) ProtoMessage() {}
 
 func (x *Advance) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[9]
+	mi := &file_namespacepb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1570,7 @@ func (x *Advance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Advance.ProtoReflect.Descriptor instead.
 func (*Advance) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{9}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 // Swap moves blocks to new packs, which pass the gate (rule 6). A block moves only if it still lies
@@ -1489,7 +1586,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1598,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[10]
+	mi := &file_namespacepb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1611,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{10}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Swap) GetPacks() []*blockpb.Pack {
@@ -1542,7 +1639,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1651,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[11]
+	mi := &file_namespacepb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1664,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{11}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Repair) GetReplacements() []*Replacement {
@@ -1590,7 +1687,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1699,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[12]
+	mi := &file_namespacepb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1712,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{12}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Replacement) GetPack() *blockpb.PackId {
@@ -1650,7 +1747,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1759,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[13]
+	mi := &file_namespacepb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1772,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{13}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Report) GetNames() []byte {
@@ -1695,7 +1792,7 @@ type Mended struct {
 
 func (x *Mended) Reset() {
 	*x = Mended{}
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1804,7 @@ func (x *Mended) String() string {
 func (*Mended) ProtoMessage() {}
 
 func (x *Mended) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[14]
+	mi := &file_namespacepb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1817,7 @@ func (x *Mended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mended.ProtoReflect.Descriptor instead.
 func (*Mended) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{14}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Mended) GetTroubleIndex() uint64 {
@@ -1740,7 +1837,7 @@ type Raised struct {
 
 func (x *Raised) Reset() {
 	*x = Raised{}
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1849,7 @@ func (x *Raised) String() string {
 func (*Raised) ProtoMessage() {}
 
 func (x *Raised) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[15]
+	mi := &file_namespacepb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1862,7 @@ func (x *Raised) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raised.ProtoReflect.Descriptor instead.
 func (*Raised) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{15}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Raised) GetRaisedIndex() uint64 {
@@ -1786,7 +1883,7 @@ type Relieve struct {
 
 func (x *Relieve) Reset() {
 	*x = Relieve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1895,7 @@ func (x *Relieve) String() string {
 func (*Relieve) ProtoMessage() {}
 
 func (x *Relieve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[16]
+	mi := &file_namespacepb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1908,7 @@ func (x *Relieve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieve.ProtoReflect.Descriptor instead.
 func (*Relieve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{16}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Relieve) GetKeys() [][]byte {
@@ -1832,7 +1929,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1941,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[17]
+	mi := &file_namespacepb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1954,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checked) GetStores() []*Inventory {
@@ -1889,7 +1986,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1998,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[18]
+	mi := &file_namespacepb_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2011,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Change) GetChange() *varvepb.Change {
@@ -1981,7 +2078,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2090,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[19]
+	mi := &file_namespacepb_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2103,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
 }
 
 // NoteBackup raises the header's `backed_up` and `keepers_epoch`.
@@ -2020,7 +2117,7 @@ type NoteBackup struct {
 
 func (x *NoteBackup) Reset() {
 	*x = NoteBackup{}
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2129,7 @@ func (x *NoteBackup) String() string {
 func (*NoteBackup) ProtoMessage() {}
 
 func (x *NoteBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[20]
+	mi := &file_namespacepb_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2142,7 @@ func (x *NoteBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteBackup.ProtoReflect.Descriptor instead.
 func (*NoteBackup) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NoteBackup) GetBackedUp() uint64 {
@@ -2075,7 +2172,7 @@ type Awaited struct {
 
 func (x *Awaited) Reset() {
 	*x = Awaited{}
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2184,7 @@ func (x *Awaited) String() string {
 func (*Awaited) ProtoMessage() {}
 
 func (x *Awaited) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[21]
+	mi := &file_namespacepb_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2197,7 @@ func (x *Awaited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Awaited.ProtoReflect.Descriptor instead.
 func (*Awaited) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Awaited) GetMade() uint64 {
@@ -2127,7 +2224,7 @@ type CreateSnapshot struct {
 
 func (x *CreateSnapshot) Reset() {
 	*x = CreateSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2236,7 @@ func (x *CreateSnapshot) String() string {
 func (*CreateSnapshot) ProtoMessage() {}
 
 func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[22]
+	mi := &file_namespacepb_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2249,7 @@ func (x *CreateSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSnapshot.ProtoReflect.Descriptor instead.
 func (*CreateSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateSnapshot) GetName() string {
@@ -2180,7 +2277,7 @@ type DeleteSnapshot struct {
 
 func (x *DeleteSnapshot) Reset() {
 	*x = DeleteSnapshot{}
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2289,7 @@ func (x *DeleteSnapshot) String() string {
 func (*DeleteSnapshot) ProtoMessage() {}
 
 func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[23]
+	mi := &file_namespacepb_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2302,7 @@ func (x *DeleteSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshot.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshot) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteSnapshot) GetName() string {
@@ -2248,7 +2345,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2357,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[24]
+	mi := &file_namespacepb_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2370,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reserve) GetLease() uint64 {
@@ -2357,7 +2454,7 @@ type EndLease struct {
 
 func (x *EndLease) Reset() {
 	*x = EndLease{}
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2466,7 @@ func (x *EndLease) String() string {
 func (*EndLease) ProtoMessage() {}
 
 func (x *EndLease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[25]
+	mi := &file_namespacepb_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2479,7 @@ func (x *EndLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndLease.ProtoReflect.Descriptor instead.
 func (*EndLease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EndLease) GetLease() uint64 {
@@ -2411,7 +2508,7 @@ type TellStores struct {
 
 func (x *TellStores) Reset() {
 	*x = TellStores{}
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2520,7 @@ func (x *TellStores) String() string {
 func (*TellStores) ProtoMessage() {}
 
 func (x *TellStores) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[26]
+	mi := &file_namespacepb_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2533,7 @@ func (x *TellStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellStores.ProtoReflect.Descriptor instead.
 func (*TellStores) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TellStores) GetSince() uint64 {
@@ -2466,13 +2563,14 @@ type Seal struct {
 	IfNoHistory bool                   `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
 	// If it is refused, this is fenced.
 	Turn          *Turn `protobuf:"bytes,555,opt,name=turn,proto3" json:"turn,omitempty"`
+	IfMirror      bool  `protobuf:"varint,270,opt,name=if_mirror,json=ifMirror,proto3" json:"if_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2582,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[27]
+	mi := &file_namespacepb_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2595,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Seal) GetIfEmpty() bool {
@@ -2519,6 +2617,13 @@ func (x *Seal) GetTurn() *Turn {
 		return x.Turn
 	}
 	return nil
+}
+
+func (x *Seal) GetIfMirror() bool {
+	if x != nil {
+		return x.IfMirror
+	}
+	return false
 }
 
 type Result struct {
@@ -2566,7 +2671,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2683,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[28]
+	mi := &file_namespacepb_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2696,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Result) GetError() *varvepb.Error {
@@ -2746,7 +2851,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2863,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[29]
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2876,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Refusal) GetPack() uint32 {
@@ -2816,6 +2921,7 @@ type Query struct {
 	//	*Query_FindCall
 	//	*Query_CheckDate
 	//	*Query_LocateMany
+	//	*Query_Feed
 	Op isQuery_Op `protobuf_oneof:"op"`
 	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
 	Unmarked      []uint32 `protobuf:"varint,570,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
@@ -2825,7 +2931,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2943,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2956,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Query) GetRef() string {
@@ -3065,6 +3171,15 @@ func (x *Query) GetLocateMany() *LocateMany {
 	return nil
 }
 
+func (x *Query) GetFeed() *varvepb.FeedRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Query_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetUnmarked() []uint32 {
 	if x != nil {
 		return x.Unmarked
@@ -3164,6 +3279,10 @@ type Query_LocateMany struct {
 	LocateMany *LocateMany `protobuf:"bytes,100,opt,name=locate_many,json=locateMany,proto3,oneof"`
 }
 
+type Query_Feed struct {
+	Feed *varvepb.FeedRequest `protobuf:"bytes,270,opt,name=feed,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -3208,6 +3327,8 @@ func (*Query_CheckDate) isQuery_Op() {}
 
 func (*Query_LocateMany) isQuery_Op() {}
 
+func (*Query_Feed) isQuery_Op() {}
+
 // CheckDate asks whether versions whose times are out of order, and which do not note that, could mislead the look-up of a moment.
 type CheckDate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3218,7 +3339,7 @@ type CheckDate struct {
 
 func (x *CheckDate) Reset() {
 	*x = CheckDate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3351,7 @@ func (x *CheckDate) String() string {
 func (*CheckDate) ProtoMessage() {}
 
 func (x *CheckDate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3364,7 @@ func (x *CheckDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDate.ProtoReflect.Descriptor instead.
 func (*CheckDate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CheckDate) GetUnixMs() int64 {
@@ -3268,7 +3389,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3401,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3414,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -3339,7 +3460,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3472,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3485,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -3416,7 +3537,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3549,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3562,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Locate) GetPath() string {
@@ -3502,15 +3623,17 @@ func (x *Locate) GetFallbacks() bool {
 
 // LocateMany finds several files in one view of the rows. The answer may end early, but not before the first.
 type LocateMany struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*Locate              `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []*Locate              `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// If there are any, one for each file, in place of the query's ref.
+	Versions      []uint64 `protobuf:"varint,270,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocateMany) Reset() {
 	*x = LocateMany{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3645,7 @@ func (x *LocateMany) String() string {
 func (*LocateMany) ProtoMessage() {}
 
 func (x *LocateMany) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,12 +3658,19 @@ func (x *LocateMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMany.ProtoReflect.Descriptor instead.
 func (*LocateMany) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LocateMany) GetFiles() []*Locate {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *LocateMany) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -3561,7 +3691,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3573,7 +3703,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3586,7 +3716,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *List) GetPrefix() string {
@@ -3649,7 +3779,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3791,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3804,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Log) GetPath() string {
@@ -3710,7 +3840,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3722,7 +3852,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3735,7 +3865,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3776,7 +3906,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3918,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3931,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Find) GetProtection() string {
@@ -3843,7 +3973,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3855,7 +3985,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3868,7 +3998,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -3973,7 +4103,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4115,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4128,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -4115,7 +4245,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4127,7 +4257,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4270,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -4163,7 +4293,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4305,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4318,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -4230,7 +4360,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4372,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4385,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -4328,7 +4458,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4470,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4483,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -4394,7 +4524,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4406,7 +4536,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4419,7 +4549,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -4454,7 +4584,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4466,7 +4596,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4479,7 +4609,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -4543,7 +4673,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4685,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4698,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -4634,7 +4764,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4776,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4659,7 +4789,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -4700,7 +4830,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4842,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4855,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -4779,7 +4909,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +4921,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +4934,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -4863,7 +4993,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4875,7 +5005,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4888,7 +5018,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -4947,7 +5077,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4959,7 +5089,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4972,7 +5102,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -5011,7 +5141,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5153,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5036,7 +5166,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -5085,7 +5215,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5097,7 +5227,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5240,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -5137,7 +5267,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5149,7 +5279,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5162,7 +5292,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Describe) GetOnlySettings() bool {
@@ -5175,13 +5305,14 @@ func (x *Describe) GetOnlySettings() bool {
 type ListSnapshots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	Removed       bool                   `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5193,7 +5324,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5206,7 +5337,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -5214,6 +5345,13 @@ func (x *ListSnapshots) GetFrom() string {
 		return x.From
 	}
 	return ""
+}
+
+func (x *ListSnapshots) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // Census counts the packs that have lost shards.
@@ -5231,7 +5369,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5243,7 +5381,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5256,7 +5394,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -5326,15 +5464,16 @@ type Answer struct {
 	// One for each of the first files of a LocateMany. `dated_version` is then the version that its ref names.
 	Many []*Located `protobuf:"bytes,100,rep,name=many,proto3" json:"many,omitempty"`
 	// The entry that must be backed up before the verdicts are given. It does not leave the replica.
-	ProvedAt      uint64   `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
-	Awaited       *Awaited `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	ProvedAt      uint64                `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
+	Awaited       *Awaited              `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Feed          *varvepb.FeedResponse `protobuf:"bytes,270,opt,name=feed,proto3" json:"feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5346,7 +5485,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5359,7 +5498,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -5593,6 +5732,13 @@ func (x *Answer) GetAwaited() *Awaited {
 	return nil
 }
 
+func (x *Answer) GetFeed() *varvepb.FeedResponse {
+	if x != nil {
+		return x.Feed
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -5619,7 +5765,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5631,7 +5777,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5644,7 +5790,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -5771,7 +5917,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5783,7 +5929,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5796,7 +5942,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -5957,7 +6103,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5969,7 +6115,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6128,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -6012,7 +6158,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6024,7 +6170,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6037,7 +6183,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -6078,7 +6224,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12$\n" +
 	"\rsince_format3\x18\xcf\x02 \x01(\bR\fsinceFormat3\x12$\n" +
-	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\xfe\f\n" +
+	"\rsince_format4\x18\xca\x04 \x01(\bR\fsinceFormat4J\x06\b\xd6\x02\x10\xd7\x02J\x06\b\x86\x03\x10\x87\x03J\x06\b\xb4\x03\x10\xb5\x03J\x06\b\xc2\x03\x10\xc3\x03J\x06\b\xe5\x03\x10\xe6\x03J\x06\b\xc9\x04\x10\xca\x04\"\xb2\r\n" +
 	"\aCommand\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12;\n" +
 	"\falso_reserve\x18( \x01(\v2\x18.varve.namespace.ReserveR\valsoReserve\x124\n" +
@@ -6089,7 +6235,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0fcreate_snapshot\x18\x04 \x01(\v2\x1f.varve.namespace.CreateSnapshotH\x00R\x0ecreateSnapshot\x12J\n" +
 	"\x0fdelete_snapshot\x18\x05 \x01(\v2\x1f.varve.namespace.DeleteSnapshotH\x00R\x0edeleteSnapshot\x122\n" +
 	"\tconfigure\x18\x06 \x01(\v2\x12.varve.v1.SettingsH\x00R\tconfigure\x12S\n" +
-	"\x12commit_transaction\x18\v \x01(\v2\".varve.namespace.CommitTransactionH\x00R\x11commitTransaction\x12.\n" +
+	"\x12commit_transaction\x18\v \x01(\v2\".varve.namespace.CommitTransactionH\x00R\x11commitTransaction\x122\n" +
+	"\x06import\x18\x8e\x02 \x01(\v2\x17.varve.namespace.ImportH\x00R\x06import\x12.\n" +
 	"\x05begin\x18\f \x01(\v2\x16.varve.namespace.BeginH\x00R\x05begin\x12.\n" +
 	"\x05abort\x18\x0e \x01(\v2\x16.varve.namespace.AbortH\x00R\x05abort\x124\n" +
 	"\areserve\x18\a \x01(\v2\x18.varve.namespace.ReserveH\x00R\areserve\x128\n" +
@@ -6145,7 +6292,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"protection\x18\x02 \x01(\tR\n" +
 	"protection\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xc6\x03\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.varve.namespace.CommandR\bcommands\"\xbd\x01\n" +
+	"\x06Import\x121\n" +
+	"\arequest\x18\x01 \x01(\v2\x17.varve.v1.ImportRequestR\arequest\x12\x12\n" +
+	"\x04salt\x18\x02 \x01(\x04R\x04salt\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x121\n" +
+	"\vunconfirmed\x18\x04 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12!\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\xc6\x03\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -6247,11 +6400,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"TellStores\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12.\n" +
-	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"r\n" +
+	"\x06stores\x18\x03 \x03(\v2\x16.varve.namespace.StoreR\x06stores\"\x90\x01\n" +
 	"\x04Seal\x12\x19\n" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
-	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\x92\x06\n" +
+	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12\x1c\n" +
+	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\x92\x06\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
@@ -6277,7 +6431,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xc5\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xf3\n" +
 	"\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
@@ -6306,7 +6460,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDate\x12>\n" +
 	"\vlocate_many\x18d \x01(\v2\x1b.varve.namespace.LocateManyH\x00R\n" +
-	"locateMany\x12\x1b\n" +
+	"locateMany\x12,\n" +
+	"\x04feed\x18\x8e\x02 \x01(\v2\x15.varve.v1.FeedRequestH\x00R\x04feed\x12\x1b\n" +
 	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
 	"\x02op\"$\n" +
 	"\tCheckDate\x12\x17\n" +
@@ -6330,10 +6485,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04etag\x18\x05 \x01(\tR\x04etag\x12/\n" +
 	"\x06detail\x18\x0f \x01(\x0e2\x17.varve.namespace.DetailR\x06detail\x12#\n" +
 	"\rknown_version\x18d \x01(\x04R\fknownVersion\x12\x1d\n" +
-	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\";\n" +
+	"\tfallbacks\x18\xaf\x01 \x01(\bR\tfallbacks\"X\n" +
 	"\n" +
 	"LocateMany\x12-\n" +
-	"\x05files\x18\x01 \x03(\v2\x17.varve.namespace.LocateR\x05files\"\xb0\x01\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.varve.namespace.LocateR\x05files\x12\x1b\n" +
+	"\bversions\x18\x8e\x02 \x03(\x04R\bversions\"\xb0\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
@@ -6501,13 +6657,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"0\n" +
 	"\bDescribe\x12$\n" +
-	"\ronly_settings\x18\x8d\x04 \x01(\bR\fonlySettings\"#\n" +
+	"\ronly_settings\x18\x8d\x04 \x01(\bR\fonlySettings\">\n" +
 	"\rListSnapshots\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\tR\x04from\"{\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x19\n" +
+	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\"{\n" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xd9\v\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x86\f\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -6548,7 +6705,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\rdated_version\x18\x9f\x03 \x01(\x04R\fdatedVersion\x12,\n" +
 	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04many\x12\x1c\n" +
 	"\tproved_at\x18\x9f\x01 \x01(\x04R\bprovedAt\x123\n" +
-	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaitedJ\x04\bZ\x10[\"\xad\x03\n" +
+	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\x12+\n" +
+	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feedJ\x04\bZ\x10[\"\xad\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -6611,7 +6769,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -6619,266 +6777,275 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Command)(nil),                          // 3: varve.namespace.Command
 	(*Commit)(nil),                           // 4: varve.namespace.Commit
 	(*Batch)(nil),                            // 5: varve.namespace.Batch
-	(*Begin)(nil),                            // 6: varve.namespace.Begin
-	(*CommitTransaction)(nil),                // 7: varve.namespace.CommitTransaction
-	(*Vouch)(nil),                            // 8: varve.namespace.Vouch
-	(*Renew)(nil),                            // 9: varve.namespace.Renew
-	(*Abort)(nil),                            // 10: varve.namespace.Abort
-	(*Advance)(nil),                          // 11: varve.namespace.Advance
-	(*Swap)(nil),                             // 12: varve.namespace.Swap
-	(*Repair)(nil),                           // 13: varve.namespace.Repair
-	(*Replacement)(nil),                      // 14: varve.namespace.Replacement
-	(*Report)(nil),                           // 15: varve.namespace.Report
-	(*Mended)(nil),                           // 16: varve.namespace.Mended
-	(*Raised)(nil),                           // 17: varve.namespace.Raised
-	(*Relieve)(nil),                          // 18: varve.namespace.Relieve
-	(*Checked)(nil),                          // 19: varve.namespace.Checked
-	(*Change)(nil),                           // 20: varve.namespace.Change
-	(*Settle)(nil),                           // 21: varve.namespace.Settle
-	(*NoteBackup)(nil),                       // 22: varve.namespace.NoteBackup
-	(*Awaited)(nil),                          // 23: varve.namespace.Awaited
-	(*CreateSnapshot)(nil),                   // 24: varve.namespace.CreateSnapshot
-	(*DeleteSnapshot)(nil),                   // 25: varve.namespace.DeleteSnapshot
-	(*Reserve)(nil),                          // 26: varve.namespace.Reserve
-	(*EndLease)(nil),                         // 27: varve.namespace.EndLease
-	(*TellStores)(nil),                       // 28: varve.namespace.TellStores
-	(*Seal)(nil),                             // 29: varve.namespace.Seal
-	(*Result)(nil),                           // 30: varve.namespace.Result
-	(*Refusal)(nil),                          // 31: varve.namespace.Refusal
-	(*Query)(nil),                            // 32: varve.namespace.Query
-	(*CheckDate)(nil),                        // 33: varve.namespace.CheckDate
-	(*ListHeld)(nil),                         // 34: varve.namespace.ListHeld
-	(*Held)(nil),                             // 35: varve.namespace.Held
-	(*Locate)(nil),                           // 36: varve.namespace.Locate
-	(*LocateMany)(nil),                       // 37: varve.namespace.LocateMany
-	(*List)(nil),                             // 38: varve.namespace.List
-	(*Log)(nil),                              // 39: varve.namespace.Log
-	(*Diff)(nil),                             // 40: varve.namespace.Diff
-	(*Find)(nil),                             // 41: varve.namespace.Find
-	(*ListReferences)(nil),                   // 42: varve.namespace.ListReferences
-	(*References)(nil),                       // 43: varve.namespace.References
-	(*ListTransactions)(nil),                 // 44: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 45: varve.namespace.Judge
-	(*Survey)(nil),                           // 46: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 47: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 48: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 49: varve.namespace.Weak
-	(*Recodable)(nil),                        // 50: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 51: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 52: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 53: varve.namespace.Inspection
-	(*Need)(nil),                             // 54: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 55: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 56: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 57: varve.namespace.Inventories
-	(*Describe)(nil),                         // 58: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 59: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 60: varve.namespace.Census
-	(*Answer)(nil),                           // 61: varve.namespace.Answer
-	(*Located)(nil),                          // 62: varve.namespace.Located
-	(*Counted)(nil),                          // 63: varve.namespace.Counted
-	(*FindCall)(nil),                         // 64: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 65: varve.namespace.Fallbacks.Found
-	nil,                                      // 66: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 67: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 68: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 69: varve.v1.Settings
-	(*varvepb.Recovery)(nil),                 // 70: varve.v1.Recovery
-	(*Turn)(nil),                             // 71: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 72: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 73: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 74: varve.v1.Error
-	(*Attempt)(nil),                          // 75: varve.namespace.Attempt
-	(Transaction_Kind)(0),                    // 76: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 77: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 78: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 79: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 80: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 81: varve.block.Block
-	(*Object)(nil),                           // 82: varve.namespace.Object
-	(Reuse)(0),                               // 83: varve.namespace.Reuse
-	(*Store)(nil),                            // 84: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 85: varve.v1.Outcome
-	(*Lease)(nil),                            // 86: varve.namespace.Lease
-	(*Header)(nil),                           // 87: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 88: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 89: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 90: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 91: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 92: varve.namespace.ListUploads
-	(Detail)(0),                              // 93: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 94: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 95: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 96: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 97: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 98: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 99: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 100: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 101: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 102: varve.namespace.Listing
-	(*Key)(nil),                              // 103: varve.namespace.Key
-	(*varvepb.File)(nil),                     // 104: varve.v1.File
+	(*Import)(nil),                           // 6: varve.namespace.Import
+	(*Begin)(nil),                            // 7: varve.namespace.Begin
+	(*CommitTransaction)(nil),                // 8: varve.namespace.CommitTransaction
+	(*Vouch)(nil),                            // 9: varve.namespace.Vouch
+	(*Renew)(nil),                            // 10: varve.namespace.Renew
+	(*Abort)(nil),                            // 11: varve.namespace.Abort
+	(*Advance)(nil),                          // 12: varve.namespace.Advance
+	(*Swap)(nil),                             // 13: varve.namespace.Swap
+	(*Repair)(nil),                           // 14: varve.namespace.Repair
+	(*Replacement)(nil),                      // 15: varve.namespace.Replacement
+	(*Report)(nil),                           // 16: varve.namespace.Report
+	(*Mended)(nil),                           // 17: varve.namespace.Mended
+	(*Raised)(nil),                           // 18: varve.namespace.Raised
+	(*Relieve)(nil),                          // 19: varve.namespace.Relieve
+	(*Checked)(nil),                          // 20: varve.namespace.Checked
+	(*Change)(nil),                           // 21: varve.namespace.Change
+	(*Settle)(nil),                           // 22: varve.namespace.Settle
+	(*NoteBackup)(nil),                       // 23: varve.namespace.NoteBackup
+	(*Awaited)(nil),                          // 24: varve.namespace.Awaited
+	(*CreateSnapshot)(nil),                   // 25: varve.namespace.CreateSnapshot
+	(*DeleteSnapshot)(nil),                   // 26: varve.namespace.DeleteSnapshot
+	(*Reserve)(nil),                          // 27: varve.namespace.Reserve
+	(*EndLease)(nil),                         // 28: varve.namespace.EndLease
+	(*TellStores)(nil),                       // 29: varve.namespace.TellStores
+	(*Seal)(nil),                             // 30: varve.namespace.Seal
+	(*Result)(nil),                           // 31: varve.namespace.Result
+	(*Refusal)(nil),                          // 32: varve.namespace.Refusal
+	(*Query)(nil),                            // 33: varve.namespace.Query
+	(*CheckDate)(nil),                        // 34: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 35: varve.namespace.ListHeld
+	(*Held)(nil),                             // 36: varve.namespace.Held
+	(*Locate)(nil),                           // 37: varve.namespace.Locate
+	(*LocateMany)(nil),                       // 38: varve.namespace.LocateMany
+	(*List)(nil),                             // 39: varve.namespace.List
+	(*Log)(nil),                              // 40: varve.namespace.Log
+	(*Diff)(nil),                             // 41: varve.namespace.Diff
+	(*Find)(nil),                             // 42: varve.namespace.Find
+	(*ListReferences)(nil),                   // 43: varve.namespace.ListReferences
+	(*References)(nil),                       // 44: varve.namespace.References
+	(*ListTransactions)(nil),                 // 45: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 46: varve.namespace.Judge
+	(*Survey)(nil),                           // 47: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 48: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 49: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 50: varve.namespace.Weak
+	(*Recodable)(nil),                        // 51: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 52: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 53: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 54: varve.namespace.Inspection
+	(*Need)(nil),                             // 55: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 56: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 57: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 58: varve.namespace.Inventories
+	(*Describe)(nil),                         // 59: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 60: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 61: varve.namespace.Census
+	(*Answer)(nil),                           // 62: varve.namespace.Answer
+	(*Located)(nil),                          // 63: varve.namespace.Located
+	(*Counted)(nil),                          // 64: varve.namespace.Counted
+	(*FindCall)(nil),                         // 65: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 66: varve.namespace.Fallbacks.Found
+	nil,                                      // 67: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 68: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 69: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 70: varve.v1.Settings
+	(*varvepb.Recovery)(nil),                 // 71: varve.v1.Recovery
+	(*Turn)(nil),                             // 72: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 73: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 74: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 75: varve.v1.Error
+	(*Attempt)(nil),                          // 76: varve.namespace.Attempt
+	(*varvepb.ImportRequest)(nil),            // 77: varve.v1.ImportRequest
+	(Transaction_Kind)(0),                    // 78: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 79: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 80: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 81: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 82: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 83: varve.block.Block
+	(*Object)(nil),                           // 84: varve.namespace.Object
+	(Reuse)(0),                               // 85: varve.namespace.Reuse
+	(*Store)(nil),                            // 86: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 87: varve.v1.Outcome
+	(*Lease)(nil),                            // 88: varve.namespace.Lease
+	(*Header)(nil),                           // 89: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 90: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 91: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 92: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 93: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 94: varve.namespace.ListUploads
+	(*varvepb.FeedRequest)(nil),              // 95: varve.v1.FeedRequest
+	(Detail)(0),                              // 96: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 97: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 98: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 99: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 100: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 101: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 102: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 103: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 104: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 105: varve.namespace.Listing
+	(*Key)(nil),                              // 106: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 107: varve.v1.FeedResponse
+	(*varvepb.File)(nil),                     // 108: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	68,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	26,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	27,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	69,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	69,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	27,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	28,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	70,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
 	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	21,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	24,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	25,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	69,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	7,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	6,   // 10: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	10,  // 11: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	26,  // 12: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	27,  // 13: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	28,  // 14: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	29,  // 15: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	9,   // 16: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	11,  // 17: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	12,  // 18: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	13,  // 19: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	15,  // 20: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	16,  // 21: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	19,  // 22: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	17,  // 23: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	18,  // 24: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
-	8,   // 25: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	22,  // 26: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
-	70,  // 27: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	71,  // 28: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
-	5,   // 29: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	20,  // 30: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	72,  // 31: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	73,  // 32: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	74,  // 33: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	75,  // 34: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	72,  // 35: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 36: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	76,  // 37: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	77,  // 38: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	71,  // 39: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	73,  // 40: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	74,  // 41: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	74,  // 42: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	72,  // 43: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	78,  // 44: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	14,  // 45: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	78,  // 46: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	79,  // 47: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	79,  // 48: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	56,  // 49: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	80,  // 50: varve.namespace.Change.change:type_name -> varve.v1.Change
-	81,  // 51: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	82,  // 52: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	83,  // 53: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	84,  // 54: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	71,  // 55: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	74,  // 56: varve.namespace.Result.error:type_name -> varve.v1.Error
-	85,  // 57: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	31,  // 58: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	30,  // 59: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	86,  // 60: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	87,  // 61: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	30,  // 62: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	23,  // 63: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	88,  // 64: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	36,  // 65: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	38,  // 66: varve.namespace.Query.list:type_name -> varve.namespace.List
-	58,  // 67: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	59,  // 68: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	60,  // 69: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	39,  // 70: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	40,  // 71: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	41,  // 72: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	44,  // 73: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	45,  // 74: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	46,  // 75: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	52,  // 76: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	55,  // 77: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	89,  // 78: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	90,  // 79: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	91,  // 80: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	92,  // 81: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	34,  // 82: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	42,  // 83: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	64,  // 84: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	33,  // 85: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	37,  // 86: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	72,  // 87: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	47,  // 88: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	93,  // 89: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	36,  // 90: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	81,  // 91: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 92: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	20,  // 93: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	68,  // 94: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	78,  // 95: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	78,  // 96: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	72,  // 97: varve.namespace.References.packs:type_name -> varve.block.Pack
-	20,  // 98: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	78,  // 99: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	72,  // 100: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	78,  // 101: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	50,  // 102: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	48,  // 103: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	65,  // 104: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	72,  // 105: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	69,  // 106: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	78,  // 107: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	88,  // 108: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	48,  // 109: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	69,  // 110: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	78,  // 111: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	78,  // 112: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	69,  // 113: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	54,  // 114: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	66,  // 115: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	72,  // 116: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	67,  // 117: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	56,  // 118: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	84,  // 119: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	74,  // 120: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	62,  // 121: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	94,  // 122: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	95,  // 123: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	96,  // 124: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	63,  // 125: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	97,  // 126: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	98,  // 127: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	99,  // 128: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 129: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	47,  // 130: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	100, // 131: varve.namespace.Answer.places:type_name -> varve.block.Place
-	53,  // 132: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	57,  // 133: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	101, // 134: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	51,  // 135: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	102, // 136: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	49,  // 137: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	35,  // 138: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	43,  // 139: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	103, // 140: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	62,  // 141: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	23,  // 142: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	104, // 143: varve.namespace.Located.file:type_name -> varve.v1.File
-	100, // 144: varve.namespace.Located.places:type_name -> varve.block.Place
-	82,  // 145: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	81,  // 146: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	100, // 147: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	74,  // 148: varve.namespace.Located.error:type_name -> varve.v1.Error
-	88,  // 149: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	69,  // 150: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	88,  // 151: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	75,  // 152: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	100, // 153: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	154, // [154:154] is the sub-list for method output_type
-	154, // [154:154] is the sub-list for method input_type
-	154, // [154:154] is the sub-list for extension type_name
-	154, // [154:154] is the sub-list for extension extendee
-	0,   // [0:154] is the sub-list for field type_name
+	22,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	25,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	26,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	70,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	8,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	6,   // 10: varve.namespace.Command.import:type_name -> varve.namespace.Import
+	7,   // 11: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	11,  // 12: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	27,  // 13: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	28,  // 14: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	29,  // 15: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	30,  // 16: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	10,  // 17: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	12,  // 18: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	13,  // 19: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	14,  // 20: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	16,  // 21: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	17,  // 22: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	20,  // 23: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	18,  // 24: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	19,  // 25: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
+	9,   // 26: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
+	23,  // 27: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
+	71,  // 28: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	72,  // 29: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	5,   // 30: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	21,  // 31: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	73,  // 32: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	74,  // 33: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	75,  // 34: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	76,  // 35: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	73,  // 36: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 37: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	77,  // 38: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
+	75,  // 39: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
+	78,  // 40: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	79,  // 41: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	72,  // 42: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	74,  // 43: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	75,  // 44: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	75,  // 45: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	73,  // 46: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	80,  // 47: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	15,  // 48: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	80,  // 49: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	81,  // 50: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	81,  // 51: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	57,  // 52: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	82,  // 53: varve.namespace.Change.change:type_name -> varve.v1.Change
+	83,  // 54: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	84,  // 55: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	85,  // 56: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	86,  // 57: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	72,  // 58: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	75,  // 59: varve.namespace.Result.error:type_name -> varve.v1.Error
+	87,  // 60: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	32,  // 61: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	31,  // 62: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	88,  // 63: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	89,  // 64: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	31,  // 65: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	24,  // 66: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
+	90,  // 67: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	37,  // 68: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	39,  // 69: varve.namespace.Query.list:type_name -> varve.namespace.List
+	59,  // 70: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	60,  // 71: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	61,  // 72: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	40,  // 73: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	41,  // 74: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	42,  // 75: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	45,  // 76: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	46,  // 77: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	47,  // 78: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	53,  // 79: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	56,  // 80: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	91,  // 81: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	92,  // 82: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	93,  // 83: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	94,  // 84: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	35,  // 85: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	43,  // 86: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	65,  // 87: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	34,  // 88: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	38,  // 89: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	95,  // 90: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	73,  // 91: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	48,  // 92: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	96,  // 93: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	37,  // 94: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	83,  // 95: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 96: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	21,  // 97: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	69,  // 98: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	80,  // 99: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	80,  // 100: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	73,  // 101: varve.namespace.References.packs:type_name -> varve.block.Pack
+	21,  // 102: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	80,  // 103: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	73,  // 104: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	80,  // 105: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	51,  // 106: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	49,  // 107: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	66,  // 108: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	73,  // 109: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	70,  // 110: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	80,  // 111: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	90,  // 112: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	49,  // 113: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	70,  // 114: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	80,  // 115: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	80,  // 116: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	70,  // 117: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	55,  // 118: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	67,  // 119: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	73,  // 120: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	68,  // 121: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	57,  // 122: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	86,  // 123: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	75,  // 124: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	63,  // 125: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	97,  // 126: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	98,  // 127: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	99,  // 128: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	64,  // 129: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	100, // 130: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	101, // 131: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	102, // 132: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 133: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	48,  // 134: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	103, // 135: varve.namespace.Answer.places:type_name -> varve.block.Place
+	54,  // 136: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	58,  // 137: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	104, // 138: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	52,  // 139: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	105, // 140: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	50,  // 141: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	36,  // 142: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	44,  // 143: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	106, // 144: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	63,  // 145: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	24,  // 146: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	107, // 147: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	108, // 148: varve.namespace.Located.file:type_name -> varve.v1.File
+	103, // 149: varve.namespace.Located.places:type_name -> varve.block.Place
+	84,  // 150: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	83,  // 151: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	103, // 152: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	75,  // 153: varve.namespace.Located.error:type_name -> varve.v1.Error
+	90,  // 154: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	70,  // 155: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	90,  // 156: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	76,  // 157: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	103, // 158: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	159, // [159:159] is the sub-list for method output_type
+	159, // [159:159] is the sub-list for method input_type
+	159, // [159:159] is the sub-list for extension type_name
+	159, // [159:159] is the sub-list for extension extendee
+	0,   // [0:159] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -6895,6 +7062,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_DeleteSnapshot)(nil),
 		(*Command_Configure)(nil),
 		(*Command_CommitTransaction)(nil),
+		(*Command_Import)(nil),
 		(*Command_Begin)(nil),
 		(*Command_Abort)(nil),
 		(*Command_Reserve)(nil),
@@ -6917,9 +7085,9 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Batch)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[2].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[5].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[25].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[30].OneofWrappers = []any{
+	file_namespacepb_commands_proto_msgTypes[6].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[26].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[31].OneofWrappers = []any{
 		(*Query_Locate)(nil),
 		(*Query_List)(nil),
 		(*Query_Describe)(nil),
@@ -6942,16 +7110,17 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_FindCall)(nil),
 		(*Query_CheckDate)(nil),
 		(*Query_LocateMany)(nil),
+		(*Query_Feed)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[44].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[61].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[45].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[62].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

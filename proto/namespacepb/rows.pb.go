@@ -189,8 +189,12 @@ type Header struct {
 	SnapshotsIndex uint64 `protobuf:"varint,250,opt,name=snapshots_index,json=snapshotsIndex,proto3" json:"snapshots_index,omitempty"`
 	BackedUp       uint64 `protobuf:"varint,251,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// From the entry `keepers_index` on, only a map of this epoch or a later one says whose backup counts.
-	KeepersEpoch  uint64 `protobuf:"varint,252,opt,name=keepers_epoch,json=keepersEpoch,proto3" json:"keepers_epoch,omitempty"`
-	KeepersIndex  uint64 `protobuf:"varint,253,opt,name=keepers_index,json=keepersIndex,proto3" json:"keepers_index,omitempty"`
+	KeepersEpoch uint64 `protobuf:"varint,252,opt,name=keepers_epoch,json=keepersEpoch,proto3" json:"keepers_epoch,omitempty"`
+	KeepersIndex uint64 `protobuf:"varint,253,opt,name=keepers_index,json=keepersIndex,proto3" json:"keepers_index,omitempty"`
+	// Set from its creation as a mirror until that is finished.
+	Mirror *varvepb.Mirror `protobuf:"bytes,270,opt,name=mirror,proto3" json:"mirror,omitempty"`
+	// How far into each later era its versions begin, if it was a mirror. Its source's then stay below them.
+	EraOffset     uint64 `protobuf:"varint,271,opt,name=era_offset,json=eraOffset,proto3" json:"era_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +708,20 @@ func (x *Header) GetKeepersEpoch() uint64 {
 func (x *Header) GetKeepersIndex() uint64 {
 	if x != nil {
 		return x.KeepersIndex
+	}
+	return 0
+}
+
+func (x *Header) GetMirror() *varvepb.Mirror {
+	if x != nil {
+		return x.Mirror
+	}
+	return nil
+}
+
+func (x *Header) GetEraOffset() uint64 {
+	if x != nil {
+		return x.EraOffset
 	}
 	return 0
 }
@@ -2888,9 +2906,11 @@ type Intent struct {
 	// The entry that wrote it, by which a listing of several pages knows what was written since its first. A spill's has it if it came after the stores were asked.
 	Written uint64 `protobuf:"varint,120,opt,name=written,proto3" json:"written,omitempty"`
 	// Its file was moved here from a path of the base, so to leave it out would leave the file nowhere.
-	Moved         bool `protobuf:"varint,121,opt,name=moved,proto3" json:"moved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Moved bool `protobuf:"varint,121,opt,name=moved,proto3" json:"moved,omitempty"`
+	// For an import: the version that made this change at the source. Its file has that version's time already.
+	ImportedVersion uint64 `protobuf:"varint,270,opt,name=imported_version,json=importedVersion,proto3" json:"imported_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -3005,6 +3025,13 @@ func (x *Intent) GetMoved() bool {
 		return x.Moved
 	}
 	return false
+}
+
+func (x *Intent) GetImportedVersion() uint64 {
+	if x != nil {
+		return x.ImportedVersion
+	}
+	return 0
 }
 
 // Fate is what a transaction's ref stands for. One that has expired has no row. A branch's row stays for
@@ -3635,7 +3662,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xf7\x12\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xc2\x13\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -3715,7 +3742,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0fsnapshots_index\x18\xfa\x01 \x01(\x04R\x0esnapshotsIndex\x12\x1c\n" +
 	"\tbacked_up\x18\xfb\x01 \x01(\x04R\bbackedUp\x12$\n" +
 	"\rkeepers_epoch\x18\xfc\x01 \x01(\x04R\fkeepersEpoch\x12$\n" +
-	"\rkeepers_index\x18\xfd\x01 \x01(\x04R\fkeepersIndex\"\x97\x01\n" +
+	"\rkeepers_index\x18\xfd\x01 \x01(\x04R\fkeepersIndex\x12)\n" +
+	"\x06mirror\x18\x8e\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirror\x12\x1e\n" +
+	"\n" +
+	"era_offset\x18\x8f\x02 \x01(\x04R\teraOffset\"\x97\x01\n" +
 	"\n" +
 	"OpenCounts\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\x04R\ftransactions\x12\x1a\n" +
@@ -3914,7 +3944,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
 	"\x06change\x18\x02 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04call\x18\x03 \x01(\fR\x04call\x12\x1c\n" +
-	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\xe9\x02\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\x95\x03\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +
@@ -3929,7 +3959,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\aimplied\x18\n" +
 	" \x01(\bR\aimplied\x12\x18\n" +
 	"\awritten\x18x \x01(\x04R\awritten\x12\x14\n" +
-	"\x05moved\x18y \x01(\bR\x05movedB\r\n" +
+	"\x05moved\x18y \x01(\bR\x05moved\x12*\n" +
+	"\x10imported_version\x18\x8e\x02 \x01(\x04R\x0fimportedVersionB\r\n" +
 	"\v_if_version\"\xdc\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
@@ -4034,17 +4065,18 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Turn)(nil),                  // 31: varve.namespace.Turn
 	(*Gap)(nil),                   // 32: varve.namespace.Gap
 	(*varvepb.Settings)(nil),      // 33: varve.v1.Settings
-	(*blockpb.PackId)(nil),        // 34: varve.block.PackId
-	(*blockpb.Block)(nil),         // 35: varve.block.Block
-	(*Object)(nil),                // 36: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 37: varve.block.Pack
-	(*varvepb.Error)(nil),         // 38: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 39: varve.v1.CommitOptions
-	(*Upload)(nil),                // 40: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 41: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 42: varve.v1.RequestId
-	(*Completion)(nil),            // 43: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 44: varve.v1.Recovery
+	(*varvepb.Mirror)(nil),        // 34: varve.v1.Mirror
+	(*blockpb.PackId)(nil),        // 35: varve.block.PackId
+	(*blockpb.Block)(nil),         // 36: varve.block.Block
+	(*Object)(nil),                // 37: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 38: varve.block.Pack
+	(*varvepb.Error)(nil),         // 39: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 40: varve.v1.CommitOptions
+	(*Upload)(nil),                // 41: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 42: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 43: varve.v1.RequestId
+	(*Completion)(nil),            // 44: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 45: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
 	33, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
@@ -4052,42 +4084,43 @@ var file_namespacepb_rows_proto_depIdxs = []int32{
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
 	32, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	34, // 5: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	35, // 6: varve.namespace.File.blocks:type_name -> varve.block.Block
-	36, // 7: varve.namespace.File.object:type_name -> varve.namespace.Object
-	34, // 8: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	37, // 9: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	37, // 10: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	37, // 11: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	35, // 12: varve.namespace.Contents.blocks:type_name -> varve.block.Block
-	13, // 13: varve.namespace.History.versions:type_name -> varve.namespace.Version
-	14, // 14: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
-	13, // 15: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	20, // 16: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
-	0,  // 17: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	23, // 18: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	38, // 19: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	39, // 20: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	40, // 21: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	36, // 22: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	30, // 23: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	21, // 24: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	22, // 25: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	41, // 26: varve.namespace.Job.change:type_name -> varve.v1.Change
-	24, // 27: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	42, // 28: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	41, // 29: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	5,  // 30: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	38, // 31: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	43, // 32: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	30, // 33: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	31, // 34: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	44, // 35: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	34, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
+	35, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	36, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
+	37, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
+	35, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	38, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	38, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	38, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	36, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
+	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
+	13, // 16: varve.namespace.Pin.version:type_name -> varve.namespace.Version
+	20, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	0,  // 18: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
+	23, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	39, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	40, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	41, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	37, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	30, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	21, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	22, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	42, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
+	24, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	43, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	42, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 31: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	39, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	44, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	30, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	31, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	45, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }

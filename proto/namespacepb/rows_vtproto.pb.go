@@ -87,6 +87,7 @@ func (m *Header) CloneVT() *Header {
 	r.BackedUp = m.BackedUp
 	r.KeepersEpoch = m.KeepersEpoch
 	r.KeepersIndex = m.KeepersIndex
+	r.EraOffset = m.EraOffset
 	if rhs := m.Retried; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -137,6 +138,13 @@ func (m *Header) CloneVT() *Header {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Gaps = tmpContainer
+	}
+	if rhs := m.Mirror; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Mirror }); ok {
+			r.Mirror = vtpb.CloneVT()
+		} else {
+			r.Mirror = proto.Clone(rhs).(*varvepb.Mirror)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -907,6 +915,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Implied = m.Implied
 	r.Written = m.Written
 	r.Moved = m.Moved
+	r.ImportedVersion = m.ImportedVersion
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
@@ -1248,6 +1257,37 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x15
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.EraOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EraOffset))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Mirror != nil {
+		if vtmsg, ok := interface{}(m.Mirror).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Mirror)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.KeepersIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepersIndex))
@@ -3836,6 +3876,13 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedVersion))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Moved {
 		i--
 		if m.Moved {
@@ -4719,6 +4766,19 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.KeepersIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepersIndex))
+	}
+	if m.Mirror != nil {
+		if size, ok := interface{}(m.Mirror).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Mirror)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EraOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EraOffset))
 	}
 	if m.HeadUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeadUnixMs))
@@ -5656,6 +5716,9 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.Moved {
 		n += 3
+	}
+	if m.ImportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7260,6 +7323,69 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeepersIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 270:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mirror", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Mirror == nil {
+				m.Mirror = &varvepb.Mirror{}
+			}
+			if unmarshal, ok := interface{}(m.Mirror).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Mirror); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EraOffset", wireType)
+			}
+			m.EraOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EraOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13038,6 +13164,25 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Moved = bool(v != 0)
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedVersion", wireType)
+			}
+			m.ImportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2671,8 +2671,10 @@ type Recovery struct {
 	MissingEntries uint64 `protobuf:"varint,6,opt,name=missing_entries,json=missingEntries,proto3" json:"missing_entries,omitempty"`
 	// Open transactions and multipart uploads that it ended.
 	EndedTransactions uint64 `protobuf:"varint,7,opt,name=ended_transactions,json=endedTransactions,proto3" json:"ended_transactions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in a feed. It was no recovery, but the end of a mirror: the numbers between are left to its source, and resumed_version is the next commit's.
+	Mirrored      bool `protobuf:"varint,270,opt,name=mirrored,proto3" json:"mirrored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -2752,6 +2754,13 @@ func (x *Recovery) GetEndedTransactions() uint64 {
 		return x.EndedTransactions
 	}
 	return 0
+}
+
+func (x *Recovery) GetMirrored() bool {
+	if x != nil {
+		return x.Mirrored
+	}
+	return false
 }
 
 type RecoverNamespaceRequest struct {
@@ -3311,7 +3320,11 @@ type Namespace struct {
 	// Anyone may read it, without a key.
 	Public bool `protobuf:"varint,30,opt,name=public,proto3" json:"public,omitempty"`
 	// Oldest first. The versions that they stepped over are not retained.
-	Recoveries    []*Recovery `protobuf:"bytes,80,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Recoveries []*Recovery `protobuf:"bytes,80,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// The empty version that it began with. Builds that have no Feed leave it out.
+	Origin *uint64 `protobuf:"varint,270,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
+	// Set while it is a mirror, and so takes no writes but imports. ListNamespaces sets it, without describing, for any that began as one.
+	Mirror        *Mirror `protobuf:"bytes,271,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3500,6 +3513,20 @@ func (x *Namespace) GetRecoveries() []*Recovery {
 	return nil
 }
 
+func (x *Namespace) GetOrigin() uint64 {
+	if x != nil && x.Origin != nil {
+		return *x.Origin
+	}
+	return 0
+}
+
+func (x *Namespace) GetMirror() *Mirror {
+	if x != nil {
+		return x.Mirror
+	}
+	return nil
+}
+
 type CreateNamespaceRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3509,7 +3536,10 @@ type CreateNamespaceRequest struct {
 	// A random ID above 2^32, which makes a retry safe. A gateway makes one up if it is left out.
 	Id uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
 	// Takes a name that still rests after a deletion, which is otherwise a conflict. S3 cannot write there until the rest is over.
-	Reuse         bool `protobuf:"varint,5,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	Reuse bool `protobuf:"varint,5,opt,name=reuse,proto3" json:"reuse,omitempty"`
+	// Makes it a mirror of the namespace with this ID, whose origin is the next field. Only the cluster's admin may.
+	MirrorOf      uint64 `protobuf:"fixed64,270,opt,name=mirror_of,json=mirrorOf,proto3" json:"mirror_of,omitempty"`
+	Origin        uint64 `protobuf:"varint,271,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3577,6 +3607,20 @@ func (x *CreateNamespaceRequest) GetReuse() bool {
 		return x.Reuse
 	}
 	return false
+}
+
+func (x *CreateNamespaceRequest) GetMirrorOf() uint64 {
+	if x != nil {
+		return x.MirrorOf
+	}
+	return 0
+}
+
+func (x *CreateNamespaceRequest) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
 }
 
 type GetNamespaceRequest struct {
@@ -3790,7 +3834,9 @@ type DeleteNamespaceRequest struct {
 	// It is a conflict if the newest version has a file.
 	IfEmpty bool `protobuf:"varint,3,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
 	// It is a conflict if any older version is kept.
-	IfNoHistory   bool `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
+	IfNoHistory bool `protobuf:"varint,430,opt,name=if_no_history,json=ifNoHistory,proto3" json:"if_no_history,omitempty"`
+	// It is a conflict unless the namespace is still a mirror, whose snapshots and branches then go with it.
+	IfMirror      bool `protobuf:"varint,270,opt,name=if_mirror,json=ifMirror,proto3" json:"if_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3849,6 +3895,13 @@ func (x *DeleteNamespaceRequest) GetIfEmpty() bool {
 func (x *DeleteNamespaceRequest) GetIfNoHistory() bool {
 	if x != nil {
 		return x.IfNoHistory
+	}
+	return false
+}
+
+func (x *DeleteNamespaceRequest) GetIfMirror() bool {
+	if x != nil {
+		return x.IfMirror
 	}
 	return false
 }
@@ -5238,7 +5291,9 @@ type ReadFilesRequest struct {
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Ref       string                 `protobuf:"bytes,2,opt,name=ref,proto3" json:"ref,omitempty"`
 	// From 1 to 1,000.
-	Paths         []string `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	Paths []string `protobuf:"bytes,3,rep,name=paths,proto3" json:"paths,omitempty"`
+	// If there are any, each path is read at its own version, and not at the ref.
+	Versions      []uint64 `protobuf:"varint,270,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5290,6 +5345,13 @@ func (x *ReadFilesRequest) GetRef() string {
 func (x *ReadFilesRequest) GetPaths() []string {
 	if x != nil {
 		return x.Paths
+	}
+	return nil
+}
+
+func (x *ReadFilesRequest) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -5543,7 +5605,9 @@ type ListSnapshotsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The first name to list: the `next` of the page before.
-	From          string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// Also lists those that have been removed, whose names stay taken.
+	Removed       bool `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5590,6 +5654,13 @@ func (x *ListSnapshotsRequest) GetFrom() string {
 		return x.From
 	}
 	return ""
+}
+
+func (x *ListSnapshotsRequest) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type ListSnapshotsResponse struct {
@@ -5651,6 +5722,7 @@ type Snapshot struct {
 	CreatedUnixMs int64                  `protobuf:"varint,3,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// When its version was committed; 0 for version 0.
 	CommittedUnixMs int64 `protobuf:"varint,4,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
+	Removed         bool  `protobuf:"varint,270,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -5711,6 +5783,13 @@ func (x *Snapshot) GetCommittedUnixMs() int64 {
 		return x.CommittedUnixMs
 	}
 	return 0
+}
+
+func (x *Snapshot) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type LogRequest struct {
@@ -6989,6 +7068,788 @@ func (x *AuditResponse) GetGarbageBytes() uint64 {
 	return 0
 }
 
+type FeedRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The last version that the caller has whole. It must be retained, unless it is the origin and there is a `skip_to`.
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The `next` of the last part that the caller has of the version after that.
+	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// The last version to give; 0 means the newest. A page may end before it.
+	UpTo uint64 `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// Gives only this version, snapshot or branch, with all that has changed since `after`. Without it, versions that have expired are not_found.
+	SkipTo        string `protobuf:"bytes,5,opt,name=skip_to,json=skipTo,proto3" json:"skip_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedRequest) Reset() {
+	*x = FeedRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[95]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedRequest) ProtoMessage() {}
+
+func (x *FeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[95]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
+func (*FeedRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
+}
+
+func (x *FeedRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *FeedRequest) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetSkipTo() string {
+	if x != nil {
+		return x.SkipTo
+	}
+	return ""
+}
+
+type FeedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the first and the last can be parts.
+	Versions      []*FeedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedResponse) Reset() {
+	*x = FeedResponse{}
+	mi := &file_varvepb_varve_proto_msgTypes[96]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedResponse) ProtoMessage() {}
+
+func (x *FeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[96]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
+func (*FeedResponse) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
+}
+
+func (x *FeedResponse) GetVersions() []*FeedVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// FeedVersion is a version, or the part of one that changes a range of paths.
+type FeedVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Entry *LogEntry              `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The version that the changes are made to.
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The range. `from` is empty in the first part, and `next` in the last.
+	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Next string `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// In byte order of their paths.
+	Changes []*FeedChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The numbers since `after` that were stepped over, oldest first.
+	Gaps          []*Recovery `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedVersion) Reset() {
+	*x = FeedVersion{}
+	mi := &file_varvepb_varve_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedVersion) ProtoMessage() {}
+
+func (x *FeedVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
+func (*FeedVersion) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+}
+
+func (x *FeedVersion) GetEntry() *LogEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *FeedVersion) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *FeedVersion) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *FeedVersion) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *FeedVersion) GetChanges() []*FeedChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *FeedVersion) GetGaps() []*Recovery {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+type FeedChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With its blocks and metadata. A deletion has only its path, and its version if that is known.
+	File    *File `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Deleted bool  `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// What the S3 door keeps with the file, in an encoding of its own. It stands in for s3_headers.
+	S3Object      []byte `protobuf:"bytes,3,opt,name=s3_object,json=s3Object,proto3" json:"s3_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedChange) Reset() {
+	*x = FeedChange{}
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedChange) ProtoMessage() {}
+
+func (x *FeedChange) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
+func (*FeedChange) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+}
+
+func (x *FeedChange) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *FeedChange) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *FeedChange) GetS3Object() []byte {
+	if x != nil {
+		return x.S3Object
+	}
+	return nil
+}
+
+// Mirror is the state of a namespace that is being filled from another.
+type Mirror struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SourceId uint64                 `protobuf:"fixed64,1,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// For people: where that was last found.
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// A version that comes in parts is staged in this transaction. `staged` is its last part so far, without the changes.
+	Transaction   string       `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Staged        *FeedVersion `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mirror) Reset() {
+	*x = Mirror{}
+	mi := &file_varvepb_varve_proto_msgTypes[99]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mirror) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mirror) ProtoMessage() {}
+
+func (x *Mirror) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[99]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
+func (*Mirror) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+}
+
+func (x *Mirror) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
+func (x *Mirror) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Mirror) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *Mirror) GetStaged() *FeedVersion {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+type ImportRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	RequestId *RequestId             `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// It is a conflict unless the namespace is a mirror of this one.
+	SourceId uint64 `protobuf:"fixed64,3,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*ImportRequest_Source
+	//	*ImportRequest_Versions
+	//	*ImportRequest_Begin
+	//	*ImportRequest_Part
+	//	*ImportRequest_Snapshots
+	//	*ImportRequest_Finish
+	Step          isImportRequest_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportRequest) Reset() {
+	*x = ImportRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[100]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRequest) ProtoMessage() {}
+
+func (x *ImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[100]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
+func (*ImportRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+}
+
+func (x *ImportRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetRequestId() *RequestId {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
+func (x *ImportRequest) GetStep() isImportRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetSource() string {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Source); ok {
+			return x.Source
+		}
+	}
+	return ""
+}
+
+func (x *ImportRequest) GetVersions() *ImportVersions {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Versions); ok {
+			return x.Versions
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetBegin() *ImportBegin {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Begin); ok {
+			return x.Begin
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetPart() *ImportPart {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Part); ok {
+			return x.Part
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetSnapshots() *ImportSnapshots {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Snapshots); ok {
+			return x.Snapshots
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetFinish() *ImportFinish {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Finish); ok {
+			return x.Finish
+		}
+	}
+	return nil
+}
+
+type isImportRequest_Step interface {
+	isImportRequest_Step()
+}
+
+type ImportRequest_Source struct {
+	// Sets Mirror.source.
+	Source string `protobuf:"bytes,4,opt,name=source,proto3,oneof"`
+}
+
+type ImportRequest_Versions struct {
+	Versions *ImportVersions `protobuf:"bytes,5,opt,name=versions,proto3,oneof"`
+}
+
+type ImportRequest_Begin struct {
+	Begin *ImportBegin `protobuf:"bytes,6,opt,name=begin,proto3,oneof"`
+}
+
+type ImportRequest_Part struct {
+	Part *ImportPart `protobuf:"bytes,7,opt,name=part,proto3,oneof"`
+}
+
+type ImportRequest_Snapshots struct {
+	Snapshots *ImportSnapshots `protobuf:"bytes,8,opt,name=snapshots,proto3,oneof"`
+}
+
+type ImportRequest_Finish struct {
+	Finish *ImportFinish `protobuf:"bytes,9,opt,name=finish,proto3,oneof"`
+}
+
+func (*ImportRequest_Source) isImportRequest_Step() {}
+
+func (*ImportRequest_Versions) isImportRequest_Step() {}
+
+func (*ImportRequest_Begin) isImportRequest_Step() {}
+
+func (*ImportRequest_Part) isImportRequest_Step() {}
+
+func (*ImportRequest_Snapshots) isImportRequest_Step() {}
+
+func (*ImportRequest_Finish) isImportRequest_Step() {}
+
+// ImportVersions makes whole versions, whose numbers follow the head one by one, of blocks that the mirror has. It may make only the
+// first few. If the first is refused with send_alone, send that as an ImportPart.
+type ImportVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000, with as many changes in all.
+	Versions      []*FeedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportVersions) Reset() {
+	*x = ImportVersions{}
+	mi := &file_varvepb_varve_proto_msgTypes[101]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportVersions) ProtoMessage() {}
+
+func (x *ImportVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[101]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
+func (*ImportVersions) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+}
+
+func (x *ImportVersions) GetVersions() []*FeedVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// ImportBegin opens a transaction at the head, to hold blocks or to stage a version. Or it makes a branch, in place of any of that name.
+type ImportBegin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of a branch, only ref, base, author and began_unix_ms count.
+	Branch        *Transaction `protobuf:"bytes,1,opt,name=branch,proto3" json:"branch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportBegin) Reset() {
+	*x = ImportBegin{}
+	mi := &file_varvepb_varve_proto_msgTypes[102]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportBegin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportBegin) ProtoMessage() {}
+
+func (x *ImportBegin) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[102]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
+func (*ImportBegin) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+}
+
+func (x *ImportBegin) GetBranch() *Transaction {
+	if x != nil {
+		return x.Branch
+	}
+	return nil
+}
+
+// ImportPart writes up to 1,000 changes to a branch, or stages them. A version's parts must come in order. After the last, CommitTransaction makes
+// it. If it skips versions, all before it expire, but for those of snapshots and branches.
+type ImportPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	BranchId      uint64                 `protobuf:"varint,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	Part          *FeedVersion           `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportPart) Reset() {
+	*x = ImportPart{}
+	mi := &file_varvepb_varve_proto_msgTypes[103]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportPart) ProtoMessage() {}
+
+func (x *ImportPart) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[103]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
+func (*ImportPart) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+}
+
+func (x *ImportPart) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *ImportPart) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
+func (x *ImportPart) GetPart() *FeedVersion {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+type ImportSnapshots struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	Snapshots     []*Snapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportSnapshots) Reset() {
+	*x = ImportSnapshots{}
+	mi := &file_varvepb_varve_proto_msgTypes[104]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportSnapshots) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportSnapshots) ProtoMessage() {}
+
+func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[104]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
+func (*ImportSnapshots) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+}
+
+func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+// ImportFinish makes the mirror an ordinary namespace, whose next version has a number that its source will not reach.
+type ImportFinish struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is a conflict unless this is the head, and these are open branches. Any other branch or transaction is ended.
+	Head      uint64   `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	BranchIds []uint64 `protobuf:"varint,2,rep,packed,name=branch_ids,json=branchIds,proto3" json:"branch_ids,omitempty"`
+	// Limits that would have hindered the import, such as retention.
+	Settings      *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportFinish) Reset() {
+	*x = ImportFinish{}
+	mi := &file_varvepb_varve_proto_msgTypes[105]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportFinish) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportFinish) ProtoMessage() {}
+
+func (x *ImportFinish) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[105]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
+func (*ImportFinish) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+}
+
+func (x *ImportFinish) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *ImportFinish) GetBranchIds() []uint64 {
+	if x != nil {
+		return x.BranchIds
+	}
+	return nil
+}
+
+func (x *ImportFinish) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 var File_varvepb_varve_proto protoreflect.FileDescriptor
 
 const file_varvepb_varve_proto_rawDesc = "" +
@@ -7216,7 +8077,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"*\n" +
 	"\x12RemoveNodeResponse\x12\x14\n" +
-	"\x05notes\x18\x01 \x03(\tR\x05notes\"\x94\x02\n" +
+	"\x05notes\x18\x01 \x03(\tR\x05notes\"\xb1\x02\n" +
 	"\bRecovery\x12!\n" +
 	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12/\n" +
 	"\x14last_version_unix_ms\x18\x02 \x01(\x03R\x11lastVersionUnixMs\x12'\n" +
@@ -7224,7 +8085,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12'\n" +
 	"\x0fmissing_entries\x18\x06 \x01(\x04R\x0emissingEntries\x12-\n" +
-	"\x12ended_transactions\x18\a \x01(\x04R\x11endedTransactions\"D\n" +
+	"\x12ended_transactions\x18\a \x01(\x04R\x11endedTransactions\x12\x1b\n" +
+	"\bmirrored\x18\x8e\x02 \x01(\bR\bmirrored\"D\n" +
 	"\x17RecoverNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x15\n" +
 	"\x05force\x18\x8c\x01 \x01(\bR\x05force\"\x95\x01\n" +
@@ -7273,7 +8135,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x11_max_staged_bytesB\x13\n" +
 	"\x11_keep_keys_for_msB\x0e\n" +
 	"\f_quota_bytesB\v\n" +
-	"\t_hard_cap\"\xab\x05\n" +
+	"\t_hard_cap\"\xff\x05\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -7299,13 +8161,18 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06public\x18\x1e \x01(\bR\x06public\x122\n" +
 	"\n" +
 	"recoveries\x18P \x03(\v2\x12.varve.v1.RecoveryR\n" +
-	"recoveries\"\x9e\x01\n" +
+	"recoveries\x12\x1c\n" +
+	"\x06origin\x18\x8e\x02 \x01(\x04H\x00R\x06origin\x88\x01\x01\x12)\n" +
+	"\x06mirror\x18\x8f\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirrorB\t\n" +
+	"\a_origin\"\xd5\x01\n" +
 	"\x16CreateNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\bsettings\x18\x02 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x1a\n" +
 	"\breplicas\x18\x03 \x01(\rR\breplicas\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05reuse\x18\x05 \x01(\bR\x05reuse\")\n" +
+	"\x05reuse\x18\x05 \x01(\bR\x05reuse\x12\x1c\n" +
+	"\tmirror_of\x18\x8e\x02 \x01(\x06R\bmirrorOf\x12\x17\n" +
+	"\x06origin\x18\x8f\x02 \x01(\x04R\x06origin\")\n" +
 	"\x13GetNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"3\n" +
 	"\x15ListNamespacesRequest\x12\x1a\n" +
@@ -7319,12 +8186,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\bsettings\x18\x02 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x122\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x126\n" +
-	"\fif_retention\x18\xaf\x03 \x01(\v2\x12.varve.v1.SettingsR\vifRetention\"|\n" +
+	"\fif_retention\x18\xaf\x03 \x01(\v2\x12.varve.v1.SettingsR\vifRetention\"\x9a\x01\n" +
 	"\x16DeleteNamespaceRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x19\n" +
 	"\bif_empty\x18\x03 \x01(\bR\aifEmpty\x12#\n" +
-	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\"\x19\n" +
+	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12\x1c\n" +
+	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\x19\n" +
 	"\x17DeleteNamespaceResponse\"\xda\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
@@ -7450,11 +8318,12 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x16\n" +
 	"\x06branch\x18\x04 \x01(\bR\x06branch\x12\x14\n" +
-	"\x05state\x18i \x01(\fR\x05state\"X\n" +
+	"\x05state\x18i \x01(\fR\x05state\"u\n" +
 	"\x10ReadFilesRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\tR\x03ref\x12\x14\n" +
-	"\x05paths\x18\x03 \x03(\tR\x05paths\"R\n" +
+	"\x05paths\x18\x03 \x03(\tR\x05paths\x12\x1b\n" +
+	"\bversions\x18\x8e\x02 \x03(\x04R\bversions\"R\n" +
 	"\x11ReadFilesResponse\x12-\n" +
 	"\bcontents\x18\x01 \x03(\v2\x11.varve.v1.ContentR\bcontents\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\"h\n" +
@@ -7472,18 +8341,20 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x122\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"H\n" +
+	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\"c\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\"]\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x19\n" +
+	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\"]\n" +
 	"\x15ListSnapshotsResponse\x120\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x8c\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xa7\x01\n" +
 	"\bSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x03 \x01(\x03R\rcreatedUnixMs\x12*\n" +
-	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\"z\n" +
+	"\x11committed_unix_ms\x18\x04 \x01(\x03R\x0fcommittedUnixMs\x12\x19\n" +
+	"\aremoved\x18\x8e\x02 \x01(\bR\aremoved\"z\n" +
 	"\n" +
 	"LogRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x10\n" +
@@ -7594,12 +8465,65 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"shardBytes\x12%\n" +
 	"\x0emissing_shards\x18\v \x01(\x04R\rmissingShards\x12%\n" +
 	"\x0egarbage_shards\x18\f \x01(\x04R\rgarbageShards\x12#\n" +
-	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes*1\n" +
+	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\x83\x01\n" +
+	"\vFeedRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x13\n" +
+	"\x05up_to\x18\x04 \x01(\x04R\x04upTo\x12\x17\n" +
+	"\askip_to\x18\x05 \x01(\tR\x06skipTo\"A\n" +
+	"\fFeedResponse\x121\n" +
+	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"\xcd\x01\n" +
+	"\vFeedVersion\x12(\n" +
+	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\tR\x04next\x12.\n" +
+	"\achanges\x18\x05 \x03(\v2\x14.varve.v1.FeedChangeR\achanges\x12&\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"g\n" +
+	"\n" +
+	"FeedChange\x12\"\n" +
+	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x1b\n" +
+	"\ts3_object\x18\x03 \x01(\fR\bs3Object\"\x8e\x01\n" +
+	"\x06Mirror\x12\x1b\n" +
+	"\tsource_id\x18\x01 \x01(\x06R\bsourceId\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
+	"\vtransaction\x18\x03 \x01(\tR\vtransaction\x12-\n" +
+	"\x06staged\x18\x04 \x01(\v2\x15.varve.v1.FeedVersionR\x06staged\"\xa0\x03\n" +
+	"\rImportRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x122\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x1b\n" +
+	"\tsource_id\x18\x03 \x01(\x06R\bsourceId\x12\x18\n" +
+	"\x06source\x18\x04 \x01(\tH\x00R\x06source\x126\n" +
+	"\bversions\x18\x05 \x01(\v2\x18.varve.v1.ImportVersionsH\x00R\bversions\x12-\n" +
+	"\x05begin\x18\x06 \x01(\v2\x15.varve.v1.ImportBeginH\x00R\x05begin\x12*\n" +
+	"\x04part\x18\a \x01(\v2\x14.varve.v1.ImportPartH\x00R\x04part\x129\n" +
+	"\tsnapshots\x18\b \x01(\v2\x19.varve.v1.ImportSnapshotsH\x00R\tsnapshots\x120\n" +
+	"\x06finish\x18\t \x01(\v2\x16.varve.v1.ImportFinishH\x00R\x06finishB\x06\n" +
+	"\x04step\"C\n" +
+	"\x0eImportVersions\x121\n" +
+	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
+	"\vImportBegin\x12-\n" +
+	"\x06branch\x18\x01 \x01(\v2\x15.varve.v1.TransactionR\x06branch\"v\n" +
+	"\n" +
+	"ImportPart\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
+	"\tbranch_id\x18\x02 \x01(\x04R\bbranchId\x12)\n" +
+	"\x04part\x18\x03 \x01(\v2\x15.varve.v1.FeedVersionR\x04part\"C\n" +
+	"\x0fImportSnapshots\x120\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"q\n" +
+	"\fImportFinish\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1d\n" +
+	"\n" +
+	"branch_ids\x18\x02 \x03(\x04R\tbranchIds\x12.\n" +
+	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings*1\n" +
 	"\x05Right\x12\b\n" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\xda\x13\n" +
+	"\x05ADMIN\x10\x032\xc7\x14\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -7639,7 +8563,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x10ListTransactions\x12!.varve.v1.ListTransactionsRequest\x1a\".varve.v1.ListTransactionsResponse\x12D\n" +
 	"\x0eCreateSnapshot\x12\x1f.varve.v1.CreateSnapshotRequest\x1a\x11.varve.v1.Outcome\x12D\n" +
 	"\x0eDeleteSnapshot\x12\x1f.varve.v1.DeleteSnapshotRequest\x1a\x11.varve.v1.Outcome\x12P\n" +
-	"\rListSnapshots\x12\x1e.varve.v1.ListSnapshotsRequest\x1a\x1f.varve.v1.ListSnapshotsResponseB2Z0github.com/tidewater-imaging/varve/proto/varvepbb\x06proto3"
+	"\rListSnapshots\x12\x1e.varve.v1.ListSnapshotsRequest\x1a\x1f.varve.v1.ListSnapshotsResponse\x125\n" +
+	"\x04Feed\x12\x15.varve.v1.FeedRequest\x1a\x16.varve.v1.FeedResponse\x124\n" +
+	"\x06Import\x12\x17.varve.v1.ImportRequest\x1a\x11.varve.v1.OutcomeB2Z0github.com/tidewater-imaging/varve/proto/varvepbb\x06proto3"
 
 var (
 	file_varvepb_varve_proto_rawDescOnce sync.Once
@@ -7654,7 +8580,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -7752,12 +8678,23 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*Transaction)(nil),              // 93: varve.v1.Transaction
 	(*AuditRequest)(nil),             // 94: varve.v1.AuditRequest
 	(*AuditResponse)(nil),            // 95: varve.v1.AuditResponse
-	nil,                              // 96: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 97: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 98: varve.v1.Put.MetadataEntry
-	nil,                              // 99: varve.v1.Put.S3HeadersEntry
-	nil,                              // 100: varve.v1.File.MetadataEntry
-	nil,                              // 101: varve.v1.File.S3HeadersEntry
+	(*FeedRequest)(nil),              // 96: varve.v1.FeedRequest
+	(*FeedResponse)(nil),             // 97: varve.v1.FeedResponse
+	(*FeedVersion)(nil),              // 98: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 99: varve.v1.FeedChange
+	(*Mirror)(nil),                   // 100: varve.v1.Mirror
+	(*ImportRequest)(nil),            // 101: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 102: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 103: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 104: varve.v1.ImportPart
+	(*ImportSnapshots)(nil),          // 105: varve.v1.ImportSnapshots
+	(*ImportFinish)(nil),             // 106: varve.v1.ImportFinish
+	nil,                              // 107: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 108: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 109: varve.v1.Put.MetadataEntry
+	nil,                              // 110: varve.v1.Put.S3HeadersEntry
+	nil,                              // 111: varve.v1.File.MetadataEntry
+	nil,                              // 112: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -7773,13 +8710,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	29,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	27,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	22,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	96,  // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	107, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	23,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	23,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	24,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	25,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	26,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	97,  // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	108, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	29,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	36,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
 	38,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
@@ -7787,123 +8724,145 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	45,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
 	46,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
 	38,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	46,  // 27: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	47,  // 28: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	46,  // 29: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	4,   // 30: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	46,  // 31: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	57,  // 32: varve.v1.Change.put:type_name -> varve.v1.Put
-	58,  // 33: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	59,  // 34: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	60,  // 35: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	56,  // 36: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	98,  // 37: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	99,  // 38: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	4,   // 39: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	55,  // 40: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	61,  // 41: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	55,  // 42: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	61,  // 43: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	68,  // 44: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,   // 45: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	67,  // 46: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	68,  // 47: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	100, // 48: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	68,  // 49: varve.v1.File.blocks:type_name -> varve.v1.Block
-	101, // 50: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	67,  // 51: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	73,  // 52: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	67,  // 53: varve.v1.Content.file:type_name -> varve.v1.File
-	2,   // 54: varve.v1.Content.error:type_name -> varve.v1.Error
-	4,   // 55: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,   // 56: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	78,  // 57: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	81,  // 58: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	84,  // 59: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	68,  // 60: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,   // 61: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	61,  // 62: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,   // 63: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	93,  // 64: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	6,   // 65: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20,  // 66: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30,  // 67: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32,  // 68: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33,  // 69: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35,  // 70: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	43,  // 71: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	39,  // 72: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	41,  // 73: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	13,  // 74: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14,  // 75: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15,  // 76: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16,  // 77: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18,  // 78: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	48,  // 79: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	49,  // 80: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	50,  // 81: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	52,  // 82: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	53,  // 83: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	62,  // 84: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	64,  // 85: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	65,  // 86: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	69,  // 87: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	71,  // 88: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	79,  // 89: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	82,  // 90: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	85,  // 91: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	94,  // 92: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,   // 93: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	87,  // 94: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	88,  // 95: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	89,  // 96: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	89,  // 97: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	91,  // 98: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	74,  // 99: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	75,  // 100: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	76,  // 101: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	7,   // 102: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21,  // 103: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31,  // 104: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29,  // 105: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34,  // 106: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	37,  // 107: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	44,  // 108: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	40,  // 109: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	42,  // 110: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	12,  // 111: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12,  // 112: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12,  // 113: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17,  // 114: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19,  // 115: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	47,  // 116: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	47,  // 117: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	51,  // 118: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	47,  // 119: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	54,  // 120: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,   // 121: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,   // 122: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	66,  // 123: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	70,  // 124: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	72,  // 125: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	80,  // 126: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	83,  // 127: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	86,  // 128: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	95,  // 129: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,   // 130: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,   // 131: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,   // 132: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	90,  // 133: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	93,  // 134: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	92,  // 135: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,   // 136: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,   // 137: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	77,  // 138: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	102, // [102:139] is the sub-list for method output_type
-	65,  // [65:102] is the sub-list for method input_type
-	65,  // [65:65] is the sub-list for extension type_name
-	65,  // [65:65] is the sub-list for extension extendee
-	0,   // [0:65] is the sub-list for field type_name
+	100, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	46,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	47,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	46,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	4,   // 31: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	46,  // 32: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	57,  // 33: varve.v1.Change.put:type_name -> varve.v1.Put
+	58,  // 34: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	59,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	60,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	56,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	109, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	110, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	4,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	55,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	61,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	55,  // 43: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	61,  // 44: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	68,  // 45: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	4,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	67,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	68,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	111, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	68,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
+	112, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	67,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	73,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	67,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
+	2,   // 55: varve.v1.Content.error:type_name -> varve.v1.Error
+	4,   // 56: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	4,   // 57: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	78,  // 58: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	81,  // 59: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	84,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	68,  // 61: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	4,   // 62: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	61,  // 63: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	4,   // 64: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	93,  // 65: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	98,  // 66: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	81,  // 67: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	99,  // 68: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	38,  // 69: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	67,  // 70: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	98,  // 71: varve.v1.Mirror.staged:type_name -> varve.v1.FeedVersion
+	4,   // 72: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	102, // 73: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	103, // 74: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	104, // 75: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	105, // 76: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	106, // 77: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	98,  // 78: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	93,  // 79: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	98,  // 80: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	78,  // 81: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	46,  // 82: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	6,   // 83: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20,  // 84: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30,  // 85: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32,  // 86: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33,  // 87: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35,  // 88: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	43,  // 89: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	39,  // 90: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	41,  // 91: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	13,  // 92: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14,  // 93: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15,  // 94: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16,  // 95: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18,  // 96: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	48,  // 97: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	49,  // 98: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	50,  // 99: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	52,  // 100: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	53,  // 101: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	62,  // 102: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	64,  // 103: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	65,  // 104: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	69,  // 105: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	71,  // 106: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	79,  // 107: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	82,  // 108: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	85,  // 109: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	94,  // 110: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,   // 111: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	87,  // 112: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	88,  // 113: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	89,  // 114: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	89,  // 115: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	91,  // 116: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	74,  // 117: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	75,  // 118: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	76,  // 119: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	96,  // 120: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	101, // 121: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	7,   // 122: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21,  // 123: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31,  // 124: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29,  // 125: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34,  // 126: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	37,  // 127: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	44,  // 128: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	40,  // 129: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	42,  // 130: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	12,  // 131: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12,  // 132: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12,  // 133: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17,  // 134: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19,  // 135: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	47,  // 136: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	47,  // 137: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	51,  // 138: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	47,  // 139: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	54,  // 140: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,   // 141: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,   // 142: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	66,  // 143: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	70,  // 144: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	72,  // 145: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	80,  // 146: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	83,  // 147: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	86,  // 148: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	95,  // 149: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,   // 150: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,   // 151: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,   // 152: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	90,  // 153: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	93,  // 154: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	92,  // 155: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,   // 156: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,   // 157: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	77,  // 158: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	97,  // 159: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	5,   // 160: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	122, // [122:161] is the sub-list for method output_type
+	83,  // [83:122] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -7916,6 +8875,7 @@ func file_varvepb_varve_proto_init() {
 	file_varvepb_varve_proto_msgTypes[17].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[31].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[45].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[46].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[54].OneofWrappers = []any{
 		(*Change_Put)(nil),
 		(*Change_Delete)(nil),
@@ -7932,13 +8892,21 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Known)(nil),
 	}
 	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[100].OneofWrappers = []any{
+		(*ImportRequest_Source)(nil),
+		(*ImportRequest_Versions)(nil),
+		(*ImportRequest_Begin)(nil),
+		(*ImportRequest_Part)(nil),
+		(*ImportRequest_Snapshots)(nil),
+		(*ImportRequest_Finish)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   101,
+			NumMessages:   112,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

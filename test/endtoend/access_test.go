@@ -61,6 +61,7 @@ func operations() []operation {
 		read("Log", in),
 		read("Diff", in+`, "from_ref": "v0"`),
 		read("ListSnapshots", in),
+		read("Feed", in),
 		read("ListLost", in),
 		call("ListNamespaces", "{", anyKey),
 		call("BeginTransaction", in+`, "read_only": true`, reader),
@@ -95,6 +96,8 @@ func operations() []operation {
 		call("Audit", in, owner),
 
 		call("CreateNamespace", `{"name": "unheard-of"`, operator),
+		call("CreateNamespace", `{"name": "tiles", "mirror_of": 7`, operator),
+		call("Import", in, operator),
 		call("Status", "{", operator),
 		call("ListNodes", "{", operator),
 		call("OkToStop", `{"names": ["n1"]`, operator),

@@ -14,6 +14,7 @@ import (
 type build string
 
 const (
+	format1   build = "c3c69dd"
 	format2   build = "ac70e00"
 	format3   build = "8a9f8f0"
 	format4   build = "f68191e"

@@ -14,7 +14,7 @@ import (
 
 func TestAFolderOfAnOlderReleaseIsRefusedUnchangedAndTheStepIsNamed(t *testing.T) {
 	t.Parallel()
-	for _, first := range []build{format2, format3} {
+	for first, step := range map[build]string{format1: "varve mirror create", format2: string(format4), format3: string(format4)} {
 		t.Run(string(first), func(t *testing.T) {
 			t.Parallel()
 			s := start(t, first, 1)
@@ -22,8 +22,8 @@ func TestAFolderOfAnOlderReleaseIsRefusedUnchangedAndTheStepIsNamed(t *testing.T
 			s.KillDev()
 			node := s.Node("n1")
 			before := fuzztest.TakeImage(t, vfs.Default, node.Dir)
-			if result := harness.Run(t, harness.Command{Args: node.Command[1:]}); result.Exit == 0 || !strings.Contains(result.Stderr, string(format4)) {
-				t.Errorf("want a refusal that names %s, but %v", format4, result)
+			if result := harness.Run(t, harness.Command{Args: node.Command[1:]}); result.Exit == 0 || !strings.Contains(result.Stderr, step) {
+				t.Errorf("want a refusal that names %s, but %v", step, result)
 			}
 			if !maps.EqualFunc(before, fuzztest.TakeImage(t, vfs.Default, node.Dir), bytes.Equal) {
 				t.Error("the folder has changed")

@@ -27,3 +27,14 @@ func FirstTerm(era uint32) uint64 { return uint64(era) << termBits }
 
 // OfTerm returns the era of a Raft term.
 func OfTerm(term uint64) uint32 { return uint32(term >> termBits) }
+
+// AfterMirror returns the first version that a mirror makes itself. Its source is not told, and may be recovered into any era. But
+// it begins each at the start, so the mirror takes the second half of the next era, and of all later ones. Its ID picks
+// one of 40,000 places there, to keep it from other mirrors of that source.
+func AfterMirror(head, id uint64) uint64 {
+	const places, apart = 40_000, span / 100_000
+	return Start(Of(head)+1) + span/2 + id%places*apart
+}
+
+// Offset returns how far a number lies into its era.
+func Offset(number uint64) uint64 { return number % span }

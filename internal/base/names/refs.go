@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
@@ -102,8 +103,19 @@ func looksLikeDate(name string) bool {
 	return len(day) == len(time.DateOnly) && day[4] == '-' && day[7] == '-' && strings.Trim(day[:4]+day[5:7]+day[8:], "0123456789") == ""
 }
 
+// IsDayName reports whether a name looks like a day. A snapshot has such a name only if it was mirrored from format 1, which had no dates.
+func IsDayName(name string) bool { return looksLikeDate(name) && isLabel(name) }
+
 // VersionRef returns the ref of a version.
 func VersionRef(version uint64) string { return "v" + strconv.FormatUint(version, 10) }
+
+// RefBefore returns the ref of the version that a commit was made to. Beyond the first era, a gap may lie between them.
+func RefBefore(version uint64) string {
+	if era.Of(version) > 0 {
+		return VersionRef(version) + "~1"
+	}
+	return VersionRef(max(version, 1) - 1)
+}
 
 // boundSeparator is in no snapshot's name. An underscore alone would let Python read all the digits as one number.
 const boundSeparator = "_id"

@@ -34,6 +34,8 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
 		"RecoverNamespace": method(s.RecoverNamespace, operator),
+		// An import chooses committers and times, which no other write can.
+		"Import": onlyOperator(d.admitCommit(methodUpTo(maxCommitBytes, g.Import, operator))),
 
 		"CreateNamespace": method(g.CreateNamespace, creator),
 		"UpdateNamespace": method(g.Commits.UpdateNamespace, d.configurer),
@@ -60,6 +62,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"Log":            method(g.Reads.Log, readerAtRef),
 		"Diff":           method(g.Reads.Diff, readerAtBothRefs),
 		"ListSnapshots":  method(g.Reads.ListSnapshots, reader),
+		"Feed":           method(g.Reads.Feed, reader),
 		"ListLost":       method(listLost, reader),
 		"ListNamespaces": (*door).listNamespaces,
 	}
@@ -84,6 +87,16 @@ type atRef interface {
 }
 
 func operator[In any](_ context.Context, c access.Caller, _ In) error { return c.MayOperate() }
+
+// onlyOperator refuses anybody else before a large body is read.
+func onlyOperator(next endpoint) endpoint {
+	return func(d *door, w http.ResponseWriter, r *http.Request, c access.Caller) error {
+		if err := c.MayOperate(); err != nil {
+			return err
+		}
+		return next(d, w, r, c)
+	}
+}
 
 func named[In interface{ GetName() string }](right access.Right) rule[In] {
 	return func(ctx context.Context, c access.Caller, r In) error { return c.May(ctx, right, r.GetName()) }

@@ -26,6 +26,9 @@ func (d *door) configurer(ctx context.Context, c access.Caller, r *varvepb.Updat
 
 // creator leaves the first quota to the cluster's admin too, since one exempts its namespace from sharing the last of the disks.
 func creator(ctx context.Context, c access.Caller, r *varvepb.CreateNamespaceRequest) error {
+	if r.MirrorOf != 0 {
+		return c.MayOperate()
+	}
 	if err := c.May(ctx, access.Admin, r.Name); err != nil || r.Settings.GetQuotaBytes() == 0 || c.MayOperate() == nil {
 		return err
 	}

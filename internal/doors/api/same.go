@@ -41,7 +41,7 @@ func nameFound(ctx context.Context, w http.ResponseWriter) {
 func namesFound(request any) bool {
 	switch request.(type) {
 	case *varvepb.GetNamespaceRequest, *varvepb.StatRequest, *varvepb.ListRequest, *varvepb.LogRequest, *varvepb.DiffRequest,
-		*varvepb.ReadFilesRequest, *varvepb.ListSnapshotsRequest, *varvepb.ListLostRequest, *varvepb.SetPublicRequest:
+		*varvepb.ReadFilesRequest, *varvepb.ListSnapshotsRequest, *varvepb.ListLostRequest, *varvepb.SetPublicRequest, *varvepb.FeedRequest:
 		return true
 	}
 	return false

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -53,10 +52,7 @@ func (v *visit) commit() error {
 		return err
 	}
 	v.Ref = v.Steady(list.At)
-	before := names.VersionRef(max(list.At, 1) - 1)
-	if era.Begins(list.At) {
-		before = names.VersionRef(list.At) + "~1" // A recovery has left a gap.
-	}
+	before := names.RefBefore(list.At)
 	if _, err := v.firstFile(before, "/"); errs.Is(err, errs.NotFound) {
 		return v.show("oldest-commit", nil)
 	}

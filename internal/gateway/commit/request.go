@@ -120,9 +120,12 @@ func (pl *Pipeline) decideIn(ctx context.Context, ns *clusterpb.Namespace, comma
 	}
 	w := admit.Write{Began: time.Now(), Namespace: ns, ID: r.id, Settle: command.GetSettle() != nil}
 	if commit := command.GetCommitTransaction(); commit != nil {
-		if err := r.confirmTransaction(ctx, commit); err != nil {
-			return nil, pl.records.NoteWrite(ctx, w, nil, err)
-		}
+		err = r.confirmTransaction(ctx, commit)
+	} else if imported := command.GetImport(); imported != nil {
+		err = r.confirmImport(ctx, imported)
+	}
+	if err != nil {
+		return nil, pl.records.NoteWrite(ctx, w, nil, err)
 	}
 	turn := ticket.Await()
 	result, err := r.propose(ctx, command)

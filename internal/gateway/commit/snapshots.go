@@ -20,7 +20,7 @@ func (pl *Pipeline) CreateSnapshot(ctx context.Context, r *varvepb.CreateSnapsho
 
 // DeleteSnapshot removes a snapshot. Its name stays taken.
 func (pl *Pipeline) DeleteSnapshot(ctx context.Context, r *varvepb.DeleteSnapshotRequest) (*varvepb.Outcome, error) {
-	if err := names.CheckSnapshot(r.Namespace, r.Name); err != nil {
+	if err := names.CheckSnapshot(r.Namespace, r.Name); err != nil && !names.IsDayName(r.Name) {
 		return nil, err
 	}
 	del := &pb.Command_DeleteSnapshot{DeleteSnapshot: &pb.DeleteSnapshot{Name: r.Name, SayRemoved: true}}

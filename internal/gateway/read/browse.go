@@ -71,6 +71,15 @@ func (rd *Reader) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.Di
 	return answer.GetDiff(), err
 }
 
+// Feed returns one page of versions, with their changes.
+func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
+	if names.IsTransaction(r.SkipTo) {
+		return nil, errs.New(errs.Invalid, "a transaction is in no feed until it commits")
+	}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_Feed{Feed: r}})
+	return cmp.Or(answer.GetFeed(), &varvepb.FeedResponse{}), err
+}
+
 // ListLost returns one page of the files that have lost more than their protection covers. It takes the unmarked nodes as down.
 func (rd *Reader) ListLost(ctx context.Context, r *varvepb.ListLostRequest, unmarked []uint32) (*varvepb.ListLostResponse, error) {
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListLost{ListLost: r}, Unmarked: unmarked})
@@ -115,7 +124,7 @@ func (rd *Reader) askByName(ctx context.Context, name string, query *pb.Query) (
 
 // ListSnapshots returns one page of a namespace's snapshots, by name.
 func (rd *Reader) ListSnapshots(ctx context.Context, r *varvepb.ListSnapshotsRequest) (*varvepb.ListSnapshotsResponse, error) {
-	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: &pb.ListSnapshots{From: r.From}}})
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: &pb.ListSnapshots{From: r.From, Removed: r.Removed}}})
 	return answer.GetSnapshots(), err
 }
 

@@ -44,11 +44,14 @@ func (rd *Reader) ReadFiles(ctx context.Context, r *varvepb.ReadFilesRequest, re
 	if len(r.Paths) == 0 || len(r.Paths) > maxBatchPaths {
 		return nil, errs.New(errs.Invalid, "ask for 1 to %d paths at once", maxBatchPaths)
 	}
+	if len(r.Versions) != 0 && (len(r.Versions) != len(r.Paths) || r.Ref != "") {
+		return nil, errs.New(errs.Invalid, "give either a ref, or one version for each path")
+	}
 	ns, err := rd.namespaces.Lookup(ctx, r.Namespace)
 	if err != nil {
 		return nil, err
 	}
-	wanted := &pb.LocateMany{Files: make([]*pb.Locate, len(r.Paths))}
+	wanted := &pb.LocateMany{Files: make([]*pb.Locate, len(r.Paths)), Versions: r.Versions}
 	for i, path := range r.Paths {
 		wanted.Files[i] = &pb.Locate{Path: path, Length: maxBatchFileBytes}
 	}

@@ -35,7 +35,10 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		return err
 	}
 	freed := readFreed(batch, create.Name)
-	if freed.RestsUntil > m.state.restClock.GetNow() && !create.Reuse {
+	if err := checkMirroredName(create, freed); err != nil {
+		return err
+	}
+	if freed.RestsUntil > m.state.restClock.GetNow() && !create.Reuse && !mirrorsAgain(create, freed) {
 		return errResting(create.Name)
 	}
 	if len(m.state.idsByName) >= maxNamespaces {
@@ -58,6 +61,9 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	ns := &clusterpb.Namespace{
 		Id: create.Id, Name: create.Name, FirstSettings: create.Settings, Founders: founders, Replicas: founders, ReplicaSet: replicaSet,
 		Origin: max(freed.Origin, era.Start(m.state.Era())), RestsUntil: freed.RestsUntil,
+	}
+	if ns.MirrorOf = create.MirrorOf; ns.MirrorOf != 0 {
+		ns.Origin = create.Origin
 	}
 	if m.state.level == level.Zero {
 		m.inheritAtZero(batch, create, ns, delta)
@@ -101,6 +107,7 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 		delta.RestClock = m.state.beginRest()
 		deleted.RestsUntil = delta.RestClock.Until
 		free(batch, known.Name, deletion.LastVersion, deleted.RestsUntil)
+		freeMirroredName(batch, deleted)
 	}
 	m.change(batch, delta)
 	return nil

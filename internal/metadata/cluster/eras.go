@@ -82,7 +82,7 @@ func (m *Machine) endEra(batch *tables.Batch, end *clusterpb.EndEra) *errs.Error
 	if ns.GetReplicaSet() == nil || ns.ReplicaSet.Epoch != end.SeenEpoch {
 		return errs.New(errs.Conflict, "the namespace's replicas have changed meanwhile")
 	}
-	next := max(ns.Era, era.Of(ns.Origin), m.state.Era()) + 1
+	next := max(ns.Era, ns.VersionEra, era.Of(ns.Origin), m.state.Era()) + 1
 	generation := max(ns.ReplicaSet.Generation, ns.ReplicaSet.EraGeneration) + (next-ns.Era)*generationsPerEra
 	if next > era.Last || generation >= maxGeneration {
 		return errs.New(errs.Invalid, "namespace %s has no era left", ns.Name)

@@ -163,6 +163,8 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 	case *clusterpb.Command_ChangeKeepers:
 		m.changeKeepers(batch, op.ChangeKeepers.GetChanges())
 		return nil, nil
+	case *clusterpb.Command_ReserveEra:
+		return nil, m.reserveEra(batch, op.ReserveEra)
 	case *clusterpb.Command_EndEra:
 		return nil, m.endEra(batch, op.EndEra)
 	case *clusterpb.Command_ChooseSurvivor:

@@ -209,6 +209,7 @@ func (r *room) measure() {
 }
 
 func addsFiles(command *pb.Command) bool {
-	return slices.ContainsFunc(command.GetBatch().GetCommands(), addsFiles) ||
+	imported := command.GetImport().GetRequest()
+	return imported.GetVersions() != nil || imported.GetPart() != nil || slices.ContainsFunc(command.GetBatch().GetCommands(), addsFiles) ||
 		slices.ContainsFunc(command.GetCommit().GetChanges(), func(c *pb.Change) bool { return c.GetChange().GetDelete() == nil })
 }

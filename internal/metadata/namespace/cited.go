@@ -117,7 +117,7 @@ func stillAwaited(awaited *pb.Awaited, h *pb.Header) *pb.Awaited {
 func (q query) awaited(asked *pb.Query) *pb.Awaited {
 	awaited := q.answer.Awaited
 	if q.header.SnapshotsIndex > q.header.BackedUp {
-		awaited = shownBy(awaited, q.rows, q.header, asked.GetListReferences().GetChanges(), asked.Ref, asked.GetDiff().GetFromRef())
+		awaited = shownBy(awaited, q.rows, q.header, asked.GetListReferences().GetChanges(), asked.Ref, asked.GetDiff().GetFromRef(), asked.GetFeed().GetSkipTo())
 	}
 	return stillAwaited(awaited, q.header)
 }

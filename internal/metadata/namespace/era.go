@@ -24,12 +24,12 @@ const (
 // It makes a version with no changes, whose number is the entry's index. So the head never goes back, and a condition on an older one fails.
 func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 	h := s.header
-	if !era.Begins(s.index) || s.index <= h.Head {
+	if !era.Begins(s.index) || s.index <= h.Head && h.Mirror == nil {
 		return failed(errs.New(errs.Invalid, "entry %d cannot begin an era", s.index))
 	}
 	gap := &pb.Gap{
 		Recovery: &varvepb.Recovery{
-			LastVersion: h.Head, LastVersionUnixMs: readVersion(s.rows, h.Head).GetUnixMs(), ResumedVersion: s.index, UnixMs: s.unixMs,
+			LastVersion: h.Head, LastVersionUnixMs: readVersion(s.rows, h.Head).GetUnixMs(), ResumedVersion: s.index + h.EraOffset, UnixMs: s.unixMs,
 			Complete: told.GetComplete(), MissingEntries: told.GetMissingEntries(),
 		},
 		// No leader's clock has stamped this entry, so the last one before it is another clock's.
@@ -42,7 +42,11 @@ func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 	gap.ResumedTransaction = h.TransactionsBegun + uint64(passed)*transactionsPerEra
 	s.endAllButBranches(gap)
 	s.doubtStores()
-	h.Gaps, h.TransactionsBegun, h.Head = append(h.Gaps, gap), gap.ResumedTransaction, s.index-1
+	h.Gaps, h.TransactionsBegun = append(passedGaps(h), gap), gap.ResumedTransaction
+	if h.Mirror != nil {
+		return s.resumeMirror(gap)
+	}
+	h.Head = gap.Recovery.ResumedVersion - 1
 	message := fmt.Sprintf("recovered from version %d", gap.Recovery.LastVersion)
 	s.addVersion(&pb.Version{UnixMs: s.unixMs, Message: message, ChangesBefore: h.Changes}, false)
 	return succeeded(h.Head)

@@ -33,7 +33,7 @@ func expiryLimit(h *pb.Header) uint64 {
 // expire lets old versions go. Its cost follows the changes that they made, not the size of the tree.
 func (s step) expire() {
 	h := s.header
-	if s.raiseOldest(); h.Oldest == h.Origin {
+	if s.raiseOldest(); h.Oldest == h.Origin || foldsSkipped(h) {
 		return
 	}
 	s.expireChanges()

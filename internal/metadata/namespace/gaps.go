@@ -3,12 +3,14 @@ package namespace
 import (
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A recovery leaves a gap in the versions (era.go). Whatever counts versions, or goes from one to the next, steps over it by these.
+// A recovery leaves a gap in the versions (era.go), and so does the end of a mirror (mirror.go).
+// Whatever counts versions, or goes from one to the next, steps over it by these.
 
 // ordinalOf numbers the versions without gaps. A number within a gap counts as the version before it.
 func ordinalOf(h *pb.Header, version uint64) uint64 {
@@ -44,6 +46,10 @@ func versionsBack(h *pb.Header, version, count uint64) uint64 {
 func checkNotLost(h *pb.Header, version uint64) error {
 	for _, gap := range h.Gaps {
 		if r := gap.Recovery; r.LastVersion < version && version < r.ResumedVersion {
+			if r.Mirrored {
+				return errs.New(errs.NotFound, "there is no version %d here: the namespace was mirrored up to version %d, and goes on from %d",
+					version, r.LastVersion, r.ResumedVersion)
+			}
 			err := errs.New(errs.Damaged, "version %d, if it was ever made, is lost: after the loss of its replicas the namespace went on from version %d as %d",
 				version, r.LastVersion, r.ResumedVersion)
 			err.LostVersion = true
@@ -66,13 +72,23 @@ func gapOfTransaction(h *pb.Header, number uint64) *pb.Gap {
 // quarantined reports whether a lease's shards may hold the files of lost commits, and are kept for now.
 func quarantined(h *pb.Header, lease uint64) bool {
 	return slices.ContainsFunc(h.Gaps, func(gap *pb.Gap) bool {
-		return h.LoggedMs < gap.QuarantinedUntilMs && gap.FirstLease <= lease && lease < gap.Recovery.ResumedVersion
+		return h.LoggedMs < gap.QuarantinedUntilMs && gap.FirstLease <= lease && era.Of(lease) < era.Of(gap.Recovery.ResumedVersion)
 	})
 }
 
 func recoveriesOf(h *pb.Header) (recoveries []*varvepb.Recovery) {
 	for _, gap := range h.Gaps {
-		recoveries = append(recoveries, gap.Recovery)
+		if !gap.Recovery.Mirrored {
+			recoveries = append(recoveries, gap.Recovery)
+		}
 	}
 	return recoveries
+}
+
+// passedGaps leaves out that of a mirror's end, until a commit has stepped over it.
+func passedGaps(h *pb.Header) []*pb.Gap {
+	if n := len(h.Gaps); n > 0 && h.Gaps[n-1].Recovery.Mirrored && h.Head < h.Gaps[n-1].Recovery.ResumedVersion {
+		return h.Gaps[:n-1]
+	}
+	return h.Gaps
 }

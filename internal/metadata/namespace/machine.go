@@ -48,11 +48,16 @@ type Machine struct {
 
 // Seed writes the rows that a namespace starts with. Its founders may do so under different builds, so these never change:
 // they are of level 0, and the first entry raises that.
-func Seed(batch *tables.Batch, settings *varvepb.Settings) { SeedAt(batch, settings, 0) }
+func Seed(batch *tables.Batch, settings *varvepb.Settings) { SeedAt(batch, settings, 0, 0) }
 
 // SeedAt is Seed for a namespace whose empty version has that number. The root gives one other than 0 only above level 0.
-func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin uint64) {
-	batch.Put(tableKey(tableHeader), &pb.Header{Settings: settings, Origin: origin, Head: origin, Oldest: origin})
+// Unless mirrorOf is 0, it is a mirror of the namespace with that ID.
+func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin, mirrorOf uint64) {
+	header := &pb.Header{Settings: settings, Origin: origin, Head: origin, Oldest: origin}
+	if mirrorOf != 0 {
+		header.Mirror = &varvepb.Mirror{SourceId: mirrorOf}
+	}
+	batch.Put(tableKey(tableHeader), header)
 }
 
 // Open resumes from a namespace's rows.
@@ -227,7 +232,12 @@ func (m *Machine) Finish(batch *tables.Batch) {
 
 // serve runs a client's request.
 func (s step) serve(command *pb.Command) *pb.Result {
+	if s.header.Mirror != nil && !s.mirrorTakes(command) {
+		return failed(errMirror())
+	}
 	switch op := command.Op.(type) {
+	case *pb.Command_Import:
+		return s.importStep(op.Import, command.Request)
 	case *pb.Command_Commit:
 		return s.commit(op.Commit, command.Request)
 	case *pb.Command_Begin:
@@ -252,6 +262,9 @@ func (s step) serve(command *pb.Command) *pb.Result {
 func (s step) upkeep(command *pb.Command) *pb.Result {
 	if s.header.SealIndex != 0 && command.GetSeal() == nil {
 		return failed(errSealed())
+	}
+	if s.header.Mirror != nil && !s.mirrorTakes(command) {
+		return failed(errMirror())
 	}
 	switch op := command.Op.(type) {
 	case *pb.Command_Reserve:
@@ -332,8 +345,11 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 		} else if seal.GetTurn() != nil {
 			s.fence(seal.Turn) // In case it is refused.
 		}
+		if seal.GetIfMirror() && s.header.Mirror == nil {
+			return failed(errNoMirror())
+		}
 		transactions := s.leases.writers
-		if s.header.Snapshots > 0 || transactions > 0 {
+		if !seal.GetIfMirror() && (s.header.Snapshots > 0 || transactions > 0) {
 			return failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
 				s.header.Snapshots, transactions))
 		}

@@ -15,7 +15,7 @@ func TestRefsReachBackToTheOriginAndNoFurther(t *testing.T) {
 	b.must(err)
 	batch := b.db.Batch(b.group)
 	defer batch.Close()
-	SeedAt(batch, settings, 40)
+	SeedAt(batch, settings, 40, 0)
 	b.must(batch.Commit())
 	b.restart()
 	for i, day := range []int{10, 20} {

@@ -30,7 +30,8 @@ func (t tree) lookUp(paths []string) (*varvepb.ListResponse, error) {
 }
 
 // locateMany ends as a page does. The files may be for several clients, so each has its own error.
-func (t tree) locateMany(scratch *QueryScratch, files []*pb.Locate) []*pb.Located {
+func (t tree) locateMany(scratch *QueryScratch, asked *pb.LocateMany) []*pb.Located {
+	files, versions := asked.GetFiles(), asked.GetVersions()
 	many, bytes := scratch.many.Take(len(files))[:0], 0
 	for i, file := range files {
 		if i > 0 {
@@ -38,7 +39,14 @@ func (t tree) locateMany(scratch *QueryScratch, files []*pb.Locate) []*pb.Locate
 				break
 			}
 		}
-		found, err := t.locate(scratch, file)
+		var found *pb.Located
+		var err error
+		if i < len(versions) {
+			t, err = retainedTree(t.rows, t.header, versions[i])
+		}
+		if err == nil {
+			found, err = t.locate(scratch, file)
+		}
 		if err != nil {
 			found = &pb.Located{At: t.at, Error: errs.From(err, errs.Invalid)}
 		}

@@ -90,7 +90,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Locate:
 		q.answer.Located, err = t.locate(q.scratch, op.Locate)
 	case *pb.Query_LocateMany:
-		q.answer.Many, q.answer.DatedVersion = t.locateMany(q.scratch, op.LocateMany.GetFiles()), t.at
+		q.answer.Many, q.answer.DatedVersion = t.locateMany(q.scratch, op.LocateMany), t.at
 	case *pb.Query_List:
 		if q.answer.Listing, err = q.watch.list(t, op.List); err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
@@ -124,7 +124,9 @@ func (q query) run(asked *pb.Query) error {
 			q.answer.Description = q.describe()
 		}
 	case *pb.Query_ListSnapshots:
-		q.answer.Snapshots = q.listSnapshots(op.ListSnapshots.GetFrom())
+		q.answer.Snapshots = q.listSnapshots(op.ListSnapshots)
+	case *pb.Query_Feed:
+		q.answer.Feed, err = q.feed(op.Feed)
 	case *pb.Query_ListTransactions:
 		q.answer.Transactions = &varvepb.ListTransactionsResponse{Transactions: q.transactions(op.ListTransactions.GetBranches())}
 	case *pb.Query_Census:
@@ -162,6 +164,9 @@ func (q query) tree(ref string) (tree, error) {
 	}
 	if lease.Transaction.Upload != nil {
 		return tree{}, errUpload(ref)
+	}
+	if q.header.Mirror != nil && lease.Transaction.Kind != pb.Transaction_KIND_READ_ONLY {
+		return tree{}, errs.New(errs.Conflict, "%s may not be whole until the mirror is finished, and cannot be read before", ref)
 	}
 	t := treeOf(q.rows, q.header, lease)
 	if lease.Transaction.Kind != pb.Transaction_KIND_READ_ONLY {
@@ -334,7 +339,7 @@ func (q query) describe() *varvepb.Namespace {
 		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
 		HistoricalBytes: h.HistoricalBytes, StoredBytes: h.StoredBytes, ReclaimableBytes: h.PackBytes - h.StoredBytes, RawBytes: h.RawBytes,
 		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches, Recoveries: recoveriesOf(h),
-		UncappedBytes: open.UncappedBytes,
+		UncappedBytes: open.UncappedBytes, Origin: new(h.Origin), Mirror: h.Mirror,
 	}
 }
 

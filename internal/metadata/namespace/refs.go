@@ -15,6 +15,9 @@ import (
 // resolve returns the retained version that a ref names.
 func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	ref, err := names.ParseRef(text)
+	if ref.Dated && h.Level >= level.One {
+		ref.Snapshot = snapshotOfDay(rows, text)
+	}
 	version := h.Head
 	switch {
 	case err != nil || ref.IsHead():

@@ -173,7 +173,7 @@ type replica struct {
 
 func (r *replica) found(origin uint64) {
 	r.batch = r.db.Batch(r.group)
-	SeedAt(r.batch, firstSimSettings(), origin)
+	SeedAt(r.batch, firstSimSettings(), origin, 0)
 	mustHold(r.batch.Commit())
 	r.batch.Close()
 	r.batch = r.db.Batch(r.group)

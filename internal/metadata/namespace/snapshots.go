@@ -51,11 +51,18 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
-	pin := s.pin(version, false)
-	s.putSnapshot(create.GetName(), &pb.Snapshot{Version: version, UnixMs: s.unixMs, CommittedUnixMs: pin.Version.GetUnixMs()})
-	s.header.Snapshots++
-	s.header.HadSnapshot = true
+	s.addSnapshot(create.GetName(), &pb.Snapshot{Version: version, UnixMs: s.unixMs})
 	return succeeded(version)
+}
+
+// addSnapshot takes a new name. Only an import gives one that is deleted already.
+func (s step) addSnapshot(name string, snapshot *pb.Snapshot) {
+	if !snapshot.Deleted {
+		snapshot.CommittedUnixMs = s.pin(snapshot.Version, false).Version.GetUnixMs()
+		s.header.Snapshots++
+	}
+	s.putSnapshot(name, snapshot)
+	s.header.HadSnapshot = true
 }
 
 func (s step) deleteSnapshot(del *pb.DeleteSnapshot) *pb.Result {
@@ -81,11 +88,11 @@ func (s step) removeSnapshot(name string) *pb.Result {
 	return succeeded(snapshot.Version)
 }
 
-func (q query) listSnapshots(from string) *varvepb.ListSnapshotsResponse {
+func (q query) listSnapshots(asked *pb.ListSnapshots) *varvepb.ListSnapshotsResponse {
 	page := &varvepb.ListSnapshotsResponse{}
 	cursor := q.rows.ScanPrefix(tableKey(tableSnapshots))
 	defer cursor.Close()
-	cursor.Seek(textKey(tableSnapshots, from))
+	cursor.Seek(textKey(tableSnapshots, asked.GetFrom()))
 	for seen := 0; cursor.Valid(); cursor.Next() {
 		name, snapshot := string(cursor.Key()[1:]), &pb.Snapshot{}
 		if seen++; seen > snapshotsPerPage {
@@ -93,9 +100,9 @@ func (q query) listSnapshots(from string) *varvepb.ListSnapshotsResponse {
 			break
 		}
 		cursor.Read(snapshot)
-		if q.answer.Awaited = showing(q.answer.Awaited, q.header, snapshot); !snapshot.Deleted {
+		if q.answer.Awaited = showing(q.answer.Awaited, q.header, snapshot); !snapshot.Deleted || asked.GetRemoved() {
 			page.Snapshots = append(page.Snapshots, &varvepb.Snapshot{
-				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.UnixMs, CommittedUnixMs: snapshot.CommittedUnixMs,
+				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.UnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Removed: snapshot.Deleted,
 			})
 		}
 	}

@@ -208,7 +208,11 @@ func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
 
 // publish makes the version. It costs the same however many intents there are.
 func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.CommitOptions) {
-	s.newVersion(options, s.contentsOf(lease.Transaction), l.Changes, false)
+	if s.header.Mirror != nil {
+		s.newImportedVersion(l.Changes)
+	} else {
+		s.newVersion(options, s.contentsOf(lease.Transaction), l.Changes, false)
+	}
 	s.noteMerge(lease.Transaction.Ref, options)
 	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.header.Head)
 	s.header.Files += uint64(l.Files)
@@ -267,7 +271,7 @@ func (s step) fold(l *pb.StagedCommit, path string, intent *pb.Intent) {
 	if l == s.header.StagedCommit {
 		s.owedBytes = less(s.owedBytes, foldBytes(path, intent, before))
 	}
-	s.change(path, before, intent.File, layer{birth: l.Version, unixMs: l.UnixMs})
+	s.change(path, before, intent.File, layer{birth: l.Version, unixMs: l.UnixMs}.maker(intent))
 }
 
 func (s step) foldSome(l *pb.StagedCommit, b budget) {

@@ -75,11 +75,20 @@ func (l layer) has(intent *pb.Intent) bool {
 // file has the time of its commit, or until then that of its write.
 func (l layer) file(intent *pb.Intent) *pb.File {
 	if file := intent.File; file != nil {
+		l = l.maker(intent)
 		if file.Birth = l.birth; l.birth != unborn {
 			file.UnixMs = l.unixMs
 		}
 	}
 	return intent.File
+}
+
+// maker returns the commit that made an intent's change. That is the layer's own, unless it was imported.
+func (l layer) maker(intent *pb.Intent) layer {
+	if intent.ImportedVersion != 0 && l.birth != unborn {
+		l.birth, l.unixMs = intent.ImportedVersion, intent.File.GetUnixMs()
+	}
+	return l
 }
 
 // intent returns the topmost intent on a path, or nil.

@@ -40,7 +40,7 @@ func (s step) addVersion(version *pb.Version, listed bool) {
 	if !listed || len(s.unsaved.Versions) == maxRowVersions {
 		s.saveHistory()
 	}
-	s.header.Head++
+	s.header.Head = versionAfter(s.header, s.header.Head)
 	s.noteSetback(version)
 	if s.unsaved.Versions = s.arena.Versions.Append(s.unsaved.Versions, version); !listed {
 		s.saveHistory()

@@ -190,7 +190,7 @@ func (p *pass) checkSums() {
 func retainedVersions(h *pb.Header) uint64 {
 	count := h.Head + 1 - max(h.Oldest, h.Origin+1)
 	for _, gap := range h.Gaps {
-		if r := gap.GetRecovery(); r.GetLastVersion() >= h.Oldest {
+		if r := gap.GetRecovery(); r.GetLastVersion() >= h.Oldest && r.GetLastVersion() < h.Head {
 			count -= r.GetResumedVersion() - r.GetLastVersion() - 1
 		}
 	}
@@ -219,7 +219,7 @@ func (p *pass) checkProgress() {
 	case l == nil:
 	case p.transactions[l.Lease] != (l.Version == 0):
 		p.fault("lease %d has the staged commit, and must be open just until it has its version", l.Lease)
-	case l.Version != 0 && (l.Version <= h.Oldest || l.Version > h.Head):
+	case l.Version != 0 && (l.Version < h.Oldest || l.Version == h.Oldest && h.Mirror == nil || l.Version > h.Head):
 		p.fault("version %d is being folded, and is not among those after %d up to %d", l.Version, h.Oldest, h.Head)
 	}
 }

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from .client import Client
 
 _NO_VERSION = 2**64 - 1
+#: From here on, a gap may lie before a version.
+_SECOND_ERA = 10**13
 
 
 def revert(client: "Client", at: Address, message: str, author: str, key: str) -> Outcome:
@@ -39,6 +41,8 @@ def revert(client: "Client", at: Address, message: str, author: str, key: str) -
             raise Unavailable("the namespace did not say whether the key has been used; nothing was applied") from None
     version, head = client._base(at), replace(at, ref="")
     before, after = head.pin(max(version, 1) - 1), head.pin(version)
+    if version >= _SECOND_ERA:
+        before = replace(head, ref=f"v{version}~1")
 
     def undo(versions: Mapping[str, int]) -> Outcome:
         changes: list[Change] = [

@@ -1,0 +1,101 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// This file has the calls that `varve mirror` is made of. Some take the API's own messages, since they pass on what another cluster has said.
+
+// Mirror says of which namespace one is a copy that is still being filled.
+type Mirror struct {
+	// Source is for people.
+	Source   string `json:"source"`
+	SourceID uint64 `json:"source_id,string"`
+}
+
+func decodeMirror(m *varvepb.Mirror) *Mirror {
+	if m == nil {
+		return nil
+	}
+	return &Mirror{Source: m.Source, SourceID: m.SourceId}
+}
+
+// ListMirrors describes the namespaces that are mirrors, and not yet finished.
+func (c *Client) ListMirrors(ctx context.Context) ([]Namespace, error) {
+	var out varvepb.ListNamespacesResponse
+	if err := c.query(ctx, c.anywhere(), "ListNamespaces", &varvepb.ListNamespacesRequest{}, &out); err != nil {
+		return nil, err
+	}
+	mirrors := []Namespace{}
+	for _, entry := range out.Namespaces {
+		if entry.Mirror == nil {
+			continue
+		}
+		if ns, err := c.GetNamespace(ctx, entry.Name); err != nil && Code(err) != NotFound {
+			return nil, err
+		} else if ns.Mirror != nil {
+			mirrors = append(mirrors, ns)
+		}
+	}
+	return mirrors, nil
+}
+
+// CreateMirror makes an empty namespace that takes only imports from the one described, and has its block size.
+func (c *Client) CreateMirror(ctx context.Context, name string, source *varvepb.Namespace, options CreateOptions) error {
+	if err := names.CheckNamespace(name); err != nil {
+		return err
+	}
+	options.BlockSize = source.GetSettings().GetBlockSize()
+	settings, err := options.encode()
+	if err != nil {
+		return err
+	}
+	in := &varvepb.CreateNamespaceRequest{
+		Name: name, Settings: settings, Replicas: options.Replicas, Reuse: options.Reuse, Id: rand.Uint64()>>1 | 1<<33,
+		MirrorOf: source.GetId(), Origin: source.GetOrigin(),
+	}
+	return c.change(ctx, "CreateNamespace", in, &varvepb.Namespace{}, "it is safe to repeat")
+}
+
+// DeleteMirror deletes a mirror with all its versions, snapshots and branches. It is a Conflict once that is finished.
+func (c *Client) DeleteMirror(ctx context.Context, name string) error {
+	return c.deleteNamed(ctx, &varvepb.DeleteNamespaceRequest{Name: name, IfMirror: true})
+}
+
+// Query calls a method of the API that only reads a namespace, such as Feed.
+func (c *Client) Query(ctx context.Context, namespace, method string, in interface{ MarshalVT() ([]byte, error) }, out interface{ UnmarshalVT([]byte) error }) error {
+	return c.query(ctx, c.near(namespace), method, in, out)
+}
+
+// Import takes one step in filling a mirror. It gives the request its ID. If the error has SendBytes, some block must be sent again.
+func (c *Client) Import(ctx context.Context, in *varvepb.ImportRequest) (outcome *varvepb.Outcome, err error) {
+	w := write{client: c, namespace: in.Namespace, advice: "the mirror's description says how far it has come"}
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+		in.RequestId, outcome = id, out // Settle answers into the same.
+		f := c.call(ctx, gateway, "Import", in, out)
+		if f != nil && f.err.SendBytes {
+			f.local = true
+		}
+		return f
+	}
+	_, err = w.run(ctx)
+	return outcome, err
+}
+
+// Hold uploads up to 1,000 blocks, which the transaction keeps until it ends. None may be larger than the namespace's block size.
+func (t *Transaction) Hold(ctx context.Context, blocks [][]byte) error {
+	if err := t.check(); err != nil {
+		return err
+	}
+	u := &upload{client: t.client, to: t.Address(""), arrived: func() {}}
+	for i, data := range blocks {
+		u.changes, u.fileBytes = append(u.changes, Put(strconv.Itoa(i), Bytes(data))), u.fileBytes+int64(len(data))
+	}
+	_, err := u.run(ctx)
+	return err
+}

@@ -1,0 +1,149 @@
+package namespace
+
+import (
+	"cmp"
+	"encoding/hex"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// feedPage is an answer in the making. It holds about what one entry can import.
+type feedPage struct {
+	*varvepb.FeedResponse
+	rows           *tables.Reader
+	changes, bytes int
+}
+
+// feed gives versions in order. It keeps nothing for its reader, whose place is a version and a path.
+func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
+	h, page := q.header, &feedPage{FeedResponse: &varvepb.FeedResponse{}, rows: q.rows}
+	after, from := cmp.Or(asked.GetAfter(), h.Origin), asked.GetFrom()
+	if err := names.CheckPrefix(from); err != nil {
+		return nil, err
+	}
+	if asked.GetSkipTo() != "" {
+		return page.FeedResponse, q.feedSkipping(page, after, from, asked.SkipTo)
+	}
+	if _, err := retainedTree(q.rows, h, after); err != nil {
+		return nil, err
+	} else if after < h.Oldest {
+		return nil, errs.New(errs.NotFound, "the versions after %d have expired: versions are kept from %d on", after, h.Oldest)
+	}
+	upTo, versions := min(cmp.Or(asked.GetUpTo(), h.Head), h.Head), &versionReader{rows: q.rows}
+	for version := versionAfter(h, after); version <= upTo && (len(page.Versions) == 0 || !page.full()); version = versionAfter(h, version) {
+		if version == h.StagedCommit.GetVersion() {
+			if len(page.Versions) == 0 {
+				return nil, errBusy(names.VersionRef(version)) // Its changes are listed as they are folded.
+			}
+			break
+		}
+		t := treeAt(q.rows, h, version)
+		t.versions = versions
+		if !page.addCommit(page.begin(t, after, from), t) {
+			break
+		}
+		after, from = version, ""
+	}
+	return page.FeedResponse, nil
+}
+
+// feedSkipping gives all that has changed up to a ref as if one commit had done it. Each file has its own version and time.
+func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) error {
+	t, err := q.tree(ref)
+	if err != nil {
+		return err
+	} else if t.at < after {
+		return errs.New(errs.Invalid, "a feed cannot go back from version %d to %d", after, t.at)
+	}
+	part := page.begin(t, after, from)
+	visit := func(path string, then, now *pb.File) bool {
+		if page.endsBefore(part, path) {
+			return false
+		}
+		if then.GetBirth() != now.GetBirth() {
+			page.add(part, path, now, now == nil && t.changedPath(path, t.at))
+		}
+		return true
+	}
+	if after == q.header.Origin { // It is empty, and so need not be retained.
+		w := t.walk("", from)
+		defer w.close()
+		for path := w.peek(); path != "" && visit(path, nil, w.take(path)); {
+			path = w.peek()
+		}
+		return nil
+	}
+	before, err := retainedTree(q.rows, q.header, after)
+	if err == nil {
+		compare(before, t, "", from, visit)
+	}
+	return err
+}
+
+func retainedTree(rows *tables.Reader, h *pb.Header, version uint64) (tree, error) {
+	version, err := resolve(rows, h, names.VersionRef(version))
+	return treeAt(rows, h, version), err
+}
+
+func (p *feedPage) full() bool {
+	return max(p.changes, len(p.Versions)) >= MaxPieceChanges || p.bytes > maxPageBytes || spent(p.rows)
+}
+
+func (p *feedPage) begin(t tree, after uint64, from string) *varvepb.FeedVersion {
+	part := &varvepb.FeedVersion{Entry: t.entry(t.at), After: after, From: from}
+	for _, gap := range t.header.Gaps {
+		if r := gap.Recovery; after < r.ResumedVersion && r.ResumedVersion <= t.at && r.LastVersion+1 < r.ResumedVersion {
+			part.Gaps = append(part.Gaps, r)
+		}
+	}
+	p.Versions, p.bytes = append(p.Versions, part), p.bytes+part.SizeVT()
+	return part
+}
+
+// addCommit reports whether the page had room for all the rest of a version's changes.
+func (p *feedPage) addCommit(part *varvepb.FeedVersion, t tree) (whole bool) {
+	if listed := t.version(t.at).GetListed(); len(listed) > 0 {
+		for _, changed := range listed {
+			if changed.Path >= part.From {
+				p.add(part, changed.Path, t.file(changed.Path), true)
+			}
+		}
+		return true
+	}
+	for _, changed := range changesFrom(t.rows, numberTextKey(tableVersions, t.at, part.From), t.at) {
+		path := strings.Clone(changed.Path)
+		if p.endsBefore(part, path) {
+			return false
+		}
+		p.add(part, path, t.file(path), true)
+	}
+	return true
+}
+
+// endsBefore ends a part if the page is full. One always gets past the path that it starts at.
+func (p *feedPage) endsBefore(part *varvepb.FeedVersion, path string) bool {
+	if p.full() && path != part.From {
+		part.Next = path
+	}
+	return part.Next != ""
+}
+
+// add takes nil for a deletion, of which byLast says whether the part's own version made it.
+func (p *feedPage) add(part *varvepb.FeedVersion, path string, file *pb.File, byLast bool) {
+	change := &varvepb.FeedChange{File: &varvepb.File{Path: path}, Deleted: file == nil}
+	if file != nil {
+		describeInto(change.File, path, file).Metadata = metadataMap(file.Metadata)
+		for _, b := range file.Blocks {
+			change.File.Blocks = append(change.File.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(b.Sha256), Size: uint64(b.Size)})
+		}
+		change.S3Object, _ = file.Object.MarshalVT() // It cannot fail.
+	} else if byLast {
+		change.File.Version = part.Entry.GetVersion()
+	}
+	part.Changes, p.changes, p.bytes = append(part.Changes, change), p.changes+1, p.bytes+change.SizeVT()
+}

@@ -1,0 +1,189 @@
+package namespace
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A mirror is a namespace that is filled from another's feed (docs/mirrors.md). It has its own leases and packs, so every rule
+// about bytes holds as anywhere. This file has its life, and import.go its versions.
+
+const (
+	// importLifeMs is how long blocks and parts wait for an import that has stopped. It is a week.
+	importLifeMs   = 7 * 24 * 3600_000
+	maxSourceBytes = 1024
+)
+
+// mirrorTakes reports whether a command leaves a mirror's versions, snapshots and branches as its source has them.
+func (s step) mirrorTakes(command *pb.Command) bool {
+	switch m := s.header.Mirror; op := command.Op.(type) {
+	case *pb.Command_Commit:
+		return len(op.Commit.GetChanges()) == 0 // It only brings blocks.
+	case *pb.Command_CommitTransaction:
+		return op.CommitTransaction.GetTransaction() == m.Transaction && m.Staged != nil && m.Staged.Next == ""
+	case *pb.Command_Begin:
+		return op.Begin.GetKind() == pb.Transaction_KIND_READ_ONLY
+	case *pb.Command_Abort:
+		return !names.IsName(op.Abort.GetTransaction())
+	case *pb.Command_Configure:
+		return op.Configure.GetKeepVersions() == 0 && op.Configure.GetKeepForMs() == 0 // A version could expire before its snapshot has come.
+	case *pb.Command_CreateSnapshot, *pb.Command_DeleteSnapshot:
+		return false
+	}
+	return true
+}
+
+func errMirror() error {
+	return errs.New(errs.Conflict, "the namespace is a mirror, and takes no writes until `varve mirror create` has finished it; nothing was applied")
+}
+
+func errNoMirror() error {
+	return errs.New(errs.Conflict, "the namespace is not a mirror, or no longer one; nothing was applied")
+}
+
+// errOutOfStep answers an importer that another has overtaken, or whose mirror was recovered.
+func errOutOfStep(h *pb.Header) error {
+	err := errs.New(errs.Conflict, "that does not follow what the mirror has, whose head is version %d; nothing was applied", h.Head)
+	err.Head = h.Head
+	return err
+}
+
+func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
+	switch m := s.header.Mirror; {
+	case m == nil:
+		return failed(errNoMirror())
+	case m.SourceId != command.GetRequest().GetSourceId():
+		return failed(errs.New(errs.Conflict, "the namespace is a mirror of another source; nothing was applied"))
+	case command.Unconfirmed != nil:
+		return failed(command.Unconfirmed)
+	}
+	switch step := command.Request.Step.(type) {
+	case *varvepb.ImportRequest_Source:
+		if isText(step.Source, maxSourceBytes) {
+			s.header.Mirror.Source = step.Source
+			return succeeded(s.header.Head)
+		}
+	case *varvepb.ImportRequest_Versions:
+		return s.importVersions(step.Versions.GetVersions(), id)
+	case *varvepb.ImportRequest_Begin:
+		if branch := step.Begin.GetBranch(); branch != nil {
+			return s.importBranch(branch)
+		}
+		return s.begin(&pb.Begin{LifeMs: importLifeMs, Author: "mirror", Salt: command.Salt, Holder: command.Holder})
+	case *varvepb.ImportRequest_Part:
+		return s.importPart(step.Part)
+	case *varvepb.ImportRequest_Snapshots:
+		return s.importSnapshots(step.Snapshots.GetSnapshots())
+	case *varvepb.ImportRequest_Finish:
+		return s.finishMirror(step.Finish, command.NextVersion)
+	}
+	return failed(errs.New(errs.Invalid, "the import has no step, or a source of over %d bytes", maxSourceBytes))
+}
+
+// importBranch begins a branch anew. The one that it replaces may be all that keeps its base.
+func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
+	base, err := resolve(s.rows, s.header, names.VersionRef(branch.Base))
+	if err == nil {
+		err = CheckOptions(&varvepb.CommitOptions{Author: branch.Author})
+	}
+	if err != nil {
+		return failed(err)
+	}
+	if old := s.leases.open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
+		s.pin(base, true)
+		defer s.unpin(base, true)
+		s.discard(old, nil)
+	}
+	defer s.backdate(branch.BeganUnixMs)()
+	return s.beginBranch(&pb.Begin{Branch: branch.Ref, Ref: names.VersionRef(base), Author: branch.Author})
+}
+
+// backdate gives what the entry does a time of the source's, until restore is called.
+func (s step) backdate(unixMs int64) (restore func()) {
+	now := s.unixMs
+	s.unixMs = unixMs
+	return func() { s.unixMs = now }
+}
+
+// importSnapshots passes over those that it has, even if the source has removed them since.
+func (s step) importSnapshots(snapshots []*varvepb.Snapshot) *pb.Result {
+	for i, snapshot := range snapshots {
+		if i == snapshotsPerPage || i > 0 && snapshot.GetName() <= snapshots[i-1].GetName() {
+			return failed(errs.New(errs.Invalid, "import at most %d snapshots at once, in the order of their names", snapshotsPerPage))
+		}
+		if err := s.checkImportedSnapshot(snapshot); err != nil {
+			return failed(err)
+		}
+	}
+	for _, snapshot := range snapshots {
+		if !marked(s.rows, textKey(tableSnapshots, snapshot.Name)) {
+			s.addSnapshot(snapshot.Name, &pb.Snapshot{
+				Version: snapshot.Version, UnixMs: snapshot.CreatedUnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Deleted: snapshot.Removed,
+			})
+		}
+	}
+	return succeeded(s.header.Head)
+}
+
+func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
+	name, earlier := snapshot.GetName(), &pb.Snapshot{}
+	switch {
+	case !names.IsName(name) && !names.IsDayName(name) || snapshot.Version < s.header.Origin:
+		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of version %d", name, snapshot.GetVersion())
+	case namesBranch(s.rows, name) || s.rows.Get(textKey(tableSnapshots, name), earlier) && earlier.Version != snapshot.Version:
+		return errs.New(errs.Conflict, "the name %q means something else in the mirror", name)
+	case snapshot.Removed:
+		return nil
+	}
+	_, err := resolve(s.rows, s.header, names.VersionRef(snapshot.Version))
+	return err
+}
+
+// snapshotOfDay returns the date in a ref if that is also a snapshot's name, which a citation must go on meaning.
+func snapshotOfDay(rows *tables.Reader, ref string) string {
+	if day, _, _ := strings.Cut(ref, "~"); marked(rows, textKey(tableSnapshots, day)) {
+		return day
+	}
+	return ""
+}
+
+// finishMirror makes no version, so that the log stays the source's. It leaves a gap for the next commit to step over.
+func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result {
+	h := s.header
+	noBranch := func(id uint64) bool { return !s.leases.open[id].GetTransaction().GetBranch() }
+	switch {
+	case s.commitsInPieces():
+		return failed(errBusy("the mirror"))
+	case finish.GetHead() != h.Head || next <= max(h.Head, s.index) || slices.ContainsFunc(finish.GetBranchIds(), noBranch):
+		return failed(errOutOfStep(h))
+	}
+	if finish.GetSettings().SizeVT() > 0 {
+		if result := s.configure(finish.Settings, nil); result.Error != nil {
+			return result
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.leases.open)) {
+		if t := s.leases.open[id].GetTransaction(); t != nil && t.Kind != pb.Transaction_KIND_READ_ONLY && !slices.Contains(finish.GetBranchIds(), id) {
+			s.discard(s.leases.open[id], nil)
+		}
+	}
+	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.unixMs, Complete: true, Mirrored: true}})
+	h.Mirror, h.EraOffset = nil, era.Offset(next)
+	h.SnapshotsIndex = s.index // The source may be destroyed on this answer, so it waits for the backup as a snapshot does.
+	return withAwaited(succeeded(h.Head), &pb.Awaited{Made: s.index})
+}
+
+// resumeMirror ends a recovery without a version or a gap. What the lost log had beyond the head is the source's, and is imported again.
+func (s step) resumeMirror(gap *pb.Gap) *pb.Result {
+	gap.Recovery.ResumedVersion, gap.QuarantinedUntilMs = s.header.Head+1, 0
+	s.header.Mirror.Transaction, s.header.Mirror.Staged = "", nil
+	return succeeded(s.header.Head)
+}

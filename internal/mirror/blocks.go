@@ -1,0 +1,201 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+const (
+	// A parcel is the blocks that are asked about, read and uploaded together. One block may be larger.
+	parcelBlocks, parcelBytes = 500, 16 << 20
+	// parcelsAtOnce bounds the memory, to that many of the largest blocks.
+	parcelsAtOnce = 8
+)
+
+// piece is a block, and one place at which the source has it.
+type piece struct {
+	block   *pb.Block
+	version *pb.FeedVersion
+	file    *pb.File
+	offset  uint64
+	data    []byte
+}
+
+// shipment is a batch on its way. A transaction holds the blocks that were sent for it, until it names them.
+type shipment struct {
+	batch
+	pieces []*piece
+	sent   chan error
+	holder string
+}
+
+// shipper sends each block that the mirror lacks, once. A block goes whole and by itself, so it is never cut anew.
+type shipper struct {
+	*job
+	branch  string
+	parcels *semaphore.Weighted
+
+	mu sync.Mutex
+	// planned has the hashes of the shipments that are not yet imported. A later one is imported after those, and so finds their blocks.
+	planned map[string]bool
+}
+
+func newShipper(j *job, branch string) *shipper {
+	return &shipper{job: j, branch: branch, parcels: semaphore.NewWeighted(parcelsAtOnce), planned: map[string]bool{}}
+}
+
+func refOf(version *pb.FeedVersion, branch string) string {
+	return cmp.Or(branch, client.VersionRef(version.Entry.GetVersion()))
+}
+
+// plan must be called in the order of the batches.
+func (sh *shipper) plan(b batch) *shipment {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	s := &shipment{batch: b, sent: make(chan error, 1)}
+	for _, version := range append([]*pb.FeedVersion{b.part}, b.whole...) {
+		for _, change := range version.GetChanges() {
+			offset := uint64(0)
+			for _, block := range change.File.GetBlocks() {
+				if !sh.planned[block.Sha256] {
+					s.pieces = append(s.pieces, &piece{block: block, version: version, file: change.File, offset: offset})
+				}
+				sh.planned[block.Sha256], offset = true, offset+block.Size
+			}
+		}
+	}
+	return s
+}
+
+func (sh *shipper) release(ctx context.Context, s *shipment) {
+	sh.mu.Lock()
+	for _, p := range s.pieces {
+		delete(sh.planned, p.block.Sha256)
+	}
+	sh.mu.Unlock()
+	// A branch is begun anew after a fault, so its blocks stay held.
+	if s.holder != "" && sh.branch == "" {
+		_ = sh.To.Transaction(sh.Name, s.holder).Abort(sh.mirror.bind(ctx)) // Otherwise the mirror's finish ends it.
+	}
+}
+
+// send answers on s.sent.
+func (sh *shipper) send(ctx context.Context, s *shipment) {
+	begin := sync.OnceValue(func() (err error) {
+		s.holder, err = sh.begin(ctx)
+		return err
+	})
+	s.sent <- forSome(ctx, parcelsAtOnce, parcelsOf(s.pieces), func(ctx context.Context, parcel []*piece) error {
+		if sh.parcels.Acquire(ctx, 1) != nil {
+			return stopped(ctx)
+		}
+		defer sh.parcels.Release(1)
+		missing, err := sh.findMissing(ctx, parcel)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		if err := sh.fetch(ctx, missing); err != nil {
+			return err
+		}
+		if err := begin(); err != nil {
+			return err
+		}
+		return sh.upload(ctx, s.holder, missing)
+	})
+}
+
+func parcelsOf(pieces []*piece) (parcels [][]*piece) {
+	for len(pieces) > 0 {
+		n, bytes := 1, pieces[0].block.Size
+		for ; n < min(len(pieces), parcelBlocks) && bytes+pieces[n].block.Size <= parcelBytes; n++ {
+			bytes += pieces[n].block.Size
+		}
+		parcels, pieces = append(parcels, pieces[:n]), pieces[n:]
+	}
+	return parcels
+}
+
+func (sh *shipper) findMissing(ctx context.Context, parcel []*piece) (missing []*piece, _ error) {
+	request := &pb.FindBlocksRequest{Namespace: sh.Name}
+	for _, p := range parcel {
+		request.Blocks = append(request.Blocks, p.block)
+	}
+	answer, err := ask[pb.FindBlocksResponse](ctx, sh.mirror, "FindBlocks", request)
+	for i, p := range parcel {
+		if i >= len(answer.Found) || !answer.Found[i] {
+			missing = append(missing, p)
+		}
+	}
+	return missing, err
+}
+
+// fetch reads small files of many versions in one request, if the source can, and any other block by its range.
+func (sh *shipper) fetch(ctx context.Context, pieces []*piece) error {
+	var small, others []*piece
+	for _, p := range pieces {
+		if _, can := sh.feed.(ownFeed); can && sh.branch == "" && p.block.Size == p.file.Size && p.file.Size <= client.MaxBatchedBytes {
+			small = append(small, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	if err := sh.fetchFiles(ctx, small); err != nil {
+		return err
+	}
+	return forEach(ctx, others, sh.fetchRange)
+}
+
+func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
+	const maxPathBytes, framingBytes = 60 << 10, 16
+	for len(pieces) > 0 {
+		request := &pb.ReadFilesRequest{Namespace: sh.Source}
+		for i, bytes := 0, 0; i < len(pieces) && bytes < maxPathBytes; i++ {
+			request.Paths, request.Versions = append(request.Paths, pieces[i].file.Path), append(request.Versions, pieces[i].version.Entry.GetVersion())
+			bytes += len(pieces[i].file.Path) + framingBytes
+		}
+		answer, err := ask[pb.ReadFilesResponse](ctx, sh.source, "ReadFiles", request)
+		if err != nil {
+			return err
+		} else if n := len(answer.Contents); n == 0 || n > len(request.Paths) {
+			return sh.source.blamed(errs.New(errs.Unavailable, "%d files were asked for, and %d came", len(request.Paths), n))
+		}
+		for _, content := range answer.Contents {
+			if content.Error != nil {
+				return sh.source.blamed(content.Error)
+			}
+			pieces[0].data, pieces = content.Data, pieces[1:]
+		}
+	}
+	return nil
+}
+
+func (sh *shipper) fetchRange(ctx context.Context, p *piece) (err error) {
+	file := client.Address{Namespace: sh.Source, Ref: refOf(p.version, sh.branch), Path: p.file.Path}
+	options := client.ReadOptions{Offset: int64(p.offset), Length: int64(p.block.Size), Large: p.block.Size > client.MaxBatchedBytes}
+	if p.data, _, err = sh.From.Read(sh.source.bind(ctx), file, options); sh.branch != "" && errs.Is(err, errs.Invalid) {
+		return errBusyBranch(sh.branch) // The file has become shorter.
+	}
+	return sh.source.blamed(err)
+}
+
+// upload leaves the hashing to the gateway. Wrong bytes would make another block, and the import would not find its own.
+func (sh *shipper) upload(ctx context.Context, holder string, pieces []*piece) error {
+	blocks, bytes := make([][]byte, len(pieces)), int64(0)
+	for i, p := range pieces {
+		blocks[i], bytes, p.data = p.data, bytes+int64(len(p.data)), nil
+	}
+	if err := sh.To.Transaction(sh.Name, holder).Hold(sh.mirror.bind(ctx), blocks); err != nil {
+		return err
+	}
+	if sh.sentBytes.Add(bytes); sh.Sent != nil {
+		sh.Sent(bytes)
+	}
+	return nil
+}

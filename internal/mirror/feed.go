@@ -1,0 +1,119 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// sink takes versions, or their parts, in order.
+type sink func(*pb.FeedVersion) error
+
+// feed reads a source. Where a method has `from`, its first version begins at that path.
+type feed interface {
+	// commits gives each version that follows one, up to another.
+	commits(ctx context.Context, after uint64, from string, upTo uint64, give sink) error
+	// skip gives one version with all that has changed since the mirror's head, which the source need not have any more.
+	skip(ctx context.Context, head uint64, from string, to uint64, give sink) error
+	// branch gives what a branch has changed of its base.
+	branch(ctx context.Context, branch *pb.Transaction, give sink) error
+}
+
+// ownFeed is that of a source which has the method Feed.
+type ownFeed struct{ source, mirror *site }
+
+func (f ownFeed) commits(ctx context.Context, after uint64, from string, upTo uint64, give sink) error {
+	return f.source.follow(ctx, &pb.FeedRequest{After: after, From: from, UpTo: upTo}, give)
+}
+
+func (f ownFeed) skip(ctx context.Context, head uint64, from string, to uint64, give sink) error {
+	request := &pb.FeedRequest{From: from, SkipTo: client.VersionRef(to)}
+	err := f.source.checkRetained(ctx, head)
+	if errs.Is(err, errs.NotFound) {
+		return f.mirror.subtract(ctx, head, from, func(whole sink) error { return f.source.follow(ctx, request, whole) }, give)
+	} else if err != nil {
+		return err
+	}
+	request.After = head
+	return f.source.follow(ctx, request, give)
+}
+
+func (f ownFeed) branch(ctx context.Context, branch *pb.Transaction, give sink) error {
+	return f.source.follow(ctx, &pb.FeedRequest{After: branch.Base, SkipTo: branch.Ref}, give)
+}
+
+// follow gives all the pages that a request asks for.
+func (s *site) follow(ctx context.Context, request *pb.FeedRequest, give sink) error {
+	for request.Namespace = s.name; ; {
+		page, err := ask[pb.FeedResponse](ctx, s, "Feed", request)
+		if err != nil {
+			return err
+		} else if len(page.Versions) == 0 {
+			return s.blamed(errs.New(errs.NotFound, "there is no version after %d", request.After))
+		}
+		for _, part := range page.Versions {
+			if request.From = part.Next; part.Next == "" {
+				request.After = part.Entry.GetVersion()
+			}
+			if err := give(part); err != nil {
+				return err
+			}
+		}
+		if request.From == "" && request.After >= request.UpTo {
+			return nil
+		}
+	}
+}
+
+// subtract turns all the files of a later version of the source into its changes to the mirror's head.
+// A file that is older than that head must be in it, and a path of the head that the source lacks has been deleted.
+func (s *site) subtract(ctx context.Context, head uint64, from string, whole func(sink) error, give sink) error {
+	next, stop := iter.Pull2(s.paths(ctx, head, from))
+	defer stop()
+	own, err, _ := next()
+	return whole(func(part *pb.FeedVersion) error {
+		files := part.Changes
+		deleteUpTo := func(end string) {
+			for ; own != "" && (end == "" || own < end); own, err, _ = next() {
+				part.Changes = append(part.Changes, &pb.FeedChange{File: &pb.File{Path: own}, Deleted: true})
+			}
+		}
+		part.After, part.Changes = head, nil
+		part.Gaps = slices.DeleteFunc(part.Gaps, func(gap *pb.Recovery) bool { return gap.ResumedVersion <= head })
+		for _, change := range files {
+			if deleteUpTo(change.File.GetPath()); own != "" && own == change.File.GetPath() {
+				own, err, _ = next()
+			}
+			if change.File.GetVersion() > head {
+				part.Changes = append(part.Changes, change)
+			}
+		}
+		if deleteUpTo(part.Next); err != nil {
+			return err
+		}
+		return give(part)
+	})
+}
+
+// paths yields those of a version, folder markers included. It yields an empty one with an error.
+func (s *site) paths(ctx context.Context, version uint64, from string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		enough := errors.New("no more paths are wanted")
+		err := s.follow(ctx, &pb.FeedRequest{From: from, SkipTo: client.VersionRef(version)}, func(part *pb.FeedVersion) error {
+			for _, change := range part.Changes {
+				if !yield(change.File.GetPath(), nil) {
+					return enough
+				}
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, enough) {
+			yield("", err)
+		}
+	}
+}

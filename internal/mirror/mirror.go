@@ -1,0 +1,223 @@
+// Package mirror brings a namespace from one cluster to another, with its numbers, times, snapshots and branches (docs/mirrors.md).
+//
+// It is a client of both and keeps nothing. How far it has come is in the mirror's own log, which applies a version only to
+// the one before it. So it can stop at any moment, and can run twice at once.
+//
+// A round reads the source's feed (feed.go, or old_feed.go for builds that have none), cuts that into batches (batches.go),
+// sends each batch's missing blocks (blocks.go), and imports the batches in order (transfer.go).
+package mirror
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// maxFruitless is how often in a row work is begun again, after a change on either side, without getting further.
+const maxFruitless = 5
+
+// Options say what is to be mirrored where.
+type Options struct {
+	// From needs only the right to read. To needs the cluster's admin.
+	From, To *client.Client
+	// Source is the namespace at From, and Name the mirror at To.
+	Source, Name string
+	// Where tells people which cluster the source is in.
+	Where string
+	// Create shapes the mirror if it is new. Unless it says something of protection, that is the source's.
+	Create client.CreateOptions
+	// Begun, if set, is called once there is a mirror to go on with.
+	Begun func()
+	// Sent, if set, is told of the bytes of each upload.
+	Sent func(bytes int64)
+}
+
+// Report is what a finished mirror has.
+type Report struct {
+	Name string `json:"name"`
+	Head uint64 `json:"head"`
+	// SourceHead is above Head if the source is still being written.
+	SourceHead uint64 `json:"source_head"`
+	Snapshots  uint64 `json:"snapshots"`
+	Branches   uint64 `json:"branches"`
+	// SentBytes counts the blocks that this run has sent.
+	SentBytes int64    `json:"sent_bytes"`
+	Notes     []string `json:"notes"`
+}
+
+type job struct {
+	Options
+	source, mirror *site
+	feed           feed
+	sentBytes      atomic.Int64
+	// steps counts what has been imported, by which a failure is known to have followed progress.
+	steps atomic.Int64
+}
+
+// Once makes the mirror or goes on with it, until it has all that the source had at the call. Then it makes it writable.
+// After an error, another call goes on where this one stopped.
+func Once(ctx context.Context, options Options) (Report, error) {
+	j := &job{
+		Options: options,
+		source:  &site{Client: options.From, name: options.Source, blame: "at the source: "},
+		mirror:  &site{Client: options.To, name: options.Name},
+	}
+	source, mirror, err := j.open(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	if mirror.Mirror == nil {
+		return j.report(source, mirror), j.checkFinished(ctx, source)
+	}
+	if j.Begun != nil {
+		j.Begun()
+	}
+	// A source that is still being written is followed for as long as the distance halves.
+	for distance := uint64(math.MaxUint64); ; {
+		if err := j.catchUp(ctx); err != nil {
+			return Report{}, err
+		}
+		if source, mirror, err = j.describe(ctx); err != nil {
+			return Report{}, err
+		}
+		left := source.Head - min(source.Head, mirror.Head)
+		if left == 0 || left > distance/2 {
+			break
+		}
+		distance = left
+	}
+	var report Report
+	err = j.persist(ctx, func() (err error) {
+		report, err = j.finish(ctx)
+		return err
+	})
+	return report, err
+}
+
+// open finds both namespaces, and makes the mirror if there is none.
+func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error) {
+	if source, err = j.source.describe(ctx); err != nil {
+		return nil, nil, err
+	}
+	if mirror, err = j.mirror.describe(ctx); errs.Is(err, errs.NotFound) {
+		if err = j.create(ctx, source); err == nil {
+			mirror, err = j.mirror.describe(ctx)
+		}
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	j.source.id, j.mirror.id = source.Id, mirror.Id
+	if j.feed = (ownFeed{j.source, j.mirror}); source.Origin == nil {
+		j.feed = oldFeed{j.source, j.mirror}
+	}
+	if mirror.Mirror != nil {
+		_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Source{Source: j.Source + " at " + j.Where}})
+	}
+	return source, mirror, err
+}
+
+func (j *job) apply(ctx context.Context, step *pb.ImportRequest) (*pb.Outcome, error) {
+	step.Namespace, step.SourceId = j.Name, j.source.id
+	return j.To.Import(j.mirror.bind(ctx), step)
+}
+
+// describe asks the mirror first, so that the source is never seen behind it, unless it has gone back.
+func (j *job) describe(ctx context.Context) (source, mirror *pb.Namespace, err error) {
+	if mirror, err = j.mirror.describe(ctx); err == nil {
+		source, err = j.source.describe(ctx)
+	}
+	lost := func(r *pb.Recovery) bool { return r.LastVersion < mirror.Head && mirror.Head < r.ResumedVersion }
+	switch {
+	case err != nil:
+	case mirror.Mirror == nil:
+		err = errs.New(errs.Conflict, "somebody else has finished the mirror %s meanwhile", j.Name)
+	case mirror.Head > source.Head || slices.ContainsFunc(source.Recoveries, lost):
+		err = errs.New(errs.Conflict, "the mirror has version %d, which the source has since lost; save what you need of it, and begin again after `varve mirror rm %s`",
+			mirror.Head, j.Name)
+	}
+	return source, mirror, err
+}
+
+// persist repeats work that has met a change: a version has expired, a block has lost a shard, or another run has come first.
+// The clients have already waited out what faults they can.
+func (j *job) persist(ctx context.Context, work func() error) error {
+	for fruitless := 0; ; fruitless++ {
+		before := j.steps.Load()
+		err := work()
+		if j.steps.Load() != before {
+			fruitless = 0
+		}
+		changed := errs.Is(err, errs.NotFound) || errs.Is(err, errs.Conflict) || errs.From(err, "").GetSendBytes()
+		if !changed || fruitless == maxFruitless || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// finish brings what has no place among the versions, and makes the mirror writable.
+func (j *job) finish(ctx context.Context) (Report, error) {
+	source, mirror, err := j.describe(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	named, err := j.source.listNamed(ctx, source)
+	if err == nil {
+		err = j.bringSnapshots(ctx, named.snapshots, mirror.Head)
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	finish := &pb.ImportFinish{Head: mirror.Head, Settings: limitsOf(source.Settings)}
+	if finish.BranchIds, err = j.bringBranches(ctx, named.branches, mirror.Head); err != nil {
+		return Report{}, err
+	}
+	if source, mirror, err = j.describe(ctx); err != nil {
+		return Report{}, err
+	}
+	mirror.Branches = uint64(len(finish.BranchIds))
+	_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
+	return j.report(source, mirror), err
+}
+
+// checkFinished is for a namespace that is no mirror now. A repeat succeeds only if there is still nothing to bring.
+func (j *job) checkFinished(ctx context.Context, source *pb.Namespace) error {
+	directory, err := ask[pb.ListNamespacesResponse](ctx, j.mirror, "ListNamespaces", &pb.ListNamespacesRequest{})
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(directory.Namespaces, func(ns *pb.Namespace) bool { return ns.Id == j.mirror.id && ns.Mirror.GetSourceId() == source.Id }) {
+		return errs.New(errs.Conflict, "namespace %s exists already, and is no mirror of that source", j.Name)
+	}
+	snapshots, err := j.source.listSnapshots(ctx, false)
+	if err == nil {
+		snapshots, err = j.lacking(ctx, snapshots)
+	}
+	if err == nil {
+		err = j.mirror.checkRetained(ctx, source.Head)
+	}
+	if len(snapshots) > 0 || errs.Is(err, errs.NotFound) {
+		return errs.New(errs.Conflict, "the mirror %[1]s is finished, and cannot take what the source has got since; `varve mirror create NEW --source %[2]s` makes another",
+			j.Name, j.Source)
+	}
+	return err
+}
+
+func (j *job) report(source, mirror *pb.Namespace) Report {
+	r := Report{
+		Name: j.Name, Head: min(mirror.Head, source.Head), SourceHead: source.Head, Snapshots: mirror.Snapshots, Branches: mirror.Branches,
+		SentBytes: j.sentBytes.Load(), Notes: append([]string{}, mirror.Notes...),
+	}
+	if r.SourceHead > r.Head {
+		r.Notes = append(r.Notes, "the source is still being written, and its later versions were not brought")
+	}
+	if source.Public && !mirror.Public {
+		r.Notes = append(r.Notes, "the source is public, and this is not; `varve ns set "+j.Name+" --public` opens it")
+	}
+	return r
+}

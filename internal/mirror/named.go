@@ -1,0 +1,178 @@
+package mirror
+
+import (
+	"context"
+	"crypto/sha256"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// snapshotsAtOnce are compared and then imported, so no more than that is lost to a fault.
+const snapshotsAtOnce, comparedAtOnce = 100, 4
+
+// named is a source's snapshots and branches.
+type named struct {
+	snapshots []*pb.Snapshot
+	branches  []*pb.Transaction
+}
+
+// listNamed asks only for what the source's build knows.
+func (s *site) listNamed(ctx context.Context, described *pb.Namespace) (n named, err error) {
+	if n.snapshots, err = s.listSnapshots(ctx, described.Origin != nil); err == nil && described.Branches > 0 {
+		n.branches, err = s.listTransactions(ctx, true)
+	}
+	return n, err
+}
+
+// between returns, in order, the versions that they keep between two others.
+func (n *named) between(after, before uint64) (versions []uint64) {
+	versions = versionsOf(n.snapshots)
+	for _, branch := range n.branches {
+		versions = append(versions, branch.Base)
+	}
+	slices.Sort(versions)
+	return slices.DeleteFunc(slices.Compact(versions), func(v uint64) bool { return v <= after || v >= before })
+}
+
+func versionsOf(snapshots []*pb.Snapshot) (versions []uint64) {
+	for _, snapshot := range snapshots {
+		if !snapshot.Removed {
+			versions = append(versions, snapshot.Version)
+		}
+	}
+	slices.Sort(versions)
+	return slices.Compact(versions)
+}
+
+// take removes those of the versions up to one, and returns them.
+func (n *named) take(upTo uint64) (taken named) {
+	taken.snapshots, n.snapshots = partition(n.snapshots, func(s *pb.Snapshot) bool { return s.Version <= upTo })
+	taken.branches, n.branches = partition(n.branches, func(b *pb.Transaction) bool { return b.Base <= upTo })
+	return taken
+}
+
+func partition[T any](all []T, chosen func(T) bool) (in, out []T) {
+	for _, each := range all {
+		if chosen(each) {
+			in = append(in, each)
+		} else {
+			out = append(out, each)
+		}
+	}
+	return in, out
+}
+
+// lacking returns those of some snapshots whose names the mirror does not have.
+func (j *job) lacking(ctx context.Context, snapshots []*pb.Snapshot) ([]*pb.Snapshot, error) {
+	present, err := j.mirror.listSnapshots(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	versions := map[string]uint64{}
+	for _, snapshot := range present {
+		versions[snapshot.Name] = snapshot.Version
+	}
+	_, lacking := partition(snapshots, func(s *pb.Snapshot) bool {
+		version, has := versions[s.Name]
+		return has && version == s.Version
+	})
+	return lacking, nil
+}
+
+// bringSnapshots imports those up to the mirror's head. Each appears only once its files have been compared with the source's.
+func (j *job) bringSnapshots(ctx context.Context, snapshots []*pb.Snapshot, head uint64) error {
+	snapshots, _ = partition(snapshots, func(s *pb.Snapshot) bool { return s.Version <= head })
+	snapshots, err := j.lacking(ctx, snapshots)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(snapshots, snapshotsAtOnce) {
+		if err := forSome(ctx, comparedAtOnce, versionsOf(some), j.compare); err != nil {
+			return err
+		}
+		if _, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Snapshots{Snapshots: &pb.ImportSnapshots{Snapshots: some}}}); err != nil {
+			return err
+		}
+		j.steps.Add(1)
+	}
+	return nil
+}
+
+// compare lists a version on both sides. It covers all that a citation's digest does, and each file's version, time and type.
+func (j *job) compare(ctx context.Context, version uint64) error {
+	var digests [2]string
+	err := forEach(ctx, []int{0, 1}, func(ctx context.Context, i int) error {
+		sum := sha256.New()
+		defer func() { digests[i] = string(sum.Sum(nil)) }()
+		return []*site{j.source, j.mirror}[i].list(ctx, version, "", true, func(page *pb.ListResponse) error {
+			for _, file := range page.Files {
+				encoded, _ := file.MarshalVT() // It cannot fail, and has no map.
+				sum.Write(encoded)
+			}
+			return nil
+		})
+	})
+	if err == nil && digests[0] != digests[1] {
+		return errs.New(errs.Damaged, "version %d of the mirror differs from the source's; begin again after `varve mirror rm %s`", version, j.Name)
+	}
+	return err
+}
+
+// beginBranch makes an empty one, in place of any that an earlier run has left.
+func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint64, _ error) {
+	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{Branch: branch}}})
+	return outcome.GetBranchId(), err
+}
+
+// bringBranches returns the IDs that those up to the mirror's head have there.
+func (j *job) bringBranches(ctx context.Context, branches []*pb.Transaction, head uint64) (ids []uint64, _ error) {
+	for _, branch := range branches {
+		if branch.Base > head {
+			continue
+		}
+		t := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref}
+		if err := j.persist(ctx, func() error { return t.bringBranch(ctx, branch) }); err != nil {
+			return nil, err
+		}
+		ids = append(ids, t.branchID)
+	}
+	return ids, nil
+}
+
+// bringBranch reads it twice, since it has no version to hold. If both readings agree, it was like that between them.
+func (t *transfer) bringBranch(ctx context.Context, branch *pb.Transaction) (err error) {
+	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
+		return err
+	}
+	first, err := t.readBranch(ctx, branch, func(*pb.FeedVersion) error { return nil })
+	if err != nil {
+		return err
+	}
+	return t.run(ctx, func(ctx context.Context, give sink) error {
+		second, err := t.readBranch(ctx, branch, give)
+		if err == nil && first != second {
+			return errBusyBranch(branch.Ref)
+		}
+		return err
+	})
+}
+
+func (j *job) readBranch(ctx context.Context, branch *pb.Transaction, give sink) (digest string, err error) {
+	sum := sha256.New()
+	err = j.feed.branch(ctx, branch, func(part *pb.FeedVersion) error {
+		for _, change := range part.Changes {
+			encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(change) // The mirror refuses what this would.
+			sum.Write(encoded)
+		}
+		return give(part)
+	})
+	return string(sum.Sum(nil)), err
+}
+
+func errBusyBranch(name string) error {
+	return errs.New(errs.Conflict, "the source's branch %s keeps changing while it is read; pause its writers", name)
+}

@@ -1,0 +1,47 @@
+package mirror
+
+import (
+	"context"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// The default protection survives so many losses.
+const usualCopiesParity, usualStripeParity = 2, 3
+
+// stagedBytes is the cap until the mirror is finished. What stopped runs have sent must not count against the next.
+const stagedBytes = 256 << 40
+
+// create makes the mirror. Under auto, schemes that are no stronger than the usual were most likely fitted to the source's
+// cluster, so this one's default is tried first.
+func (j *job) create(ctx context.Context, source *pb.Namespace) error {
+	ctx, options, s := j.mirror.bind(ctx), j.Create, source.Settings
+	options.MaxStagedBytes = stagedBytes
+	if options.Protection != "" || options.Copies != 0 || options.Stripe != (client.Stripe{}) {
+		return j.To.CreateMirror(ctx, j.Name, source, options)
+	}
+	if s.GetProtection() == "auto" && s.GetCopies().GetParity() <= usualCopiesParity && s.GetStripe().GetParity() <= usualStripeParity {
+		if err := j.To.CreateMirror(ctx, j.Name, source, options); !errs.Is(err, errs.Invalid) {
+			return err
+		}
+	}
+	if options.Protection = s.GetProtection(); options.Protection != "erasure" {
+		options.Copies = 1 + s.GetCopies().GetParity()
+	}
+	if options.Protection != "replicated" {
+		options.Stripe = client.Stripe{Data: s.GetStripe().GetData(), Parity: s.GetStripe().GetParity()}
+	}
+	return j.To.CreateMirror(ctx, j.Name, source, options)
+}
+
+// limitsOf returns the settings that a mirror gets only as it is finished. A quota that its own admin has given stays, if the source has none.
+func limitsOf(s *pb.Settings) *pb.Settings {
+	limits := s.CloneVT()
+	limits.Protection, limits.Copies, limits.Stripe = nil, nil, nil
+	if limits.GetQuotaBytes() == 0 {
+		limits.QuotaBytes = nil
+	}
+	return limits
+}

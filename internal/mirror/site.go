@@ -1,0 +1,96 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// pageFiles is the most that a listing or a diff gives at once.
+const pageFiles = 10_000
+
+// site is the namespace at one of the two clusters.
+type site struct {
+	*client.Client
+	name string
+	// id is 0 until the namespace has been found.
+	id uint64
+	// blame begins its errors.
+	blame string
+}
+
+// bind keeps requests to this very namespace. The other side's may have the same name, so the two share no such context.
+func (s *site) bind(ctx context.Context) context.Context {
+	known := ""
+	if s.id != 0 {
+		known = fmt.Sprint(s.name, "=", s.id)
+	}
+	return client.WithSameNamespaces(ctx, known)
+}
+
+func (s *site) blamed(err error) error {
+	if err == nil {
+		return nil
+	}
+	e := errs.From(err, errs.Unavailable).CloneVT()
+	e.Message = s.blame + e.Message
+	return e
+}
+
+type reply[T any] interface {
+	*T
+	UnmarshalVT([]byte) error
+}
+
+func ask[T any, Reply reply[T]](ctx context.Context, s *site, method string, request interface{ MarshalVT() ([]byte, error) }) (*T, error) {
+	out := new(T)
+	return out, s.blamed(s.Query(s.bind(ctx), s.name, method, request, Reply(out)))
+}
+
+// describe checks the ID itself, since format 1 does not.
+func (s *site) describe(ctx context.Context) (*pb.Namespace, error) {
+	ns, err := ask[pb.Namespace](ctx, s, "GetNamespace", &pb.GetNamespaceRequest{Name: s.name})
+	if err == nil && s.id != 0 && ns.Id != s.id {
+		err = s.blamed(errs.New(errs.NotFound, "the namespace %s has been deleted, and another has its name", s.name))
+	}
+	return ns, err
+}
+
+func (s *site) checkRetained(ctx context.Context, version uint64) error {
+	_, err := ask[pb.ListResponse](ctx, s, "List", &pb.ListRequest{Namespace: s.name, Ref: client.VersionRef(version), Prefix: "/"})
+	return err
+}
+
+// list visits the pages of a version's files, from a path on.
+func (s *site) list(ctx context.Context, version uint64, from string, blocks bool, visit func(*pb.ListResponse) error) error {
+	request := &pb.ListRequest{Namespace: s.name, Ref: client.VersionRef(version), Recursive: true, From: []byte(from), Limit: pageFiles, Blocks: blocks}
+	for {
+		page, err := ask[pb.ListResponse](ctx, s, "List", request)
+		if err == nil {
+			err = visit(page)
+		}
+		if request.From = page.Next; err != nil || len(page.Next) == 0 {
+			return err
+		}
+	}
+}
+
+func (s *site) listSnapshots(ctx context.Context, removed bool) (all []*pb.Snapshot, _ error) {
+	for request := (&pb.ListSnapshotsRequest{Namespace: s.name, Removed: removed}); ; {
+		page, err := ask[pb.ListSnapshotsResponse](ctx, s, "ListSnapshots", request)
+		if err != nil {
+			return nil, err
+		}
+		if all, request.From = append(all, page.Snapshots...), page.Next; page.Next == "" {
+			return all, nil
+		}
+	}
+}
+
+func (s *site) listTransactions(ctx context.Context, branches bool) ([]*pb.Transaction, error) {
+	list, err := ask[pb.ListTransactionsResponse](ctx, s, "ListTransactions", &pb.ListTransactionsRequest{Namespace: s.name, Branches: branches})
+	return list.Transactions, err
+}

@@ -1,0 +1,125 @@
+package mirror
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// batchesAhead have their blocks sent while an earlier one is being imported.
+const batchesAhead = 8
+
+// transfer imports versions, or one branch, and knows where the mirror stands.
+type transfer struct {
+	*job
+	head uint64
+	// transaction takes the parts. staged is the last of them, until its version is made.
+	transaction string
+	staged      *pb.FeedVersion
+	// branch is the name of the one that is being brought, which is also its transaction.
+	branch   string
+	branchID uint64
+}
+
+// run imports all that `read` gives. Reading, sending blocks and importing go on side by side.
+func (t *transfer) run(ctx context.Context, read func(context.Context, sink) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	queue, blocks := make(chan *shipment, batchesAhead), newShipper(t.job, t.branch)
+	// A failure to read or to send ends the run only in its turn, so that all before it is kept.
+	var readErr error
+	group.Go(func() error {
+		defer close(queue)
+		b := &batcher{onlyParts: t.branch != "", emit: func(next batch) error {
+			s := blocks.plan(next)
+			group.Go(func() error { blocks.send(ctx, s); return nil })
+			select {
+			case queue <- s:
+				return nil
+			case <-ctx.Done():
+				return stopped(ctx)
+			}
+		}}
+		if readErr = read(ctx, b.add); readErr == nil {
+			readErr = b.flush()
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for s := range queue {
+			if err := <-s.sent; err != nil {
+				return err
+			}
+			if err := t.importBatch(ctx, s.batch); err != nil {
+				return err
+			}
+			group.Go(func() error { blocks.release(ctx, s); return nil })
+		}
+		return readErr
+	})
+	return group.Wait()
+}
+
+func (t *transfer) importBatch(ctx context.Context, b batch) error {
+	if b.part != nil {
+		return t.importPart(ctx, b.part)
+	}
+	for left := b.whole; len(left) > 0; {
+		outcome, err := t.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Versions{Versions: &pb.ImportVersions{Versions: left}}})
+		if err == nil {
+			t.reach(outcome.Version)
+		} else if errs.From(err, "").SendAlone {
+			err = t.importPart(ctx, left[0])
+		}
+		if err != nil {
+			return err
+		}
+		for len(left) > 0 && left[0].After < t.head {
+			left = left[1:]
+		}
+	}
+	return nil
+}
+
+func (t *transfer) importPart(ctx context.Context, part *pb.FeedVersion) (err error) {
+	if part.From == "" && t.branch == "" {
+		if t.transaction, err = t.begin(ctx); err != nil {
+			return err
+		}
+	}
+	step := &pb.ImportRequest_Part{Part: &pb.ImportPart{Transaction: t.transaction, BranchId: t.branchID, Part: part}}
+	if _, err := t.apply(ctx, &pb.ImportRequest{Step: step}); err != nil || t.branch != "" {
+		return err
+	}
+	if t.staged = part; part.Next == "" {
+		return t.commit(ctx)
+	}
+	t.steps.Add(1)
+	return nil
+}
+
+func (j *job) begin(ctx context.Context) (transaction string, _ error) {
+	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{}}})
+	return outcome.GetTransaction(), err
+}
+
+// commit makes the staged version. If some of its bytes have been lost since they were staged, it must be brought anew.
+func (t *transfer) commit(ctx context.Context) error {
+	ctx = t.mirror.bind(ctx)
+	staged := t.To.Transaction(t.Name, t.transaction)
+	outcome, err := staged.Commit(ctx, client.PublishOptions{})
+	if err == nil {
+		t.reach(outcome.Version)
+	} else if errs.Is(err, errs.Damaged) && staged.Abort(ctx) == nil {
+		return errs.New(errs.Unavailable, "version %d has lost bytes while it was staged (%v)", t.staged.GetEntry().GetVersion(), err)
+	}
+	return err
+}
+
+func (t *transfer) reach(head uint64) {
+	t.head, t.transaction, t.staged = head, "", nil
+	t.steps.Add(1)
+}

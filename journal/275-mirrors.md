@@ -1,0 +1,1 @@
+# 275. Mirrors

@@ -1,0 +1,35 @@
+package mutants
+
+// inMirror is inFile for a rule that takes two clusters to show.
+func inMirror(name, test, file, find, with string) clause {
+	c := inFile(name, test, file, find, with)
+	c.testFolder = "internal/mirror"
+	return c
+}
+
+// mirrorClauses are those of bringing a namespace from another cluster.
+func mirrorClauses() []clause {
+	const imports, life = "metadata/namespace/import.go", "metadata/namespace/mirror.go"
+	return []clause{
+		inFile("mirror-a-version-twice", "TestAnImportedVersionAppliesOnlyToTheOneBeforeIt", imports, "case v.After != s.header.Head:", "case v.After > s.header.Head:"),
+		inFile("mirror-past-a-missing-part", "TestAStagedVersionIsMadeOnlyOfAllItsParts", imports, "part.From == m.Staged.GetNext()", "part.From >= m.Staged.GetNext()"),
+		inFile("mirror-half-a-version", "TestAStagedVersionIsMadeOnlyOfAllItsParts", life, ` && m.Staged.Next == ""`, ""),
+		inFile("mirror-past-the-gate", "TestAnImportNeedsEveryBlockWhole", imports, "lease.Id); refused != nil", "lease.Id); false"),
+		inFile("mirror-shows-skipped-versions", "TestVersionsThatAnImportSkipsHaveExpiredEvenWhileItIsFolded",
+			imports, "h.Head, h.Oldest = entry.Version-1, entry.Version", "h.Head = entry.Version - 1"),
+		inFile("mirror-expires-before-its-fold", "TestVersionsThatAnImportSkipsHaveExpiredEvenWhileItIsFolded",
+			"metadata/namespace/expiry.go", " || foldsSkipped(h)", ""),
+		inFile("mirror-recovers-into-its-sources-numbers", "TestARecoveredMirrorKeepsApartFromItsRecoveredSource", life, "era.Offset(next)", "era.Offset(0)"),
+		inCluster("mirror-recovers-below-its-head", "TestAMirrorOfARecoveredSourceIsItselfRecovered",
+			"metadata/cluster/mirrors.go", "case reserve.Era > ns.VersionEra:", "case false:"),
+		inMirror("mirror-takes-writes", "TestAnUnfinishedMirrorIsReadButNotWritten", life, "return len(op.Commit.GetChanges()) == 0", "return true"),
+		inMirror("mirror-goes-on-at-its-sources-numbers", "TestAFinishedMirrorGoesOnAtNumbersOfItsOwn", life, "ResumedVersion: next,", "ResumedVersion: h.Head + 1,"),
+		inMirror("mirror-gives-a-names-numbers-again", "TestAMirrorTakesNoNumberThatItsNameHasHad",
+			"metadata/cluster/mirrors.go", "create.Origin < freed.Origin", "false"),
+		inMirror("mirror-frees-its-snapshots-names", "TestARemovedMirrorsNameGoesOnlyToAnotherOfTheSameSource",
+			"metadata/cluster/mirrors.go", "case freed.Mirror.GetHadSnapshots():", "case false:"),
+		inMirror("mirror-on-the-rows-word", "TestABlockThatRotsBeforeItsImportIsSentAgain", life, "case command.Unconfirmed != nil:", "case false:"),
+		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/named.go", "digests[0] != digests[1]", "false"),
+		inFile("mirror-a-torn-branch", "TestABranchThatChangesWhileItIsReadComesAsItWasAtOneMoment", "mirror/named.go", "first != second", `first+second == ""`),
+	}
+}

@@ -1,0 +1,121 @@
+package upgrade
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/test/harness"
+)
+
+// stockToMirror uses only what format 1 has.
+func (s *site) stockToMirror(name string) namespace {
+	n := s.create(name, object{"block_size": 4096})
+	noted := object{"path": "noted", "put": object{"content": []byte("text"), "content_type": "text/plain", "metadata": object{"lab": "7"}}}
+	n.do("Commit", object{"changes": []object{noted, put("a", "one"), put("empty", "")}, "options": object{"author": "ada", "message": "first"}})
+	n.upload("blocks", []byte(strings.Repeat("0123456789", 1000)))
+	n.do("CreateSnapshot", object{"name": "paper"})
+	n.commit(put("a", "one")) // No diff shows this.
+	n.commit(put("a", "two"), deletion("empty"))
+	var many []object
+	for i := range 1100 {
+		many = append(many, put(fmt.Sprint("many/", i), fmt.Sprint(i%50)))
+	}
+	n.commit(many...)
+	n.do("CreateSnapshot", object{"name": "wide"})
+	n.commit(with(deletion("many/"), "recursive", true))
+	n.commit(object{"path": "moved", "copy": object{"from": "blocks", "move": true}})
+	n.commit(noted)
+	n.commit(object{"path": "", "recursive": true, "restore": object{"from_ref": "v8"}})
+	return n
+}
+
+// covers reports whether an answer has all that an older build's has.
+func covers(got, want any) bool {
+	switch want := want.(type) {
+	case object:
+		fields, _ := got.(object)
+		for name := range want {
+			if name != "message" || want["code"] == nil { // An error's words may differ.
+				if !covers(fields[name], want[name]) {
+					return false
+				}
+			}
+		}
+		return true
+	case []any:
+		items, _ := got.([]any)
+		for i := range min(len(items), len(want)) {
+			if !covers(items[i], want[i]) {
+				return false
+			}
+		}
+		return len(items) == len(want)
+	}
+	return reflect.DeepEqual(got, want)
+}
+
+func (n namespace) wantSame(old namespace, method string, request object) {
+	n.t.Helper()
+	request["namespace"] = n.name
+	if got, want := n.try(method, request), old.try(method, request); !covers(got, want) {
+		n.t.Errorf("%s %v gives\n%.1000s\nand at %s\n%.1000s", method, request, fmt.Sprint(got), old.build, fmt.Sprint(want))
+	}
+}
+
+func (s *site) mirror(old namespace) namespace {
+	s.command("mirror", "create", old.name, "--from", old.ConfigFile(), "--once")
+	n := namespace{s, old.name}
+	for version := range old.head() + 2 {
+		ref := fmt.Sprint("v", version)
+		n.wantSame(old, "List", object{"ref": ref, "recursive": true, "blocks": true, "limit": 2000})
+		n.wantSame(old, "Stat", object{"ref": ref, "path": "noted"})
+		for _, path := range []string{"", "a", "noted"} {
+			n.wantSame(old, "Log", object{"ref": ref, "path": path})
+		}
+	}
+	n.wantSame(old, "ListSnapshots", object{})
+	for _, snapshot := range objects(old.call("ListSnapshots", object{"namespace": old.name})["snapshots"]) {
+		cite := []string{"snapshot", "cite", old.name, snapshot["name"].(string)}
+		if got, want := s.command(cite...), old.command(cite...); !covers(got, want) {
+			s.t.Errorf("the citation is %v, and was %v", got, want)
+		}
+		n.wantSame(old, "List", object{"ref": snapshot["name"], "limit": 2000})
+		s.command("verify", fmt.Sprint("varve://", old.name, "@", snapshot["name"]))
+	}
+	return n
+}
+
+func TestANamespaceOfAnEarlierReleaseIsMirroredWithItsHistoryAndCitations(t *testing.T) {
+	t.Parallel()
+	for _, first := range []build{format1, format4} {
+		t.Run(string(first), func(t *testing.T) {
+			t.Parallel()
+			old, s := start(t, first, 1), start(t, thisBuild, 1)
+			whole, expiring := old.stockToMirror("whole"), old.stockToMirror("expiring")
+			if first == format1 {
+				whole.do("CreateSnapshot", object{"name": "2999-06-01", "ref": "v1"}) // Later builds read that as a date.
+			} else {
+				expiring.do("BeginTransaction", object{"branch": "draft", "ref": "v3"})
+				expiring.do("Commit", object{"transaction": "draft", "changes": []object{put("a", "drafted"), deletion("noted")}})
+			}
+			expiring.do("UpdateNamespace", object{"settings": object{"keep_versions": 3}})
+			harness.Eventually(t, "the versions to expire", func() error {
+				if oldest := old.call("GetNamespace", object{"name": "expiring"})["oldest"]; oldest != "7" {
+					return fmt.Errorf("the oldest is %v", oldest)
+				}
+				return nil
+			})
+			mirrored := s.mirror(whole)
+			if n := s.mirror(expiring); first != format1 {
+				n.wantSame(expiring, "Diff", object{"from_ref": "v3", "to_ref": "draft"})
+			}
+			old.KillDev()
+			mirrored.wantFile("moved", strings.Repeat("0123456789", 1000))
+			mirrored.commit(put("a", "three"))
+			s.crashInto(thisBuild)
+			s.wantSound()
+		})
+	}
+}
