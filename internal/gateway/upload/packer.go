@@ -35,17 +35,17 @@ func (p *Packer) Expect(u *Upload) {
 
 // Add copies an upload's gathered blocks. The upload keeps them, in case it has to write them by itself after all.
 func (p *Packer) Add(u *Upload) {
-	data := u.intake[:u.filled]
+	data, most := u.intake[:u.filled], min(u.gatherBytes(), SmallBytes)
 	for _, b := range u.gathered {
-		if u.lease != p.lease || len(p.last.Data)+int(b.Size) > SmallBytes {
+		if u.lease != p.lease || len(p.last.Data)+int(b.Size) > most {
 			pack := &blockpb.Pack{Id: u.lease.NextPack(), Scheme: u.scheme(int(b.Size)), Blocks: make([]*blockpb.Block, 0, p.leftBlocks)}
-			size := min(p.leftBytes, SmallBytes)
+			size := min(p.leftBytes, most)
 			p.last = &packs.Unwritten{Namespace: u.ns.Id, Pack: pack, Data: recycle.Get(block.CodedBytes(cmp.Or(u.stripeFor(size), pack.Scheme), size))[:0]}
 			p.lease, p.Packs = u.lease, append(p.Packs, p.last)
 		}
 		p.last.Pack.Blocks, p.last.Data = append(p.last.Pack.Blocks, b), append(p.last.Data, data[:b.Size]...)
 		data, p.leftBytes, p.leftBlocks = data[b.Size:], p.leftBytes-int(b.Size), p.leftBlocks-1
-		if p.uploads > 1 && len(p.last.Data) >= block.RuntBytes {
+		if p.uploads > 1 {
 			p.last.Stripe = u.stripeFor(len(p.last.Data))
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -165,19 +164,12 @@ func (s step) checkPacks(packs []*blockpb.Pack) error {
 	defer s.packsSeen.reset(keptPacks)
 	for _, pack := range packs {
 		seen := s.packsSeen.ensure(nameOf(pack.GetId()))
-		if *seen || !wellFormed(pack) || !s.fits(pack) {
+		if *seen || !wellFormed(pack) || pack.Size > s.header.Settings.GetBlockSize() {
 			return errs.New(errs.Invalid, "malformed pack")
 		}
 		*seen = true
 	}
 	return nil
-}
-
-// fits lets small blocks share a pack that is larger than the block size, or else a namespace with a small one would have only runts.
-func (s step) fits(pack *blockpb.Pack) bool {
-	most := s.header.Settings.GetBlockSize()
-	return pack.Size <= most || s.header.Level >= level.One && pack.Size <= block.LargeBytes &&
-		!slices.ContainsFunc(pack.Blocks, func(b *blockpb.Block) bool { return b.Size > most })
 }
 
 func wellFormed(pack *blockpb.Pack) bool {

@@ -84,7 +84,7 @@ func (m *mover) move(ctx context.Context, ns *clusterpb.Namespace, places []*blo
 	defer lease.Release()
 	taken := atMost(places[:min(len(places), maxMovedBlocks)], lease.Settings.GetMaxStagedBytes()/stagingShare)
 	var loads []*load
-	for _, kind := range byKind(taken) {
+	for _, kind := range byKind(taken, lease.Settings) {
 		loads = append(loads, gather(kind, lease.Settings, func(i int) *block.Scheme { return kind[i].Pack.GetScheme() })...)
 	}
 	for _, l := range loads {

@@ -30,7 +30,7 @@ const (
 	swapsInARow    = 8
 	longestRow     = time.Second
 
-	// A stripe below block.RuntBytes is a runt.
+	// A stripe below block.FairStripeBytes is a runt.
 	// The next stripe takes its blocks in, so a trickle of files leaves one runt and not one for each.
 	maxRuntBlocks = 500
 )
@@ -80,8 +80,9 @@ type recodingRound struct {
 	swaps  errgroup.Group
 	failed atomic.Bool
 	mu     sync.Mutex // guards rewindAt while swaps run
-	// last is the newest stripe, which may be a runt.
-	last *load
+	// last is the newest stripe, which is a runt if it is below runtBelow bytes.
+	last      *load
+	runtBelow int
 	// oldestMs is when the first block entered that the round has not taken, or 0 if there is none.
 	oldestMs uint64
 }
@@ -161,7 +162,7 @@ func (r *recodingRound) step(ctx context.Context) error {
 	ago := func(d time.Duration) uint64 { return uint64(max(0, (r.age(0) - d).Milliseconds())) }
 	span := r.next.CloneVT()
 	span.BeforeMs, span.FillBeforeMs = ago(r.RecodeAfter), ago(r.RecodeAfter/youngShare)
-	span.FillBytes = block.RuntBytes
+	span.FillBytes = uint64(min(block.RuntBytes, packBytes(r.settings)))
 	answer, err := r.survey(r.ns, &pb.Survey{Recodable: span, MostBytes: batchBytes})
 	if err != nil {
 		return err
@@ -174,10 +175,19 @@ func (r *recodingRound) step(ctx context.Context) error {
 		return nil
 	}
 	fitting := atMost(places, max(1, r.settings.GetMaxStagedBytes()/stagingShare/maxSwapsAtOnce))
-	if more || len(fitting) < len(places) && entered[len(fitting)] < span.BeforeMs {
+	if more = more || len(fitting) < len(places) && entered[len(fitting)] < span.BeforeMs; more {
 		r.swapBytes = bytesOf(fitting)
 	}
+	loads := cut(fitting, r.settings.GetStripe(), packBytes(r.settings))
 	taken := len(fitting)
+	// The last stripe is left for later if what would fill it is yet to be surveyed, and so is any that has only young copies.
+	for n := len(loads); n > 1; n, more = n-1, false {
+		if begins := taken - len(loads[n-1].places); more || entered[begins] >= span.BeforeMs {
+			loads, taken = loads[:n-1], begins
+		} else {
+			break
+		}
+	}
 	if taken < len(places) {
 		r.oldestMs = firstEntered(entered[taken:])
 	}
@@ -185,11 +195,11 @@ func (r *recodingRound) step(ctx context.Context) error {
 		r.next.Runt = nil // Nothing fits beside it.
 		return nil
 	}
-	if err := r.checkRoom(&load{scheme: r.settings.GetStripe(), bytes: int(bytesOf(fitting))}); err != nil {
+	if err := r.checkRoom(loads[0]); err != nil {
 		return err
 	}
 	r.next = &pb.Recodable{FromMs: entered[taken-1], FromPack: places[taken-1].Pack.Id, FromOffset: places[taken-1].Offset + 1}
-	r.start(ctx, stripesByKind(fitting, r.settings.GetStripe()))
+	r.start(ctx, cutByKind(places[:taken], r.settings), block.FairStripeBytes(r.settings))
 	return nil
 }
 
@@ -208,8 +218,8 @@ func (r *recodingRound) passOver(more bool) {
 func firstEntered(enteredMs []uint64) uint64 { return cmp.Or(enteredMs...) }
 
 // start waits while the round has enough swaps under way, and then for the pacer.
-func (r *recodingRound) start(ctx context.Context, loads []*load) {
-	r.last = loads[len(loads)-1]
+func (r *recodingRound) start(ctx context.Context, loads []*load, runtBelow int) {
+	r.last, r.runtBelow = loads[len(loads)-1], runtBelow
 	admitted := make(chan struct{})
 	defer func() { <-admitted }()
 	r.swaps.Go(func() error {
@@ -242,7 +252,7 @@ func (r *recodingRound) rewindLater() {
 }
 
 func (r *recodingRound) noteRunt() {
-	if l := r.last; l != nil && l.swapped && int(l.pack.Size) < block.RuntBytes && len(l.places) < maxRuntBlocks {
+	if l := r.last; l != nil && l.swapped && int(l.pack.Size) < r.runtBelow && len(l.places) < maxRuntBlocks {
 		r.next.Runt = l.pack.Id
 	}
 }

@@ -72,8 +72,8 @@ func TestAQuietNamespaceIsPackedTightlyAndEachBlockKeepsItsScheme(t *testing.T) 
 			t.Errorf("%s was %s and is %s", path, schemes[path], block.FormatScheme(pack.Scheme))
 		}
 	}
-	if len(packs) != 2 {
-		t.Errorf("the blocks lie in %d packs, want one of each scheme, though that is larger than a block", len(packs))
+	if len(packs) != 4 {
+		t.Errorf("the blocks lie in %d packs, want two of each scheme", len(packs))
 	}
 	needed := 0
 	for _, pack := range packs {
