@@ -90,9 +90,12 @@ type hedge[T any] struct {
 	gateway  int
 	// ofSilence is set if the first gateway had said nothing when it began.
 	ofSilence bool
-	took      time.Duration
-	value     T
-	failure   *failure
+	// next is the gateway that is to take the place of a silent one, or -1. It is not chosen once the attempt there has ended.
+	next    int
+	ended   bool
+	took    time.Duration
+	value   T
+	failure *failure
 }
 
 // hedged makes an attempt. If the work is brief and the answer late, it makes the same attempt at another gateway too,
@@ -130,7 +133,7 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 		if f == nil && drop != nil {
 			drop(value)
 		}
-		if h.took < delay { // The trouble is this gateway's, and not the namespace's.
+		if h.took < delay || h.outspoke(first, c.config.HedgeAfter) { // The trouble is this gateway's, and not the namespace's.
 			c.gateways.avoidLate(r.gateway)
 			c.pace.refund()
 		} else if h.ofSilence {
@@ -162,13 +165,21 @@ func (c *Client) awaitHedge(first *watchdog, delay time.Duration) bool {
 }
 
 func (h *hedge[T]) run(ctx context.Context, c *Client, first *watchdog, attempt func(*watchdog) (T, *failure)) {
-	if !h.begin(ctx, c, first.of) {
+	if !h.begin(ctx, c, first) {
 		return
 	}
 	defer close(h.done)
 	began := time.Now()
 	h.ofSilence = first.asksProcessing && !first.processing.Load()
+	silence := time.AfterFunc(firstHedgeFactor*c.config.HedgeAfter, func() { h.giveUpIfSilent(c, first) })
 	h.value, h.failure = attempt(h.watchdog)
+	if silence.Stop(); h.moveOn(ctx, c, first) {
+		doubt := h.failure.doubt
+		began = time.Now()
+		if h.value, h.failure = attempt(h.watchdog); h.failure != nil {
+			h.failure.doubt = h.failure.doubt || doubt
+		}
+	}
 	h.took = time.Since(began)
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -177,17 +188,55 @@ func (h *hedge[T]) run(ctx context.Context, c *Client, first *watchdog, attempt 
 	}
 }
 
-func (h *hedge[T]) begin(ctx context.Context, c *Client, r *retrier) bool {
+func (h *hedge[T]) begin(ctx context.Context, c *Client, first *watchdog) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.over {
 		return false
 	}
+	r := first.of
 	if h.gateway = r.pick(append(slices.Clip(r.tried), r.gateway)); h.gateway < 0 {
 		return false
 	}
-	h.watchdog, h.done = c.watch(ctx, route{c.gateways.url(h.gateway), r}), make(chan struct{})
+	h.done, h.next = make(chan struct{}), -1
+	h.watch(ctx, c, first)
 	return true
+}
+
+func (h *hedge[T]) watch(ctx context.Context, c *Client, first *watchdog) {
+	h.watchdog = c.watch(ctx, route{c.gateways.url(h.gateway), first.of})
+	h.watchdog.asksProcessing = first.asksProcessing
+}
+
+// giveUpIfSilent ends a hedge whose gateway says nothing, like the first, as when both lie in a zone that is cut off.
+func (h *hedge[T]) giveUpIfSilent(c *Client, first *watchdog) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := first.of
+	if h.over || h.ended || !h.ofSilence || first.processing.Load() || h.watchdog.processing.Load() || c.pace.busySince(r.started) {
+		return
+	}
+	if h.next = r.pick(append(slices.Clip(r.tried), r.gateway, h.gateway)); h.next >= 0 {
+		h.watchdog.cancel(errors.New("it shows no sign of life"))
+	}
+}
+
+// moveOn reports whether a hedge that has been given up is to be made again.
+func (h *hedge[T]) moveOn(ctx context.Context, c *Client, first *watchdog) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ended = true; h.over || h.next < 0 || first.of.final(h.failure) {
+		return false
+	}
+	c.gateways.avoidLate(h.gateway)
+	h.gateway = h.next
+	h.watch(ctx, c, first)
+	return true
+}
+
+// outspoke reports whether the hedge's gateway has said that it was waiting, while the first has long said nothing at all.
+func (h *hedge[T]) outspoke(first *watchdog, hedgeAfter time.Duration) bool {
+	return h.watchdog.processing.Load() && !first.processing.Load() && h.took >= firstHedgeFactor*hedgeAfter/2
 }
 
 // end reports whether the hedge had begun, and if so waits for it.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,6 +64,35 @@ func TestAGatewayThatHasAQueueIsNotHedgedUntilItsAnswerIsLongOverdue(t *testing.
 		c.pace.typical = 10 * time.Millisecond
 		if _, slowest := s.publish(t, c, 2); slowest != busyPatience+10*time.Millisecond {
 			t.Fatalf("a gateway that paused cost %v", slowest)
+		}
+	})
+}
+
+func TestAJobWhoseGatewayAndStandbyAreBothSilentGoesToAThirdUnderOneID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite("g1:1 +g5:1")
+		c := s.client(t, Config{})
+		s.change(func() { s.delays["g1:1"], s.delays["g5:1"] = time.Hour, time.Hour })
+		asked, took := s.publish(t, c, 1)
+		if len(asked) != 3 || took > (2+firstHedgeFactor)*c.config.HedgeAfter || !bytes.Equal(s.bodies[0], s.bodies[2]) {
+			t.Fatalf("it asked %v, and took %v", asked, took)
+		}
+		if asked, _ := s.publish(t, c, 100); asked["g1:1"]+asked["g5:1"] > 0 {
+			t.Fatalf("it then asked %v", asked)
+		}
+		time.Sleep(maxAvoid) // The probes end.
+	})
+}
+
+func TestASlowGatewayThatRepliesNoLongerNameIsLeftAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSite("g1:1 +g5:1")
+		c := s.client(t, Config{})
+		s.change(func() { s.delays["g1:1"] = 35 * time.Millisecond })
+		s.publish(t, c, 2)
+		s.change(func() { s.named = "g5:1 +g6:1" })
+		if asked, _ := s.publish(t, c, 10); asked["g1:1"] != 1 {
+			t.Fatalf("it asked %v", asked)
 		}
 	})
 }

@@ -172,11 +172,15 @@ func (l *link) expire() {
 	var overdue []overdueCall
 	var next time.Time
 	l.mu.Lock()
-	now := time.Now()
+	now, silent := time.Now(), false
+	// Once one attempt has heard nothing in all its time, the younger ones need not each find that out.
+	for _, c := range l.calls {
+		silent = silent || c.stays && !c.deadline.After(now) && c.heard == l.remote.heard.Load()
+	}
 	for id, c := range l.calls {
 		switch {
 		case c.deadline.IsZero():
-		case !c.deadline.After(now) && c.stays:
+		case c.stays && (silent || !c.deadline.After(now)):
 			p, waiter := newPending()
 			p.link, p.id, l.calls[id] = l, id, waiter
 			overdue = append(overdue, overdueCall{c, p})

@@ -42,17 +42,27 @@ func (n *Net) Begin(to Peer, lane Lane, kind Kind, m Message) (*Pending, error) 
 }
 
 // Wait returns what Call would. If ctx or the patience ends first, the error is ErrPending, and the call can be waited for again.
+// So it is if the node becomes a suspect meanwhile.
 func (p *Pending) Wait(ctx context.Context, patience time.Duration) ([]byte, error) {
-	heard := p.link.remote.heard.Load()
-	timer := time.NewTimer(patience)
+	const lookEvery = 100 * time.Millisecond
+	r, deadline := p.link.remote, time.Now().Add(patience)
+	heard, suspected := r.heard.Load(), r.suspect.Load()
+	timer := time.NewTimer(min(patience, lookEvery))
 	defer timer.Stop()
-	why := context.DeadlineExceeded
-	select {
-	case a := <-p.answered:
-		return a.response, a.err
-	case <-ctx.Done():
-		why = ctx.Err()
-	case <-timer.C:
+	var why error
+	for why == nil {
+		select {
+		case a := <-p.answered:
+			return a.response, a.err
+		case <-ctx.Done():
+			why = ctx.Err()
+		case <-timer.C:
+			if left := time.Until(deadline); left > 0 && (suspected || !r.suspect.Load()) {
+				timer.Reset(min(left, lookEvery))
+			} else {
+				why = context.DeadlineExceeded
+			}
+		}
 	}
 	p.link.suspectIfSilent(heard, why)
 	return nil, fmt.Errorf("%w from node %v: %w", ErrPending, p.link.to, why)

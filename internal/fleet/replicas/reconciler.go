@@ -254,7 +254,7 @@ func (u *reconciler) makeWay(ctx context.Context, m *cluster.Map, c *charge, sta
 	}
 }
 
-// leaveIfSlow hands a group over if this node is slow and a majority is not. With fewer, every commit would still wait for a slow one.
+// leaveIfSlow hands a group over if this node is slow and another voter is not.
 func (u *reconciler) leaveIfSlow(ctx context.Context, m *cluster.Map, c *charge, status consensus.Status) {
 	if u.Pace == nil || !u.Pace.Slowness().AsLeader() || c.busy {
 		return
@@ -265,7 +265,7 @@ func (u *reconciler) leaveIfSlow(ctx context.Context, m *cluster.Map, c *charge,
 	// The first is the one that the root will choose for the home, so that its groups move once, and stay together.
 	home := m.Home(m.ReplicaSet(c.group).GetHome())
 	slices.SortFunc(heirs, func(a, b consensus.ReplicaID) int { return cluster.CompareFor(home, a.Peer().Node, b.Peer().Node) })
-	if len(heirs) > len(status.Voters)/2 && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
+	if len(heirs) > 0 && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
 		c.turn++
 	}
 }

@@ -114,7 +114,11 @@ func newCluster(t testing.TB, nodes int, config Config) *cluster {
 
 // newLoneCluster is for a test that must not share the process with the others.
 func newLoneCluster(t testing.TB, nodes int, config Config) *cluster {
-	c := &cluster{t: t, mesh: transporttest.New(t, nodes), config: config, nodes: []*testNode{nil}, outcomes: map[uint64]map[uint64]bool{}}
+	return newClusterOn(t, transporttest.New(t, nodes), nodes, config)
+}
+
+func newClusterOn(t testing.TB, mesh *transporttest.Mesh, nodes int, config Config) *cluster {
+	c := &cluster{t: t, mesh: mesh, config: config, nodes: []*testNode{nil}, outcomes: map[uint64]map[uint64]bool{}}
 	if config.Tick == 0 {
 		c.config.Tick = testTick
 	}

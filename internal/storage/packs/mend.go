@@ -1,6 +1,7 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -74,7 +75,18 @@ func (w *write) borrow(i int, stuck bool) bool {
 	return false
 }
 
+// silentZone returns the zone of shard i's last two sends, if both are late there. It may be cut off, and substitutes tend to keep to it.
+func (w *write) silentZone(i int) string {
+	if n := len(w.sends[i]); n >= 2 {
+		if a, b := w.sends[i][n-2], w.sends[i][n-1]; a.pending && b.pending && a.store.Zone == b.store.Zone {
+			return a.store.Zone
+		}
+	}
+	return ""
+}
+
 func (w *write) substitute(i int) bool {
+	w.doubtedZone = cmp.Or(w.silentZone(i), w.doubtedZone)
 	for w.tolerance = onlyPrompt; w.tolerance <= alsoSuspects; w.tolerance++ {
 		if w.placement.Substitute(i) != nil {
 			return true

@@ -74,7 +74,11 @@ type rig struct {
 }
 
 func newRig(t testing.TB, stores int, fullAtStart ...uint32) *rig {
-	r := &rig{t: t, mesh: transporttest.New(t, stores+2), disks: map[uint32]*disk{}, opened: map[uint32]*store.Store{}}
+	return newRigOn(t, transporttest.New(t, stores+2), stores, fullAtStart...)
+}
+
+func newRigOn(t testing.TB, mesh *transporttest.Mesh, stores int, fullAtStart ...uint32) *rig {
+	r := &rig{t: t, mesh: mesh, disks: map[uint32]*disk{}, opened: map[uint32]*store.Store{}}
 	delta := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1}
 	for id := uint32(1); id <= uint32(stores); id++ {
 		r.disks[id] = &disk{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -1,10 +1,12 @@
 package packs
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -46,4 +48,23 @@ func TestAStoreThatIsMarkedSlowIsPassedOverButStillServesIfItMust(t *testing.T) 
 		}
 	}
 	must(t, r.read(p))
+}
+
+func TestAWriteDoesNotKeepSeekingItsSubstituteInAZoneThatIsCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stores = 18
+		r := newRigOn(t, transporttest.InMemory(t, stores+2), stores)
+		r.connect()
+		var cut []uint32
+		for id := uint32(1); id <= stores; id++ {
+			if r.editNode(id, func(n *clusterpb.Node) { n.Zone = fmt.Sprint("z", id%3) }); id%3 == 0 {
+				r.mesh.Cut(id)
+				cut = append(cut, id)
+			}
+		}
+		began := time.Now()
+		if r.wantWhole(r.write(copies(), small), cut...); time.Since(began) > 3*minLag {
+			t.Fatalf("it took %v", time.Since(began))
+		}
+	})
 }

@@ -68,7 +68,9 @@ type write struct {
 	busy       bool // its writer is
 
 	tolerance tolerance
-	placement *cluster.Placement
+	// The stores of doubtedZone count as laggards.
+	doubtedZone string
+	placement   *cluster.Placement
 
 	sums     [][]byte  // of a large pack's first sends, which leave in order
 	sends    [][]*send // by shard, oldest first
@@ -260,8 +262,12 @@ func (w *write) place(scheme *block.Scheme, shardBytes int) (err error) {
 func (w *write) usable(node uint32) bool {
 	record := w.maps.Map().Node(node)
 	return cluster.InService(record) && !record.Down &&
-		(w.tolerance >= alsoLaggards || !w.laggards.has(node) && !w.net.Cold(node) && !w.markedSlow(record, w.streamed())) &&
+		(w.tolerance >= alsoLaggards || w.prompt(record)) &&
 		(w.tolerance >= alsoSuspects || !w.net.Suspect(node))
+}
+
+func (w *write) prompt(store *clusterpb.Node) bool {
+	return !w.laggards.has(store.Id) && !w.net.Cold(store.Id) && !w.markedSlow(store, w.streamed()) && (w.doubtedZone == "" || store.Zone != w.doubtedZone)
 }
 
 func (w *write) run(ctx context.Context) error {

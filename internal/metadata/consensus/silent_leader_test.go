@@ -1,0 +1,31 @@
+package consensus
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
+)
+
+func TestABusyGroupThatMissesItsLeaderWakesThatNodesIdleGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const busy, idle = 1, 2
+		c := newClusterOn(t, transporttest.InMemory(t, 3), 3, Config{Tick: defaultTick})
+		c.found(busy, 1, 2, 3)
+		c.found(idle, 1, 2, 3)
+		leader := c.leader(busy)
+		c.eventually("one node leads both", func() bool {
+			c.host(c.leader(idle)).Transfer(idle, id(leader))
+			return c.leader(idle) == leader
+		})
+		c.awaitIdle([]uint64{busy, idle}, 1, 2, 3)
+		c.commit(busy, 1, 0)
+		synctest.Wait()
+		c.mesh.Cut(uint32(leader))
+		time.Sleep((electionTicks + 2) * defaultTick)
+		if a, b := others(leader); c.status(a, idle).Idle || c.status(b, idle).Idle {
+			t.Fatal("the idle group sleeps on")
+		}
+	})
+}
