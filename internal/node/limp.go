@@ -12,6 +12,9 @@ func (n *node) newMonitor(parts membership.Parts) *limp.Monitor {
 		Net: parts.Net, Maps: parts.Maps, Hold: 2 * n.DownAfter, LogSyncs: &n.metaFS.awaitedSyncs, StoreSyncs: &n.storeFS.awaitedSyncs,
 		Serving: func() bool { return false }, Cores: int(n.record.Cores), Log: n.Log,
 	}
+	if parts.Host != nil {
+		config.Applied = parts.Host.Applied
+	}
 	if !n.SharesProcess {
 		config.CPUTimes = machine.CPUTimes
 	}

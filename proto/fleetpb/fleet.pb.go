@@ -509,31 +509,34 @@ func (x *Report) GetSlowSeconds() uint32 {
 	return 0
 }
 
-// Pulse times a round trip, and tells a node how slow a peer is.
-type Pulse struct {
+// Pace times a round trip, and tells a node how slow a peer is.
+type Pace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the question: the sender may be slow, so the receiver should measure itself as closely.
 	Worried bool `protobuf:"varint,1,opt,name=worried,proto3" json:"worried,omitempty"`
 	// In the answer: the delay of each cause in microseconds, or 0 if it has not been measured lately.
-	DelaysUs      []uint32 `protobuf:"varint,2,rep,packed,name=delays_us,json=delaysUs,proto3" json:"delays_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DelaysUs []uint32 `protobuf:"varint,2,rep,packed,name=delays_us,json=delaysUs,proto3" json:"delays_us,omitempty"`
+	// Likewise: how long it takes to apply an entry, and how many it applies.
+	EntryNs          float64 `protobuf:"fixed64,3,opt,name=entry_ns,json=entryNs,proto3" json:"entry_ns,omitempty"`
+	EntriesPerSecond float64 `protobuf:"fixed64,4,opt,name=entries_per_second,json=entriesPerSecond,proto3" json:"entries_per_second,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Pulse) Reset() {
-	*x = Pulse{}
+func (x *Pace) Reset() {
+	*x = Pace{}
 	mi := &file_fleetpb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pulse) String() string {
+func (x *Pace) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pulse) ProtoMessage() {}
+func (*Pace) ProtoMessage() {}
 
-func (x *Pulse) ProtoReflect() protoreflect.Message {
+func (x *Pace) ProtoReflect() protoreflect.Message {
 	mi := &file_fleetpb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -545,23 +548,37 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
-func (*Pulse) Descriptor() ([]byte, []int) {
+// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
+func (*Pace) Descriptor() ([]byte, []int) {
 	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Pulse) GetWorried() bool {
+func (x *Pace) GetWorried() bool {
 	if x != nil {
 		return x.Worried
 	}
 	return false
 }
 
-func (x *Pulse) GetDelaysUs() []uint32 {
+func (x *Pace) GetDelaysUs() []uint32 {
 	if x != nil {
 		return x.DelaysUs
 	}
 	return nil
+}
+
+func (x *Pace) GetEntryNs() float64 {
+	if x != nil {
+		return x.EntryNs
+	}
+	return 0
+}
+
+func (x *Pace) GetEntriesPerSecond() float64 {
+	if x != nil {
+		return x.EntriesPerSecond
+	}
+	return 0
 }
 
 // Formats are those of a node's directory.
@@ -888,10 +905,12 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aB\n" +
 	"\x14WritesPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\">\n" +
-	"\x05Pulse\x12\x18\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x86\x01\n" +
+	"\x04Pace\x12\x18\n" +
 	"\aworried\x18\x01 \x01(\bR\aworried\x12\x1b\n" +
-	"\tdelays_us\x18\x02 \x03(\rR\bdelaysUs\"7\n" +
+	"\tdelays_us\x18\x02 \x03(\rR\bdelaysUs\x12\x19\n" +
+	"\bentry_ns\x18\x03 \x01(\x01R\aentryNs\x12,\n" +
+	"\x12entries_per_second\x18\x04 \x01(\x01R\x10entriesPerSecond\"7\n" +
 	"\aFormats\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"y\n" +
@@ -934,7 +953,7 @@ var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Branch)(nil),              // 2: varve.fleet.Branch
 	(*Reports)(nil),             // 3: varve.fleet.Reports
 	(*Report)(nil),              // 4: varve.fleet.Report
-	(*Pulse)(nil),               // 5: varve.fleet.Pulse
+	(*Pace)(nil),                // 5: varve.fleet.Pace
 	(*Formats)(nil),             // 6: varve.fleet.Formats
 	(*Survey)(nil),              // 7: varve.fleet.Survey
 	(*Remains)(nil),             // 8: varve.fleet.Remains

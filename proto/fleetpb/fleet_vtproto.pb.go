@@ -200,12 +200,14 @@ func (m *Report) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Pulse) CloneVT() *Pulse {
+func (m *Pace) CloneVT() *Pace {
 	if m == nil {
-		return (*Pulse)(nil)
+		return (*Pace)(nil)
 	}
-	r := new(Pulse)
+	r := new(Pace)
 	r.Worried = m.Worried
+	r.EntryNs = m.EntryNs
+	r.EntriesPerSecond = m.EntriesPerSecond
 	if rhs := m.DelaysUs; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -218,7 +220,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	return r
 }
 
-func (m *Pulse) CloneMessageVT() proto.Message {
+func (m *Pace) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -803,7 +805,7 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pulse) MarshalVT() (dAtA []byte, err error) {
+func (m *Pace) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -816,12 +818,12 @@ func (m *Pulse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pulse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Pace) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Pace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -832,6 +834,18 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EntriesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.EntriesPerSecond))))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.EntryNs != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.EntryNs))))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.DelaysUs) > 0 {
 		var pksize2 int
@@ -1320,7 +1334,7 @@ func (m *Report) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pulse) SizeVT() (n int) {
+func (m *Pace) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1335,6 +1349,12 @@ func (m *Pulse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EntryNs != 0 {
+		n += 9
+	}
+	if m.EntriesPerSecond != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2821,7 +2841,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pulse) UnmarshalVT(dAtA []byte) error {
+func (m *Pace) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2844,10 +2864,10 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pulse: wiretype end group for non-group")
+			return fmt.Errorf("proto: Pace: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pulse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Pace: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2946,6 +2966,28 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DelaysUs", wireType)
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryNs", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.EntryNs = float64(math.Float64frombits(v))
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntriesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.EntriesPerSecond = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,6 +49,8 @@ type Config struct {
 	LogSyncs, StoreSyncs *Delays
 	// Serving reports whether the node has clients. One that syncs is known to be busy.
 	Serving func() bool
+	// Applied is consensus.Host.Applied, or nil.
+	Applied func() (entries uint64, sumOfLogs float64)
 	// CPUTimes is machine.CPUTimes, or nil if the process is not the node's alone. It may use so many Cores.
 	CPUTimes func() (ran, waited time.Duration)
 	Cores    int
@@ -60,11 +62,13 @@ type Monitor struct {
 	Config
 	slowness atomic.Uint32
 
-	mu      sync.Mutex
-	windows [causes]window
-	marks   [causes]mark
-	changed chan struct{}
-	heard   map[transport.Peer]heard
+	mu       sync.Mutex
+	windows  [causes]window
+	marks    [causes]mark
+	speed    speed
+	outpaced mark
+	changed  chan struct{}
+	heard    map[transport.Peer]heard
 	// quickest is the shortest round trip that has ended in this period, or 0.
 	quickest time.Duration
 	// askedAt is when a peer last wanted this node's delays to compare its own with.
@@ -74,13 +78,13 @@ type Monitor struct {
 	usage    usage
 	peers    []transport.Peer
 	peersOf  *cluster.Map
-	pulsedAt time.Time
+	calledAt time.Time
 }
 
 // New returns a Monitor that answers its peers.
 func New(config Config) *Monitor {
 	m := &Monitor{Config: config, heard: map[transport.Peer]heard{}, changed: make(chan struct{})}
-	m.Net.Handle(kindPulse, m.answer)
+	m.Net.Handle(kindPace, m.answer)
 	return m
 }
 
@@ -110,7 +114,7 @@ func (m *Monitor) Lasted() (longest time.Duration) {
 func (m *Monitor) Run(ctx context.Context) {
 	for busy, examined := false, false; ctx.Err() == nil; {
 		s := sample{process: max(awaitPeriod(ctx, busy, examined), 1), logDisk: m.LogSyncs.take(), storeDisk: m.StoreSyncs.take()}
-		busy = s[logDisk]+s[storeDisk] > 0 || m.Slowness() != 0 || m.Serving()
+		busy = s[logDisk]+s[storeDisk] > 0 || m.Slowness().Limps() || m.Serving()
 		m.mu.Lock()
 		s[link], m.quickest = m.quickest, 0
 		asked := time.Since(m.askedAt) < freshFor
@@ -119,8 +123,8 @@ func (m *Monitor) Run(ctx context.Context) {
 			m.usage.correct(&s, m.Config, asked || busy && s.worst() >= leastDelay/10)
 		}
 		worried := m.judge(s) && busy
-		if examined = worried || asked; examined || busy && time.Since(m.pulsedAt) >= idlePeriod-period/2 {
-			m.pulse(examined, worried)
+		if examined = worried || asked; examined || busy && time.Since(m.calledAt) >= idlePeriod-period/2 {
+			m.ask(examined, worried)
 		}
 	}
 }
@@ -165,6 +169,13 @@ func (m *Monitor) judge(s sample) (worried bool) {
 			slowness |= 1 << c
 		}
 	}
+	if m.Applied != nil && now.Sub(m.speed.at) >= speedSpan {
+		entries, sumOfLogs := m.Applied()
+		m.speed.note(entries, sumOfLogs, now)
+	}
+	if m.outpaced.holds(now) {
+		slowness |= cluster.Outpaced
+	}
 	if was := cluster.Slowness(m.slowness.Swap(uint32(slowness))); was != slowness {
 		m.announce(was, slowness)
 	}
@@ -173,11 +184,14 @@ func (m *Monitor) judge(s sample) (worried bool) {
 
 func (m *Monitor) announce(was, slowness cluster.Slowness) {
 	close(m.changed)
-	if m.changed = make(chan struct{}); was == 0 {
+	switch m.changed = make(chan struct{}); {
+	case slowness.Limps() && !was.Limps():
 		m.Log.Warn("this node is far slower than its peers, so work will go round it", "cause", slowness.String(),
 			"stalls", m.windows[process].low(), "round_trip", m.windows[link].low(), "log_sync", m.windows[logDisk].low(), "store_sync", m.windows[storeDisk].low())
-	} else if slowness == 0 {
+	case was.Limps() && !slowness.Limps():
 		m.Log.Info("this node is no longer slower than its peers")
+	case slowness&^was&cluster.Outpaced != 0:
+		m.Log.Info("another node of this one's home has quicker cores", "entry", time.Duration(m.speed.costs[0]))
 	}
 }
 

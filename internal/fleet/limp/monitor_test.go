@@ -3,6 +3,7 @@ package limp
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -30,6 +31,9 @@ type ailment struct {
 	link, log, store time.Duration
 	runs, waits      float64
 	idle             bool
+	// It applies a thousand entries a second and `more`, each in 100 µs and `entry`.
+	entry time.Duration
+	more  float64
 }
 
 type testNode struct {
@@ -80,12 +84,22 @@ func (n *testNode) cpuTimes() func() (time.Duration, time.Duration) {
 	}
 }
 
+func (n *testNode) applied() func() (uint64, float64) {
+	entries, logs, at := uint64(0), 0.0, time.Now()
+	return func() (uint64, float64) {
+		a := n.ailment.Load()
+		count := uint64((1000 + a.more) * time.Since(at).Seconds())
+		entries, logs, at = entries+count, logs+float64(count)*math.Log(float64(ms/10+a.entry)), time.Now()
+		return entries, logs
+	}
+}
+
 type fleet []*testNode
 
 // withFleet runs a test on simulated time, with five nodes that have fared so for a while.
 func withFleet(t *testing.T, at ailment, test func(*testing.T, fleet)) {
 	synctest.Test(t, func(t *testing.T) {
-		f, delta := fleet{}, &clusterpb.Delta{ClusterId: "c", Epoch: 1}
+		f, delta := fleet{}, &clusterpb.Delta{ClusterId: "c", Epoch: 1, Homes: []*clusterpb.Home{{Id: 1, Epoch: 1, Nodes: []uint32{1, 2, 3}}}}
 		for id := uint32(1); id <= 5; id++ {
 			f = append(f, &testNode{conns: make(chan net.Conn, 16), ctx: t.Context()})
 			delta.Nodes = append(delta.Nodes, &clusterpb.Node{Id: id, Incarnation: 1, Epoch: 1, Gateway: true})
@@ -98,7 +112,7 @@ func withFleet(t *testing.T, at ailment, test func(*testing.T, fleet)) {
 			maps.Merge(delta)
 			n.Monitor = New(Config{
 				Net: f.connect(t, i), Maps: maps, Hold: hold, LogSyncs: &Delays{}, StoreSyncs: &Delays{},
-				Serving: func() bool { return false }, CPUTimes: n.cpuTimes(), Cores: 2, Log: slog.New(slog.DiscardHandler),
+				Serving: func() bool { return false }, CPUTimes: n.cpuTimes(), Applied: n.applied(), Cores: 2, Log: slog.New(slog.DiscardHandler),
 			})
 			running.Go(func() { n.Run(n.ctx) })
 			running.Go(func() { n.sync(n.LogSyncs, func(a *ailment) time.Duration { return a.log }) })
@@ -197,6 +211,19 @@ func TestANodeThatLimpsOnlyUnderWorkIsSparedForLongerEachTime(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			f.want(t, 0, 0)
 		}
+	})
+}
+
+func TestANodeIsOutpacedOnlyByOneOfItsHomeThatDoesTheSameWorkMuchSooner(t *testing.T) {
+	withFleet(t, ailment{}, func(t *testing.T, f fleet) {
+		f[4:].ail(ailment{entry: ms})
+		for _, a := range []ailment{{entry: ms, more: 500}, {entry: ms / 25}} {
+			f[:1].ail(a)
+			f.want(t, 0, 4*speedSpan)
+		}
+		f[:1].ail(ailment{entry: ms / 10})
+		time.Sleep(8 * speedSpan)
+		f.want(t, cluster.Outpaced, 0)
 	})
 }
 

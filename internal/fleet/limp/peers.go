@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	kindPulse = transport.KindLimp // Pulse, answered by a Pulse
-	maxPeers  = 3
-	// pulsePatience outlasts a silent link, so that a pulse makes no node a suspect.
-	pulsePatience = 5 * time.Second
+	kindPace = transport.KindLimp // Pace, answered by a Pace
+	maxPeers = 3
+	// askPatience outlasts a silent link, so that the question makes no node a suspect.
+	askPatience = 5 * time.Second
 )
 
 // heard is what a peer last said of itself.
@@ -31,7 +31,7 @@ func peersOf(m *cluster.Map, id uint32) (peers []transport.Peer) {
 		return nil
 	}
 	add := func(node *clusterpb.Node) {
-		if len(peers) < maxPeers && node != nil && node != self && !node.Down && node.Slow == 0 && !slices.Contains(peers, cluster.Peer(node)) {
+		if len(peers) < maxPeers && node != nil && node != self && !node.Down && !cluster.SlownessOf(node).Limps() && !slices.Contains(peers, cluster.Peer(node)) {
 			peers = append(peers, cluster.Peer(node))
 		}
 	}
@@ -53,25 +53,31 @@ func peersOf(m *cluster.Map, id uint32) (peers []transport.Peer) {
 	return peers
 }
 
-// pulse times a round trip to one peer, or to all, and learns their delays.
-func (m *Monitor) pulse(all, worried bool) {
+func shareAHome(m *cluster.Map, a, b uint32) bool {
+	return slices.ContainsFunc(m.Homes(), func(home *clusterpb.Home) bool {
+		return slices.Contains(home.Nodes, a) && slices.Contains(home.Nodes, b)
+	})
+}
+
+// ask times a round trip to one peer, or to all, and learns their delays.
+func (m *Monitor) ask(all, worried bool) {
 	if now := m.Maps.Map(); now != m.peersOf {
 		m.peers, m.peersOf = peersOf(now, m.Net.Self().Node), now
 	}
 	peers, sent := m.peers, time.Now()
-	if m.pulsedAt = sent; !all && len(peers) > 0 {
+	if m.calledAt = sent; !all && len(peers) > 0 {
 		peers = peers[rand.N(len(peers)):][:1]
 	}
 	for _, peer := range peers {
-		m.Net.Go(peer, transport.Control, kindPulse, &fleetpb.Pulse{Worried: worried}, pulsePatience, func(response []byte, err error) {
-			if answer := new(fleetpb.Pulse); err == nil && answer.UnmarshalVT(response) == nil {
+		m.Net.Go(peer, transport.Control, kindPace, &fleetpb.Pace{Worried: worried}, askPatience, func(response []byte, err error) {
+			if answer := new(fleetpb.Pace); err == nil && answer.UnmarshalVT(response) == nil {
 				m.hear(peer, answer, max(time.Since(sent), 1))
 			}
 		})
 	}
 }
 
-func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pulse, roundTrip time.Duration) {
+func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pace, roundTrip time.Duration) {
 	h := heard{at: time.Now()}
 	for c := range min(len(h.delays), len(answer.DelaysUs)) {
 		h.delays[c] = time.Duration(answer.DelaysUs[c]) * time.Microsecond
@@ -81,14 +87,18 @@ func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pulse, roundTrip tim
 	if m.heard[peer] = h; m.quickest == 0 || roundTrip < m.quickest {
 		m.quickest = roundTrip
 	}
+	if m.speed.outpacedBy(answer) && shareAHome(m.Maps.Map(), m.Net.Self().Node, peer.Node) {
+		m.outpaced.renew(h.at, longestHolds*m.Hold)
+	}
 }
 
 func (m *Monitor) answer(_ transport.Peer, request []byte, reply transport.Reply) {
-	question, answer, now := &fleetpb.Pulse{}, &fleetpb.Pulse{DelaysUs: make([]uint32, causes)}, time.Now()
+	question, answer, now := &fleetpb.Pace{}, &fleetpb.Pace{DelaysUs: make([]uint32, causes)}, time.Now()
 	m.mu.Lock()
 	if question.UnmarshalVT(request) == nil && question.Worried {
 		m.askedAt = now
 	}
+	m.speed.tell(answer)
 	for c, w := range m.windows {
 		if w.fresh(now) {
 			answer.DelaysUs[c] = uint32(max(min(w.high(), time.Minute).Microseconds(), 1))

@@ -165,9 +165,11 @@ func (at *home) chooseLeader() {
 	old.leads--
 	best := slices.MinFunc(at.members, func(a, b member) int {
 		unfit := func(on *host) bool { return absent(on.Node) || on.Draining }
+		outpaced := func(on *host) bool { return cluster.SlownessOf(on.Node)&cluster.Outpaced != 0 }
 		unproven := func(on *host) bool { return on != old && !on.steady }
 		return cmp.Or(compareBools(unfit(a.host), unfit(b.host)), compareBools(slowToLead(a.host.Node), slowToLead(b.host.Node)),
-			compareBools(unproven(a.host), unproven(b.host)), cmp.Compare(a.host.leads, b.host.leads), cmp.Compare(b.host.Cores, a.host.Cores))
+			compareBools(unproven(a.host), unproven(b.host)), cmp.Compare(a.host.leads, b.host.leads), cmp.Compare(b.host.Cores, a.host.Cores),
+			compareBools(outpaced(a.host), outpaced(b.host)))
 	})
 	old.leads++
 	i := slices.Index(at.members, best)

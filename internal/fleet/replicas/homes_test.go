@@ -300,6 +300,17 @@ func TestEveryHomeHasAGatewayHoweverFewThereAre(t *testing.T) {
 	})
 }
 
+func TestTheQuickestNodeOfAHomeLeads(t *testing.T) {
+	p, ids := newHomes(t, "abc", 1)
+	nodes := p.homeOf(ids[0]).Nodes
+	for _, id := range nodes[:2] {
+		p.alter(id, func(n *clusterpb.Node) { n.Slow = uint32(cluster.Outpaced) })
+	}
+	if p.settle(); p.m().PreferredLeader(ids[0]).Peer().Node != nodes[2] {
+		t.Fatalf("the home %v has become %v", nodes, p.homeOf(ids[0]).Nodes)
+	}
+}
+
 func TestASlowNodeLosesItsHomeAndItsClientsAndIsNotHandedTheLeadBack(t *testing.T) {
 	p, ids := newHomes(t, "abcabcabc", 3)
 	p.bear(map[uint64]float64{ids[0]: 2000})

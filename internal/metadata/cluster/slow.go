@@ -11,6 +11,8 @@ const (
 	SlowLink
 	SlowLogDisk
 	SlowStoreDisk
+	// Outpaced is no fault. It says only that another node of its home has quicker cores, and had better lead.
+	Outpaced
 )
 
 // Pace is what a node has found out about itself, which the map may not say yet.
@@ -29,6 +31,9 @@ func NextChange(p Pace) <-chan struct{} {
 
 // SlownessOf takes nil too.
 func SlownessOf(node *clusterpb.Node) Slowness { return Slowness(node.GetSlow()) }
+
+// Limps reports whether the node is slow in any role.
+func (s Slowness) Limps() bool { return s&^Outpaced != 0 }
 
 // AsGateway reports whether the node's clients would wait.
 func (s Slowness) AsGateway() bool { return s&(SlowProcess|SlowLink) != 0 }
@@ -56,7 +61,7 @@ func (s Slowness) String() string {
 		return "processor"
 	case s&SlowLink != 0:
 		return "network"
-	case s != 0:
+	case s.Limps():
 		return "disk"
 	}
 	return "nothing"

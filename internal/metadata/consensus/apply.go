@@ -223,7 +223,9 @@ func (r *replica) applyBatch(o *outcome) error {
 		case len(e.GetData()) > 0:
 			began := time.Now()
 			o.results[i] = r.machine.Apply(batch, e.GetIndex(), e.GetData())
-			r.headway.note(e.GetIndex(), time.Since(began))
+			took := time.Since(began)
+			r.headway.note(e.GetIndex(), took)
+			r.host.applied.note(took)
 		}
 		if i+1 < len(o.entries) && (batch.Bytes() >= maxWrittenBytes || r.marks.wantRowsAt(e.GetIndex())) {
 			o.endAfter(i + 1)

@@ -51,6 +51,7 @@ type Host struct {
 	pinned    atomic.Bool // reclaiming cannot shrink the log until entries commit
 	elections atomic.Uint64
 	handOvers atomic.Uint64
+	applied   applyTimes
 	stretch   stretch
 	opened    atomic.Bool // the replicas on the disk have been started
 	integrity integrity

@@ -77,6 +77,21 @@ func (h *headway) note(index uint64, took time.Duration) {
 	h.index.Store(index)
 }
 
+// applyTimes adds up the logarithms of entries' nanoseconds, in units of 1/logScale.
+type applyTimes struct{ entries, logs atomic.Uint64 }
+
+const logScale = 1000
+
+func (a *applyTimes) note(took time.Duration) {
+	a.entries.Add(1)
+	a.logs.Add(uint64(logScale * math.Log(float64(max(took, 1)))))
+}
+
+// Applied returns how many commands the replicas here have applied, and the sum of the logarithms of their nanoseconds.
+func (h *Host) Applied() (entries uint64, sumOfLogs float64) {
+	return h.applied.entries.Load(), float64(h.applied.logs.Load()) / logScale
+}
+
 // reportedLag is the age of a follower's backlog, or the time that it will take if that is more. By age alone a
 // leader could pile up a minute of work before any of it was old. Both go by the clock, since a starved loop misses ticks.
 func (r *replica) reportedLag() (ticks uint64) {
