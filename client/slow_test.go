@@ -68,20 +68,21 @@ func TestAGatewayThatHasAQueueIsNotHedgedUntilItsAnswerIsLongOverdue(t *testing.
 	})
 }
 
-func TestAJobWhoseGatewayAndStandbyAreBothSilentGoesToAThirdUnderOneID(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newSite("g1:1 +g5:1")
-		c := s.client(t, Config{})
-		s.change(func() { s.delays["g1:1"], s.delays["g5:1"] = time.Hour, time.Hour })
-		asked, took := s.publish(t, c, 1)
-		if len(asked) != 3 || took > (2+firstHedgeFactor)*c.config.HedgeAfter || !bytes.Equal(s.bodies[0], s.bodies[2]) {
-			t.Fatalf("it asked %v, and took %v", asked, took)
-		}
-		if asked, _ := s.publish(t, c, 100); asked["g1:1"]+asked["g5:1"] > 0 {
-			t.Fatalf("it then asked %v", asked)
-		}
-		time.Sleep(maxAvoid) // The probes end.
-	})
+func TestAJobWhoseGatewayAndStandbyAreBothCutOffGoesToAThirdUnderOneID(t *testing.T) {
+	for processing, limit := range map[bool]time.Duration{false: 350 * time.Millisecond, true: 1800 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSite("g1:1 +g5:1")
+			c := s.client(t, Config{})
+			s.change(func() { s.processing, s.delays["g1:1"], s.delays["g5:1"] = processing, time.Hour, time.Hour })
+			asked, took := s.publish(t, c, 1)
+			if len(asked) != 3 || took > limit || !bytes.Equal(s.bodies[0], s.bodies[2]) {
+				t.Fatalf("it asked %v, and took %v", asked, took)
+			}
+			if asked, _ := s.publish(t, c, 100); asked["g1:1"]+asked["g5:1"] > 0 {
+				t.Fatalf("it then asked %v", asked)
+			}
+		})
+	}
 }
 
 func TestASlowGatewayThatRepliesNoLongerNameIsLeftAtOnce(t *testing.T) {
