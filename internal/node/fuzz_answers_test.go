@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -149,8 +151,8 @@ func relay(to, from net.Conn, opening string, change func(header, payload []byte
 		if _, err = io.ReadFull(r, payload); err == nil {
 			payload = change(header, payload)
 			binary.LittleEndian.PutUint32(header, uint32(len(payload)))
-			binary.LittleEndian.PutUint32(header[14:], crc32c(0, payload))
-			binary.LittleEndian.PutUint32(header[18:], crc32c(0, header[:18]))
+			binary.LittleEndian.PutUint32(header[14:], uint32(xxh3.Hash(payload)))
+			binary.LittleEndian.PutUint32(header[18:], uint32(xxh3.Hash(header[:18])))
 			_, err = to.Write(append(header, payload...))
 		}
 	}
