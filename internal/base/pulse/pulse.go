@@ -2,10 +2,11 @@
 //
 // To wake a sleeping process costs many times what a loop does when it finds nothing to do, and a node has dozens of such loops.
 // So all count their periods from one moment, and those whose periods divide each other share their wake-ups (journal 260).
-// The moment is the process's own, so that the nodes of a machine do not all wake at once. Only speed depends on this.
+// The moment is random, so that nodes which start together do not all work at once. Only speed depends on this.
 package pulse
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,9 @@ import (
 var origin atomic.Pointer[time.Time]
 
 // Begin sets the moment, once. Until then each loop counts from its own start, as suits many nodes in one process.
-func Begin() { origin.CompareAndSwap(nil, new(time.Now())) }
+func Begin() {
+	origin.CompareAndSwap(nil, new(time.Now().Add(-rand.N(time.Minute))))
+}
 
 // Next returns how long a loop with that period is to wait now. That is at least half of it, so a round that was late is not followed at once.
 func Next(period time.Duration) time.Duration {

@@ -20,6 +20,7 @@ func TestTickersThatStartApartTickTogetherUntilTheyAreStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		Begin()
 		defer origin.Store(nil)
+		time.Sleep(Next(500 * ms))
 		began := time.Now()
 		time.Sleep(30 * ms)
 		quick := NewTicker(250 * ms)
