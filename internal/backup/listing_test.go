@@ -42,6 +42,24 @@ func TestNothingGoesPastTheBackupUntilTheRootHasGivenItUp(t *testing.T) {
 	}
 }
 
+func TestTheLogIsToldOfASnapshotOnceThatIsBackedUp(t *testing.T) {
+	r := newRig(t)
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	for _, node := range r.ranked {
+		r.mesh.Stop(node)
+	}
+	index := r.commit(1)
+	r.mu.Lock()
+	r.logged.SnapshotsIndex = index
+	r.mu.Unlock()
+	told := func() bool { logged, _ := r.Logged(tiles); return logged.BackedUp >= index }
+	if r.backedUpWithin(10*round, r.leader, index) || told() {
+		t.Fatal("the snapshot reads, and no store has it")
+	}
+	r.losePower(r.ranked[0])
+	r.await("the log is told", told)
+}
+
 func TestAStoreCountsOnlyOnceTheRootListsIt(t *testing.T) {
 	r := newRig(t)
 	r.rootDown.Store(true)

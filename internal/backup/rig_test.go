@@ -73,10 +73,12 @@ func (h *history) Logged(uint64) (Logged, bool) {
 }
 
 // Note counts as part of the last entry.
-func (h *history) Note(_, _, keepersEpoch uint64, done func(error)) {
+func (h *history) Note(_, backedUp, keepersEpoch uint64, done func(error)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.logged.KeepersEpoch, h.logged.KeepersIndex = keepersEpoch, h.applied
+	if h.logged.BackedUp = backedUp; keepersEpoch != 0 {
+		h.logged.KeepersEpoch, h.logged.KeepersIndex = keepersEpoch, h.applied
+	}
 	done(nil)
 }
 

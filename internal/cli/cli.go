@@ -104,7 +104,7 @@ func (a *app) rootCommand() *cobra.Command {
 	addGroup(root, "Versions:", a.logCommand(), a.diffCommand(), a.rollbackCommand(), a.revertCommand(), a.txnCommand(), a.branchCommand(), a.snapshotCommand())
 	addGroup(root, "Namespaces:", a.nsCommand(), a.mirrorCommand(), a.auditCommand(), a.lostCommand())
 	addGroup(root, "Access:", a.keyCommand(), a.tokenCommand(), a.configCommand())
-	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.rootGroupCommand(), a.versionCommand())
+	addGroup(root, "Clusters:", a.devCommand(), a.serveCommand(), a.initCommand(), a.statusCommand(), a.nodeCommand(), a.rootGroupCommand(), a.upgradeCommand(), a.versionCommand())
 	a.addCompletions(root)
 	return root
 }

@@ -154,6 +154,10 @@ func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing
 		audit, err := c.Audit(t.Context(), "tiles")
 		return err == nil && audit.Packs == 1
 	})
+	s.await("an order would have been obeyed", func() bool {
+		status, err := c.Status(t.Context())
+		return err == nil && status.Backlog.BackupLagSeconds >= 3
+	})
 
 	// A store that starts asks about all its shards, so they could go by a verdict as well as by an order.
 	for i, store := range stores {
@@ -222,17 +226,8 @@ func TestASnapshotAndItsRemovalAreSeenOnlyOnceTheyAreBackedUp(t *testing.T) {
 	}
 	stat := func(ref, want string) step { return step{"Stat", `"path": "a", "ref": "` + ref + `", `, want} }
 	atOnce(step{"CreateSnapshot", `"name": "paper", `, `"unknown"`}, step{"DeleteSnapshot", `"name": "draft", `, `"unknown"`})
-
-	s.lose(replicas...) // Only the log knows from now on that the first snapshot is backed up.
-	for _, p := range replicas {
-		s.start(p.Config)
-	}
-	s.await("that reads", func() bool {
-		_, _, err := s.client(via).Read(t.Context(), client.Address{Namespace: "tiles", Ref: "old", Path: "a"}, client.ReadOptions{})
-		return err == nil
-	})
-	atOnce(stat("paper", `"unavailable"`), stat("draft", `"unavailable"`), step{"ListSnapshots", "", `"unavailable"`},
-		step{"BeginTransaction", `"ref": "paper", `, `"error"`})
+	atOnce(stat("old", `"size"`), stat("paper", `"unavailable"`), stat("draft", `"unavailable"`), step{"ListSnapshots", "", `"unavailable"`},
+		step{"BeginTransaction", `"ref": "paper", `, `"unknown"`})
 
 	for _, store := range stores {
 		store.FS.(*refusingFS).refuses.Store(false)

@@ -8,14 +8,14 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
 
 const (
 	formatsFile = "formats"
-	// dataFormat must rise with the format of any file or row in a node's directory, or of any message between nodes.
-	// That of namespaces' entries counts by itself. The transport's wireVersion must rise with it, if a directory is carried over.
+	// dataFormat, and the transport's wireVersion, rise only for a change that needs all nodes stopped. Any other gets a level.
 	dataFormat = 5
 	// formerDataFormat needs no conversion: its files and rows read as they are, and its entries apply at level 0.
 	formerDataFormat = 4
@@ -32,7 +32,7 @@ func ownFormats() *fleetpb.Formats {
 
 func describeFormats(f *fleetpb.Formats) string { return fmt.Sprintf("%d.%d", f.Data, f.Entries) }
 
-// Formats names what this build stores and sends. Builds that agree on it can serve one cluster together.
+// Formats names what this build stores and sends. Builds that agree on it can serve one cluster together, at a level that both have.
 func Formats() string { return describeFormats(ownFormats()) }
 
 // checkFormats comes before any part is opened, since a part may take a format that it does not know for damage, and mend it.
@@ -51,6 +51,9 @@ func checkFormats(c Config) error {
 		return nil
 	case err != nil:
 		return err
+	case found.Data == own.Data && found.Entries == own.Entries && found.Level > level.Newest:
+		return errs.New(errs.Invalid, "%s has been upgraded to level %d, and this build goes only up to level %d; nothing was changed. Run the cluster's build",
+			c.Dir, found.Level, level.Newest)
 	case found.Data == own.Data && found.Entries == own.Entries:
 		return nil
 	case found.Data == formerDataFormat && found.Entries == own.Entries:

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
 
@@ -21,8 +22,9 @@ func TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 		"2.10; nothing was changed. Upgrade the whole cluster to build f68191e first": {Data: 2, Entries: 10},
 		"3.10; nothing was changed. Upgrade the whole cluster to build f68191e first": {Data: 3, Entries: 10},
 
-		"an older format":         {Data: 1, Entries: own.Entries},
-		"data of an older format": {Data: own.Data, Entries: own.Entries - 1},
+		"has been upgraded to level": {Data: own.Data, Entries: own.Entries, Level: level.Newest + 1},
+		"an older format":            {Data: 1, Entries: own.Entries},
+		"data of an older format":    {Data: own.Data, Entries: own.Entries - 1},
 	} {
 		must(t, membership.SaveRecord(p.FS, p.Dir, "formats", other))
 		before := p.FS.(*vfs.MemFS).String()

@@ -49,6 +49,7 @@ const otherMemoryBytes = 140 << 20
 
 type node struct {
 	Config
+	levels levelRecord
 	// record is the node as it describes itself.
 	record  *clusterpb.Node
 	members membership.Config
@@ -246,6 +247,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	reporter := newReporter(running)
 	storeDead := func() bool { return n.store != nil && n.store.Dead() }
 	admin.Serve(parts.Net, n.server, func() bool { return n.witness.Doubts(n.store) }, storeDead, reporter.report)
+	admin.ServeLevels(parts.Net, n.requireLevel)
 	front.open(running)
 	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,
@@ -271,6 +273,7 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	group.Go(func() error { running.monitor.Run(ctx); return nil })
 	group.Go(func() error { reporter.run(ctx); return nil })
 	group.Go(func() error { return n.watchDisks(ctx) })
+	group.Go(func() error { return n.followLevel(ctx, parts.Maps) })
 	group.Go(func() error { n.scrubIdentity(ctx, identity); return nil })
 	if n.server != nil {
 		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta, n.ReadPatience) })
@@ -285,6 +288,9 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 
 func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, error) {
 	parts := membership.Parts{Identity: identity, Maps: membership.LoadMap(n.FS, n.Dir, identity.ClusterId, n.Log)}
+	if err := n.takeUpLevel(parts); err != nil {
+		return parts, err
+	}
 	parts.Addresses = membership.NewAddresses(parts.Maps)
 	parts.Screen = func(peer transport.Peer, address string) error { return n.witness.Screen(peer, address) }
 	parts.Net = transport.New(transport.Config{

@@ -36,6 +36,8 @@ func backupClauses() []clause {
 			"backup/group.go", "rises := s.marks.raise(g.id, s.reached(m, g, record))", "rises := s.marks.raise(g.id, s.reached(m, g, &clusterpb.Keepers{Lack: lack}))"),
 		inFile("make-a-snapshot-on-full-stores", "TestFullStoresHoldUpOnlyNewSnapshotsAndCatchUpOnceTheyHaveRoom",
 			"backup/listing.go", "Mark{g.held(), g.goal}", "Mark{g.goal, g.goal}"),
+		inFile("tell-the-log-before-the-backup", "TestTheLogIsToldOfASnapshotOnceThatIsBackedUp",
+			"backup/listing.go", "mark.Made > logged.BackedUp {\n\t\ts.note(g, mark.Made,", "g.goal > logged.BackedUp {\ns.note(g, g.goal,"),
 		inFile("count-an-unlisted-keeper", "TestAStoreCountsOnlyOnceTheRootListsIt",
 			"backup/group.go", " && slices.Contains(record.Current, cluster.DiskNumber(cluster.Peer(node)))", ""),
 		inFile("count-keepers-by-an-old-map", "TestAMapThatIsOlderThanTheLogCountsForNothing",

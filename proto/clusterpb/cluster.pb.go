@@ -1681,6 +1681,7 @@ type Command struct {
 	//	*Command_BeginEra
 	//	*Command_ChangeKeepers
 	//	*Command_ReserveEra
+	//	*Command_RaiseLevel
 	Op isCommand_Op `protobuf_oneof:"op"`
 	// With put_key: it is refused if a namespace in which the key has a right was deleted after this epoch. Older entries lack this.
 	SeenEpoch uint64 `protobuf:"varint,390,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
@@ -1853,6 +1854,15 @@ func (x *Command) GetReserveEra() *ReserveEra {
 	return nil
 }
 
+func (x *Command) GetRaiseLevel() *RaiseLevel {
+	if x != nil {
+		if x, ok := x.Op.(*Command_RaiseLevel); ok {
+			return x.RaiseLevel
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSeenEpoch() uint64 {
 	if x != nil {
 		return x.SeenEpoch
@@ -1929,6 +1939,10 @@ type Command_ReserveEra struct {
 	ReserveEra *ReserveEra `protobuf:"bytes,270,opt,name=reserve_era,json=reserveEra,proto3,oneof"`
 }
 
+type Command_RaiseLevel struct {
+	RaiseLevel *RaiseLevel `protobuf:"bytes,251,opt,name=raise_level,json=raiseLevel,proto3,oneof"`
+}
+
 func (*Command_CreateNamespace) isCommand_Op() {}
 
 func (*Command_DeleteNamespace) isCommand_Op() {}
@@ -1957,6 +1971,8 @@ func (*Command_ChangeKeepers) isCommand_Op() {}
 
 func (*Command_ReserveEra) isCommand_Op() {}
 
+func (*Command_RaiseLevel) isCommand_Op() {}
+
 // Join makes a disk a member: a new node, or the next incarnation of the node with that name.
 type Join struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1966,8 +1982,11 @@ type Join struct {
 	SeenEpoch uint64 `protobuf:"varint,2,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	// From a member that has found its disk rolled back: the incarnation that it was.
 	FormerIncarnation uint32 `protobuf:"varint,3,opt,name=former_incarnation,json=formerIncarnation,proto3" json:"former_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The levels at which its build serves. Entries of level 0 lack them.
+	OldestLevel   uint32 `protobuf:"varint,250,opt,name=oldest_level,json=oldestLevel,proto3" json:"oldest_level,omitempty"`
+	NewestLevel   uint32 `protobuf:"varint,251,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -2017,6 +2036,20 @@ func (x *Join) GetSeenEpoch() uint64 {
 func (x *Join) GetFormerIncarnation() uint32 {
 	if x != nil {
 		return x.FormerIncarnation
+	}
+	return 0
+}
+
+func (x *Join) GetOldestLevel() uint32 {
+	if x != nil {
+		return x.OldestLevel
+	}
+	return 0
+}
+
+func (x *Join) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
 	}
 	return 0
 }
@@ -3330,6 +3363,59 @@ func (x *KeepersChange) GetCaughtUp() bool {
 	return false
 }
 
+// RaiseLevel finishes an upgrade. Every member has shut out the builds that lack the level, so it is refused if a node may have joined since.
+type RaiseLevel struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Level          uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	SeenFatesEpoch uint64                 `protobuf:"varint,2,opt,name=seen_fates_epoch,json=seenFatesEpoch,proto3" json:"seen_fates_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RaiseLevel) Reset() {
+	*x = RaiseLevel{}
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseLevel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseLevel) ProtoMessage() {}
+
+func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
+	mi := &file_clusterpb_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
+func (*RaiseLevel) Descriptor() ([]byte, []int) {
+	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RaiseLevel) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *RaiseLevel) GetSeenFatesEpoch() uint64 {
+	if x != nil {
+		return x.SeenFatesEpoch
+	}
+	return 0
+}
+
 var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
@@ -3475,7 +3561,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
 	"\x11successors_marked\x18\xd1\x03 \x01(\bR\x10successorsMarked\x12'\n" +
 	"\x04eras\x18P \x01(\v2\x13.varve.cluster.ErasR\x04eras\x12!\n" +
-	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\x88\a\n" +
+	"\fpromised_era\x18Q \x01(\rR\vpromisedEra\"\xc7\a\n" +
 	"\aCommand\x12K\n" +
 	"\x10create_namespace\x18\x01 \x01(\v2\x1e.varve.cluster.CreateNamespaceH\x00R\x0fcreateNamespace\x12K\n" +
 	"\x10delete_namespace\x18\x02 \x01(\v2\x1e.varve.cluster.DeleteNamespaceH\x00R\x0fdeleteNamespace\x12)\n" +
@@ -3493,16 +3579,20 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tbegin_era\x18R \x01(\v2\x17.varve.cluster.BeginEraH\x00R\bbeginEra\x12F\n" +
 	"\x0echange_keepers\x18\xfa\x01 \x01(\v2\x1c.varve.cluster.ChangeKeepersH\x00R\rchangeKeepers\x12=\n" +
 	"\vreserve_era\x18\x8e\x02 \x01(\v2\x19.varve.cluster.ReserveEraH\x00R\n" +
-	"reserveEra\x12\x1e\n" +
+	"reserveEra\x12=\n" +
+	"\vraise_level\x18\xfb\x01 \x01(\v2\x19.varve.cluster.RaiseLevelH\x00R\n" +
+	"raiseLevel\x12\x1e\n" +
 	"\n" +
 	"seen_epoch\x18\x86\x03 \x01(\x04R\tseenEpoch\x12\x14\n" +
 	"\x05level\x18\x0f \x01(\rR\x05levelB\x04\n" +
-	"\x02op\"}\n" +
+	"\x02op\"\xc5\x01\n" +
 	"\x04Join\x12'\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.varve.cluster.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12-\n" +
-	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\"\xec\x04\n" +
+	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\x12\"\n" +
+	"\foldest_level\x18\xfa\x01 \x01(\rR\voldestLevel\x12\"\n" +
+	"\fnewest_level\x18\xfb\x01 \x01(\rR\vnewestLevel\"\xec\x04\n" +
 	"\n" +
 	"UpdateNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
@@ -3627,7 +3717,11 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12\x18\n" +
 	"\acurrent\x18\x03 \x03(\aR\acurrent\x12'\n" +
 	"\x04lack\x18\x04 \x01(\x0e2\x13.varve.cluster.LackR\x04lack\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp*R\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"L\n" +
+	"\n" +
+	"RaiseLevel\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12(\n" +
+	"\x10seen_fates_epoch\x18\x02 \x01(\x04R\x0eseenFatesEpoch*R\n" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +
@@ -3669,7 +3763,7 @@ func file_clusterpb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_clusterpb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_clusterpb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_clusterpb_cluster_proto_goTypes = []any{
 	(Stage)(0),               // 0: varve.cluster.Stage
 	(Act)(0),                 // 1: varve.cluster.Act
@@ -3708,13 +3802,14 @@ var file_clusterpb_cluster_proto_goTypes = []any{
 	(*Keepers)(nil),          // 34: varve.cluster.Keepers
 	(*ChangeKeepers)(nil),    // 35: varve.cluster.ChangeKeepers
 	(*KeepersChange)(nil),    // 36: varve.cluster.KeepersChange
-	(*varvepb.Settings)(nil), // 37: varve.v1.Settings
-	(*varvepb.Grant)(nil),    // 38: varve.v1.Grant
-	(*varvepb.Error)(nil),    // 39: varve.v1.Error
+	(*RaiseLevel)(nil),       // 37: varve.cluster.RaiseLevel
+	(*varvepb.Settings)(nil), // 38: varve.v1.Settings
+	(*varvepb.Grant)(nil),    // 39: varve.v1.Grant
+	(*varvepb.Error)(nil),    // 40: varve.v1.Error
 }
 var file_clusterpb_cluster_proto_depIdxs = []int32{
 	6,  // 0: varve.cluster.LoadReport.rates:type_name -> varve.cluster.Rate
-	37, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
+	38, // 1: varve.cluster.Namespace.first_settings:type_name -> varve.v1.Settings
 	11, // 2: varve.cluster.Namespace.tombstone:type_name -> varve.cluster.Tombstone
 	9,  // 3: varve.cluster.Namespace.replica_set:type_name -> varve.cluster.ReplicaSet
 	34, // 4: varve.cluster.Namespace.keepers:type_name -> varve.cluster.Keepers
@@ -3722,7 +3817,7 @@ var file_clusterpb_cluster_proto_depIdxs = []int32{
 	0,  // 6: varve.cluster.Replica.stage:type_name -> varve.cluster.Stage
 	33, // 7: varve.cluster.Replica.backup:type_name -> varve.cluster.BackupEnd
 	13, // 8: varve.cluster.FreedName.mirror:type_name -> varve.cluster.UnfinishedMirror
-	38, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
+	39, // 9: varve.cluster.Key.grants:type_name -> varve.v1.Grant
 	3,  // 10: varve.cluster.Delta.nodes:type_name -> varve.cluster.Node
 	8,  // 11: varve.cluster.Delta.namespaces:type_name -> varve.cluster.Namespace
 	9,  // 12: varve.cluster.Delta.root_replica_set:type_name -> varve.cluster.ReplicaSet
@@ -3743,25 +3838,26 @@ var file_clusterpb_cluster_proto_depIdxs = []int32{
 	32, // 27: varve.cluster.Command.begin_era:type_name -> varve.cluster.BeginEra
 	35, // 28: varve.cluster.Command.change_keepers:type_name -> varve.cluster.ChangeKeepers
 	14, // 29: varve.cluster.Command.reserve_era:type_name -> varve.cluster.ReserveEra
-	3,  // 30: varve.cluster.Join.node:type_name -> varve.cluster.Node
-	21, // 31: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
-	23, // 32: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
-	4,  // 33: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
-	1,  // 34: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
-	37, // 35: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
-	11, // 36: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
-	39, // 37: varve.cluster.Result.error:type_name -> varve.v1.Error
-	7,  // 38: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
-	33, // 39: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
-	17, // 40: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
-	2,  // 41: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
-	36, // 42: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
-	2,  // 43: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	37, // 30: varve.cluster.Command.raise_level:type_name -> varve.cluster.RaiseLevel
+	3,  // 31: varve.cluster.Join.node:type_name -> varve.cluster.Node
+	21, // 32: varve.cluster.RemoveNode.others:type_name -> varve.cluster.RemoveNode
+	23, // 33: varve.cluster.ChangeReplicas.changes:type_name -> varve.cluster.ReplicaChange
+	4,  // 34: varve.cluster.ChangeReplicas.homes:type_name -> varve.cluster.Home
+	1,  // 35: varve.cluster.ReplicaChange.act:type_name -> varve.cluster.Act
+	38, // 36: varve.cluster.CreateNamespace.settings:type_name -> varve.v1.Settings
+	11, // 37: varve.cluster.DeleteNamespace.tombstone:type_name -> varve.cluster.Tombstone
+	40, // 38: varve.cluster.Result.error:type_name -> varve.v1.Error
+	7,  // 39: varve.cluster.Result.disk:type_name -> varve.cluster.Disk
+	33, // 40: varve.cluster.ChooseSurvivor.backup:type_name -> varve.cluster.BackupEnd
+	17, // 41: varve.cluster.BeginEra.map:type_name -> varve.cluster.Delta
+	2,  // 42: varve.cluster.Keepers.lack:type_name -> varve.cluster.Lack
+	36, // 43: varve.cluster.ChangeKeepers.changes:type_name -> varve.cluster.KeepersChange
+	2,  // 44: varve.cluster.KeepersChange.lack:type_name -> varve.cluster.Lack
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_clusterpb_cluster_proto_init() }
@@ -3784,6 +3880,7 @@ func file_clusterpb_cluster_proto_init() {
 		(*Command_BeginEra)(nil),
 		(*Command_ChangeKeepers)(nil),
 		(*Command_ReserveEra)(nil),
+		(*Command_RaiseLevel)(nil),
 	}
 	file_clusterpb_cluster_proto_msgTypes[17].OneofWrappers = []any{}
 	file_clusterpb_cluster_proto_msgTypes[23].OneofWrappers = []any{}
@@ -3793,7 +3890,7 @@ func file_clusterpb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_clusterpb_cluster_proto_rawDesc), len(file_clusterpb_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -583,9 +583,11 @@ func (x *Pace) GetEntriesPerSecond() float64 {
 
 // Formats are those of a node's directory.
 type Formats struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          uint32                 `protobuf:"varint,1,opt,name=data,proto3" json:"data,omitempty"`
-	Entries       uint32                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Data    uint32                 `protobuf:"varint,1,opt,name=data,proto3" json:"data,omitempty"`
+	Entries uint32                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	// No build that lacks this level may open the directory.
+	Level         uint32 `protobuf:"varint,250,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +632,13 @@ func (x *Formats) GetData() uint32 {
 func (x *Formats) GetEntries() uint32 {
 	if x != nil {
 		return x.Entries
+	}
+	return 0
+}
+
+func (x *Formats) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
 	}
 	return 0
 }
@@ -846,6 +855,52 @@ func (x *Remains) GetNoHost() bool {
 	return false
 }
 
+// LevelQuery is answered by a varve.v1.NodeBuild.
+type LevelQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the node first records that its directory needs this level.
+	Require       uint32 `protobuf:"varint,1,opt,name=require,proto3" json:"require,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LevelQuery) Reset() {
+	*x = LevelQuery{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LevelQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LevelQuery) ProtoMessage() {}
+
+func (x *LevelQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LevelQuery.ProtoReflect.Descriptor instead.
+func (*LevelQuery) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LevelQuery) GetRequire() uint32 {
+	if x != nil {
+		return x.Require
+	}
+	return 0
+}
+
 var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
@@ -910,10 +965,11 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\aworried\x18\x01 \x01(\bR\aworried\x12\x1b\n" +
 	"\tdelays_us\x18\x02 \x03(\rR\bdelaysUs\x12\x19\n" +
 	"\bentry_ns\x18\x03 \x01(\x01R\aentryNs\x12,\n" +
-	"\x12entries_per_second\x18\x04 \x01(\x01R\x10entriesPerSecond\"7\n" +
+	"\x12entries_per_second\x18\x04 \x01(\x01R\x10entriesPerSecond\"N\n" +
 	"\aFormats\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\rR\aentries\"y\n" +
+	"\aentries\x18\x02 \x01(\rR\aentries\x12\x15\n" +
+	"\x05level\x18\xfa\x01 \x01(\rR\x05level\"y\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x12\x14\n" +
@@ -932,7 +988,10 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05delta\x18\t \x01(\v2\x14.varve.cluster.DeltaR\x05delta\x12\"\n" +
 	"\fholds_backup\x18\x8c\x01 \x01(\bR\vholdsBackup\x12\x1d\n" +
 	"\trestoring\x18\x8d\x01 \x01(\bR\trestoring\x12\x18\n" +
-	"\ano_host\x18\x8e\x01 \x01(\bR\x06noHostB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
+	"\ano_host\x18\x8e\x01 \x01(\bR\x06noHost\"&\n" +
+	"\n" +
+	"LevelQuery\x12\x18\n" +
+	"\arequire\x18\x01 \x01(\rR\arequireB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
 
 var (
 	file_fleetpb_fleet_proto_rawDescOnce sync.Once
@@ -946,7 +1005,7 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Replicas)(nil),            // 0: varve.fleet.Replicas
 	(*Replica)(nil),             // 1: varve.fleet.Replica
@@ -957,22 +1016,23 @@ var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Formats)(nil),             // 6: varve.fleet.Formats
 	(*Survey)(nil),              // 7: varve.fleet.Survey
 	(*Remains)(nil),             // 8: varve.fleet.Remains
-	nil,                         // 9: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                         // 10: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                         // 11: varve.fleet.Report.WritesPerSecondEntry
-	(*clusterpb.BackupEnd)(nil), // 12: varve.cluster.BackupEnd
-	(*clusterpb.Delta)(nil),     // 13: varve.cluster.Delta
+	(*LevelQuery)(nil),          // 9: varve.fleet.LevelQuery
+	nil,                         // 10: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 11: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 12: varve.fleet.Report.WritesPerSecondEntry
+	(*clusterpb.BackupEnd)(nil), // 13: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 14: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
 	2,  // 1: varve.fleet.Branch.below:type_name -> varve.fleet.Branch
 	4,  // 2: varve.fleet.Reports.reports:type_name -> varve.fleet.Report
-	9,  // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	10, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	11, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	10, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	11, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	12, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
 	1,  // 6: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	12, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
-	13, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	13, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	14, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -991,7 +1051,7 @@ func file_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7850,6 +7850,210 @@ func (x *ImportFinish) GetSettings() *Settings {
 	return nil
 }
 
+type GetUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUpgradeRequest) Reset() {
+	*x = GetUpgradeRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[106]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUpgradeRequest) ProtoMessage() {}
+
+func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[106]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+}
+
+type FinishUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[107]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[107]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+}
+
+type Upgrade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster stores and sends everything in the formats of this level.
+	Level uint32 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	// The highest that the build of any node has. The upgrade is finished when the two are equal.
+	NewestLevel uint32 `protobuf:"varint,2,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	// The nodes that stand in the way: their builds lack that level, or they do not answer.
+	WaitingFor    []string     `protobuf:"bytes,3,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Nodes         []*NodeBuild `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upgrade) Reset() {
+	*x = Upgrade{}
+	mi := &file_varvepb_varve_proto_msgTypes[108]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upgrade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upgrade) ProtoMessage() {}
+
+func (x *Upgrade) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[108]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
+func (*Upgrade) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+}
+
+func (x *Upgrade) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Upgrade) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
+}
+
+func (x *Upgrade) GetWaitingFor() []string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return nil
+}
+
+func (x *Upgrade) GetNodes() []*NodeBuild {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// NodeBuild has only the name of a node that does not answer.
+type NodeBuild struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Build         string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"`
+	NewestLevel   uint32                 `protobuf:"varint,3,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeBuild) Reset() {
+	*x = NodeBuild{}
+	mi := &file_varvepb_varve_proto_msgTypes[109]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeBuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeBuild) ProtoMessage() {}
+
+func (x *NodeBuild) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[109]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
+func (*NodeBuild) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+}
+
+func (x *NodeBuild) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeBuild) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *NodeBuild) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
+}
+
 var File_varvepb_varve_proto protoreflect.FileDescriptor
 
 const file_varvepb_varve_proto_rawDesc = "" +
@@ -8518,12 +8722,24 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1d\n" +
 	"\n" +
 	"branch_ids\x18\x02 \x03(\x04R\tbranchIds\x12.\n" +
-	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings*1\n" +
+	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\x13\n" +
+	"\x11GetUpgradeRequest\"\x16\n" +
+	"\x14FinishUpgradeRequest\"\x8e\x01\n" +
+	"\aUpgrade\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12!\n" +
+	"\fnewest_level\x18\x02 \x01(\rR\vnewestLevel\x12\x1f\n" +
+	"\vwaiting_for\x18\x03 \x03(\tR\n" +
+	"waitingFor\x12)\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x13.varve.v1.NodeBuildR\x05nodes\"X\n" +
+	"\tNodeBuild\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12!\n" +
+	"\fnewest_level\x18\x03 \x01(\rR\vnewestLevel*1\n" +
 	"\x05Right\x12\b\n" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\xc7\x14\n" +
+	"\x05ADMIN\x10\x032\xc9\x15\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -8532,7 +8748,10 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\bGetDrain\x12\x19.varve.v1.GetDrainRequest\x1a\x0f.varve.v1.Drain\x12G\n" +
 	"\n" +
 	"RemoveNode\x12\x1b.varve.v1.RemoveNodeRequest\x1a\x1c.varve.v1.RemoveNodeResponse\x12A\n" +
-	"\bOkToStop\x12\x19.varve.v1.OkToStopRequest\x1a\x1a.varve.v1.OkToStopResponse\x12Y\n" +
+	"\bOkToStop\x12\x19.varve.v1.OkToStopRequest\x1a\x1a.varve.v1.OkToStopResponse\x12<\n" +
+	"\n" +
+	"GetUpgrade\x12\x1b.varve.v1.GetUpgradeRequest\x1a\x11.varve.v1.Upgrade\x12B\n" +
+	"\rFinishUpgrade\x12\x1e.varve.v1.FinishUpgradeRequest\x1a\x11.varve.v1.Upgrade\x12Y\n" +
 	"\x10RecoverNamespace\x12!.varve.v1.RecoverNamespaceRequest\x1a\".varve.v1.RecoverNamespaceResponse\x12J\n" +
 	"\vRecoverRoot\x12\x1c.varve.v1.RecoverRootRequest\x1a\x1d.varve.v1.RecoverRootResponse\x126\n" +
 	"\tCreateKey\x12\x1a.varve.v1.CreateKeyRequest\x1a\r.varve.v1.Key\x126\n" +
@@ -8580,7 +8799,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 112)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -8689,12 +8908,16 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*ImportPart)(nil),               // 104: varve.v1.ImportPart
 	(*ImportSnapshots)(nil),          // 105: varve.v1.ImportSnapshots
 	(*ImportFinish)(nil),             // 106: varve.v1.ImportFinish
-	nil,                              // 107: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 108: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 109: varve.v1.Put.MetadataEntry
-	nil,                              // 110: varve.v1.Put.S3HeadersEntry
-	nil,                              // 111: varve.v1.File.MetadataEntry
-	nil,                              // 112: varve.v1.File.S3HeadersEntry
+	(*GetUpgradeRequest)(nil),        // 107: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 108: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 109: varve.v1.Upgrade
+	(*NodeBuild)(nil),                // 110: varve.v1.NodeBuild
+	nil,                              // 111: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 112: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 113: varve.v1.Put.MetadataEntry
+	nil,                              // 114: varve.v1.Put.S3HeadersEntry
+	nil,                              // 115: varve.v1.File.MetadataEntry
+	nil,                              // 116: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -8710,13 +8933,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	29,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	27,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	22,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	107, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	111, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	23,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	23,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	24,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	25,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	26,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	108, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	112, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	29,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	36,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
 	38,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
@@ -8735,8 +8958,8 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	59,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	60,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	56,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	109, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	110, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	113, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	114, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
 	4,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
 	55,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
 	61,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
@@ -8746,9 +8969,9 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
 	67,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
 	68,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	111, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	115, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
 	68,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	112, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	116, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
 	67,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
 	73,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
 	67,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
@@ -8780,89 +9003,94 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	98,  // 80: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
 	78,  // 81: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
 	46,  // 82: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	6,   // 83: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20,  // 84: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30,  // 85: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32,  // 86: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33,  // 87: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35,  // 88: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	43,  // 89: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	39,  // 90: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	41,  // 91: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	13,  // 92: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14,  // 93: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15,  // 94: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16,  // 95: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18,  // 96: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	48,  // 97: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	49,  // 98: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	50,  // 99: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	52,  // 100: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	53,  // 101: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	62,  // 102: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	64,  // 103: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	65,  // 104: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	69,  // 105: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	71,  // 106: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	79,  // 107: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	82,  // 108: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	85,  // 109: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	94,  // 110: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,   // 111: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	87,  // 112: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	88,  // 113: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	89,  // 114: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	89,  // 115: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	91,  // 116: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	74,  // 117: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	75,  // 118: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	76,  // 119: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	96,  // 120: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	101, // 121: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	7,   // 122: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21,  // 123: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31,  // 124: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29,  // 125: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34,  // 126: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	37,  // 127: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	44,  // 128: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	40,  // 129: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	42,  // 130: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	12,  // 131: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12,  // 132: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12,  // 133: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17,  // 134: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19,  // 135: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	47,  // 136: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	47,  // 137: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	51,  // 138: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	47,  // 139: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	54,  // 140: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,   // 141: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,   // 142: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	66,  // 143: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	70,  // 144: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	72,  // 145: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	80,  // 146: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	83,  // 147: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	86,  // 148: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	95,  // 149: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,   // 150: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,   // 151: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,   // 152: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	90,  // 153: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	93,  // 154: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	92,  // 155: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,   // 156: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,   // 157: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	77,  // 158: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	97,  // 159: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	5,   // 160: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	122, // [122:161] is the sub-list for method output_type
-	83,  // [83:122] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	110, // 83: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	6,   // 84: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20,  // 85: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30,  // 86: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32,  // 87: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33,  // 88: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35,  // 89: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	43,  // 90: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	107, // 91: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	108, // 92: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	39,  // 93: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	41,  // 94: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	13,  // 95: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14,  // 96: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15,  // 97: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16,  // 98: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18,  // 99: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	48,  // 100: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	49,  // 101: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	50,  // 102: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	52,  // 103: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	53,  // 104: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	62,  // 105: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	64,  // 106: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	65,  // 107: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	69,  // 108: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	71,  // 109: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	79,  // 110: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	82,  // 111: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	85,  // 112: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	94,  // 113: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,   // 114: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	87,  // 115: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	88,  // 116: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	89,  // 117: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	89,  // 118: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	91,  // 119: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	74,  // 120: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	75,  // 121: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	76,  // 122: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	96,  // 123: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	101, // 124: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	7,   // 125: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21,  // 126: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31,  // 127: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29,  // 128: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34,  // 129: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	37,  // 130: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	44,  // 131: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	109, // 132: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	109, // 133: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	40,  // 134: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	42,  // 135: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	12,  // 136: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12,  // 137: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12,  // 138: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17,  // 139: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19,  // 140: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	47,  // 141: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	47,  // 142: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	51,  // 143: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	47,  // 144: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	54,  // 145: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,   // 146: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,   // 147: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	66,  // 148: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	70,  // 149: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	72,  // 150: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	80,  // 151: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	83,  // 152: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	86,  // 153: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	95,  // 154: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,   // 155: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,   // 156: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,   // 157: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	90,  // 158: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	93,  // 159: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	92,  // 160: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,   // 161: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,   // 162: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	77,  // 163: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	97,  // 164: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	5,   // 165: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	125, // [125:166] is the sub-list for method output_type
+	84,  // [84:125] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -8906,7 +9134,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   112,
+			NumMessages:   116,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -99,6 +99,8 @@ func operations() []operation {
 		call("CreateNamespace", `{"name": "tiles", "mirror_of": 7`, operator),
 		call("Import", in, operator),
 		call("Status", "{", operator),
+		call("GetUpgrade", "{", operator),
+		call("FinishUpgrade", "{", operator),
 		call("ListNodes", "{", operator),
 		call("OkToStop", `{"names": ["n1"]`, operator),
 		call("DrainNode", `{"name": "n2", "cancel": true`, operator),

@@ -33,6 +33,8 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"RevokeKey":  method(deposited(g, w.revokeKey), operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
+		"GetUpgrade":       method(f.GetUpgrade, operator),
+		"FinishUpgrade":    method(f.FinishUpgrade, operator),
 		"RecoverNamespace": method(s.RecoverNamespace, operator),
 		// An import chooses committers and times, which no other write can.
 		"Import": onlyOperator(d.admitCommit(methodUpTo(maxCommitBytes, g.Import, operator))),

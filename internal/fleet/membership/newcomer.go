@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -173,7 +174,9 @@ func (n *Newcomer) tryJoin(ctx context.Context) error {
 		application := &membershippb.Application{
 			ClusterId: standing.ClusterId,
 			Formats:   n.config.Formats,
-			Join:      &clusterpb.Join{Node: node, SeenEpoch: standing.NameEpoch, FormerIncarnation: former.GetNode().GetIncarnation()},
+			Join: &clusterpb.Join{
+				Node: node, SeenEpoch: standing.NameEpoch, FormerIncarnation: former.GetNode().GetIncarnation(), OldestLevel: level.Oldest, NewestLevel: level.Newest,
+			},
 		}
 		admission := &membershippb.Admission{}
 		if err := n.greeter.call(ctx, joinTimeout, address, JoinPath, application, admission); err != nil {

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -36,4 +37,20 @@ func TestALevelThatThisBuildLacksStopsTheRoot(t *testing.T) {
 	if _, err := cluster.Open(&later.Reader); err == nil {
 		t.Error("the rows were opened")
 	}
+}
+
+func TestABuildThatCannotServeAtTheClustersLevelDoesNotJoin(t *testing.T) {
+	r := newRoot(t)
+	join := r.join(describe("n2", "b", "disk-n2"))
+	join.GetJoin().OldestLevel, join.GetJoin().NewestLevel = level.Newest+1, level.Newest+2
+	r.expect(errs.Invalid, join)
+	join.GetJoin().OldestLevel, join.GetJoin().NewestLevel = level.Newest, level.Newest+1
+	r.expect("", join)
+}
+
+func TestTheLevelDoesNotRiseIfANodeHasJoinedSinceAllWereAsked(t *testing.T) {
+	r := newRoot(t)
+	raise := &clusterpb.RaiseLevel{Level: level.Newest + 1, SeenFatesEpoch: r.machine.Map().FatesEpoch()}
+	r.expect("", r.join(describe("n2", "b", "disk-n2")))
+	r.expect(errs.Unavailable, &clusterpb.Command{Op: &clusterpb.Command_RaiseLevel{RaiseLevel: raise}})
 }

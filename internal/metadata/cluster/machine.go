@@ -165,6 +165,8 @@ func (m *Machine) run(batch *tables.Batch, command *clusterpb.Command) (*cluster
 		return nil, nil
 	case *clusterpb.Command_ReserveEra:
 		return nil, m.reserveEra(batch, op.ReserveEra)
+	case *clusterpb.Command_RaiseLevel:
+		return nil, m.raiseLevel(batch, op.RaiseLevel)
 	case *clusterpb.Command_EndEra:
 		return nil, m.endEra(batch, op.EndEra)
 	case *clusterpb.Command_ChooseSurvivor:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -68,6 +69,9 @@ func (m *Map) checkLabels(node *clusterpb.Node) *errs.Error {
 func (m *Machine) join(batch *tables.Batch, join *clusterpb.Join) (*clusterpb.Disk, *errs.Error) {
 	if err := CheckNode(join.GetNode()); err != nil {
 		return nil, errs.From(err, errs.Invalid)
+	}
+	if err := m.state.CheckBuild(join.OldestLevel, max(join.NewestLevel, level.One)); err != nil {
+		return nil, err
 	}
 	node := join.Node
 	if known := new(clusterpb.Disk); batch.Get(diskKey(node.DiskId), known) {

@@ -11,7 +11,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -79,7 +78,7 @@ func (s *Server) refoundNamespace(ctx context.Context, group uint64, heir consen
 	}
 	command := func(loss consensus.Loss) []byte {
 		begin := &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{Complete: loss.None, MissingEntries: loss.Entries}}
-		entry := namespace.NewEntry(level.Newest, 0, route.Encode(&pb.Command{Op: begin}))
+		entry := namespace.NewEntry(m.ClusterLevel(), 0, route.Encode(&pb.Command{Op: begin}))
 		entry.Clock, entry.UnixMs = rand.Uint64(), time.Now().UnixMilli()
 		return route.Encode(entry)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -136,7 +135,7 @@ func (r *replica) now() namespace.Progress {
 // stamp makes a log entry of an encoded command.
 func (r *replica) stamp(command []byte) []byte {
 	now := r.now()
-	entry := namespace.NewEntry(level.Newest, now.LoggedMs, command)
+	entry := namespace.NewEntry(r.server.maps.Map().ClusterLevel(), now.LoggedMs, command)
 	entry.Clock, entry.SeenIndex, entry.UnixMs = r.clock, now.Applied, time.Now().UnixMilli()
 	entry.ShortOfRoom, entry.Halvings = r.server.shortOfRoom(r.group), r.pieces.halvings.Load()
 	return route.EncodeBorrowing(entry)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -49,7 +50,7 @@ func (c clocks) commit(batch *tables.Batch) {
 func (c clocks) start(group uint64) *replica {
 	rows := c.db.View(group)
 	defer rows.Close()
-	r, err := (&Server{}).openReplica(group, rows)
+	r, err := (&Server{maps: cluster.NewCache()}).openReplica(group, rows)
 	if err != nil {
 		c.t.Fatal(err)
 	}

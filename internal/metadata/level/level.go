@@ -5,8 +5,9 @@
 // entry with the level that it asks for. The group rises to that before the entry's command runs, and never goes back.
 //
 // So the rules of a level are fixed once it is released, down to the bytes of each row and result, and the work
-// that each step counts. Leaders ask for Newest, since builds that differ in it do not serve together. To let them,
-// a leader would ask only for the level that all nodes are known to have.
+// that each step counts. Leaders ask for the cluster's level, which is the root's, and which only `varve upgrade finish` raises.
+// Until then nodes of the build before still serve, or may come back. So nothing that they would misread or answer otherwise, be it a file,
+// a message or a query's answer, may depend on more than that level.
 package level
 
 import "fmt"
@@ -19,6 +20,8 @@ const (
 
 	// Newest is the highest that this build can apply.
 	Newest = One
+	// Oldest is the lowest at which it serves a cluster. It applies the logs of all levels, since an idle one never rises.
+	Oldest = max(One, Newest-1)
 )
 
 // Check fails for a level whose rules this build lacks. A replica must stop there: to guess would make it differ from the others.

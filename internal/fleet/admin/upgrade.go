@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"strings"
+	"sync"
+
+	"github.com/tidewater-imaging/varve/internal/base/build"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// An upgrade is finished in two steps. Every node records on its disk that it needs the new level, and only then does the root rise to it.
+// So no build that lacks a level ever opens what was written at it. model/upgrade.pml checks this.
+
+const kindLevel = transport.KindFleet + 15 // LevelQuery, answered by a NodeBuild
+
+// ServeLevels has a node say what its build can do. require returns once no build that lacks a level can open the node's directory.
+func ServeLevels(net *transport.Net, require func(level uint32) error) {
+	net.Handle(kindLevel, func(_ transport.Peer, request []byte, reply transport.Reply) {
+		query, own := &fleetpb.LevelQuery{}, &varvepb.NodeBuild{Build: build.Version(), NewestLevel: level.Newest}
+		switch err := query.UnmarshalVT(request); {
+		case reply == nil:
+		case err != nil:
+			reply(nil, errs.New(errs.Invalid, "malformed request: %v", err))
+		case query.Require == 0:
+			reply(own, nil)
+		default:
+			go func() { reply(own, require(query.Require)) }()
+		}
+	})
+}
+
+// GetUpgrade asks every node for its build.
+func (f *Fleet) GetUpgrade(ctx context.Context, _ *varvepb.GetUpgradeRequest) (*varvepb.Upgrade, error) {
+	m, _, err := f.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return f.askLevels(m, 0), nil
+}
+
+// FinishUpgrade asks before it requires anything, so that a refusal leaves every node its way back.
+func (f *Fleet) FinishUpgrade(ctx context.Context, _ *varvepb.FinishUpgradeRequest) (*varvepb.Upgrade, error) {
+	m, _, err := f.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := route.Permitted(ctx); err != nil {
+		return nil, err
+	}
+	upgrade := f.askLevels(m, 0)
+	switch {
+	case len(upgrade.WaitingFor) > 0:
+		return nil, errs.New(errs.Conflict, "these nodes do not answer, or their build lacks level %d: %s; start them with the new build, or remove them",
+			upgrade.NewestLevel, strings.Join(upgrade.WaitingFor, " "))
+	case upgrade.NewestLevel == upgrade.Level:
+		return upgrade, nil
+	}
+	if failed := f.askLevels(m, upgrade.NewestLevel).WaitingFor; len(failed) > 0 {
+		return nil, halfFinished("these nodes could not record the new level: " + strings.Join(failed, " "))
+	}
+	raise := &clusterpb.RaiseLevel{Level: upgrade.NewestLevel, SeenFatesEpoch: m.FatesEpoch()}
+	if _, err := f.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_RaiseLevel{RaiseLevel: raise}}); err != nil {
+		return nil, halfFinished(errs.From(err, errs.Unknown).Message)
+	}
+	upgrade.Level = raise.Level
+	return upgrade, nil
+}
+
+func halfFinished(why string) error {
+	return errs.New(errs.Unknown, "the upgrade may not be finished (%s), and some nodes can no longer go back; finish it again", why)
+}
+
+// askLevels asks those that are marked down too, since a mark may be late.
+func (f *Fleet) askLevels(m *cluster.Map, require uint32) *varvepb.Upgrade {
+	upgrade := &varvepb.Upgrade{Level: m.ClusterLevel(), NewestLevel: max(m.ClusterLevel(), require)}
+	var calls sync.WaitGroup
+	for _, node := range m.Members() {
+		said := &varvepb.NodeBuild{}
+		upgrade.Nodes = append(upgrade.Nodes, said)
+		calls.Add(1)
+		f.net.Go(cluster.Peer(node), transport.Calls, kindLevel, &fleetpb.LevelQuery{Require: require}, 2*syncPatience, func(response []byte, err error) {
+			defer calls.Done()
+			if err != nil || said.UnmarshalVT(response) != nil {
+				said.Reset()
+			}
+			said.Name = node.Name
+		})
+	}
+	calls.Wait()
+	for _, said := range upgrade.Nodes {
+		upgrade.NewestLevel = max(upgrade.NewestLevel, said.NewestLevel)
+	}
+	for _, said := range upgrade.Nodes {
+		if said.NewestLevel < upgrade.NewestLevel {
+			upgrade.WaitingFor = append(upgrade.WaitingFor, said.Name)
+		}
+	}
+	return upgrade
+}

@@ -1,0 +1,13 @@
+package mutants
+
+// upgradeClauses keep a build away from a level that it lacks.
+func upgradeClauses() []clause {
+	return []clause{
+		inFile("join-at-any-level", "TestABuildThatCannotServeAtTheClustersLevelDoesNotJoin",
+			"metadata/cluster/members.go", "max(join.NewestLevel, level.One)); err != nil", "§ && false"),
+		inFile("raise-the-level-past-a-newcomer", "TestTheLevelDoesNotRiseIfANodeHasJoinedSinceAllWereAsked",
+			"metadata/cluster/entry.go", "raise.SeenFatesEpoch != m.state.fatesEpoch", "false"),
+		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
+			"node/formats.go", "found.Level > level.Newest", "§ && false"),
+	}
+}
