@@ -2638,6 +2638,8 @@ type Result struct {
 	GiveBack bool `protobuf:"varint,390,opt,name=give_back,json=giveBack,proto3" json:"give_back,omitempty"`
 	// With an error: the commit may name an old file that the stores were not asked about. The request may be sent again.
 	Overtaken bool `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// With that, for a small commit that only copies files of the head: the head, and the packs and ranges that its sources have there.
+	Sources *References `protobuf:"bytes,11,opt,name=sources,proto3" json:"sources,omitempty"`
 	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// The version in which it has looked.
@@ -2739,6 +2741,13 @@ func (x *Result) GetOvertaken() bool {
 		return x.Overtaken
 	}
 	return false
+}
+
+func (x *Result) GetSources() *References {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 func (x *Result) GetSeekFrom() string {
@@ -6405,14 +6414,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
 	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12\x1c\n" +
-	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\x92\x06\n" +
+	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xc9\x06\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
 	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1c\n" +
 	"\tgive_back\x18\x86\x03 \x01(\bR\bgiveBack\x12\x1d\n" +
-	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x12\x1b\n" +
+	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x125\n" +
+	"\asources\x18\v \x01(\v2\x1b.varve.namespace.ReferencesR\asources\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\"\n" +
 	"\fseek_version\x18\xe3\x02 \x01(\x04R\vseekVersion\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x123\n" +
@@ -6944,108 +6954,109 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	75,  // 59: varve.namespace.Result.error:type_name -> varve.v1.Error
 	87,  // 60: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
 	32,  // 61: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	31,  // 62: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	88,  // 63: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	89,  // 64: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	31,  // 65: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	24,  // 66: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	90,  // 67: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	37,  // 68: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	39,  // 69: varve.namespace.Query.list:type_name -> varve.namespace.List
-	59,  // 70: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	60,  // 71: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	61,  // 72: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	40,  // 73: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	41,  // 74: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	42,  // 75: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	45,  // 76: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	46,  // 77: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	47,  // 78: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	53,  // 79: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	56,  // 80: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	91,  // 81: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	92,  // 82: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	93,  // 83: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	94,  // 84: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	35,  // 85: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	43,  // 86: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	65,  // 87: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	34,  // 88: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	38,  // 89: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	95,  // 90: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	73,  // 91: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	48,  // 92: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	96,  // 93: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	37,  // 94: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	83,  // 95: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 96: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	21,  // 97: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	69,  // 98: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	80,  // 99: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	80,  // 100: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	73,  // 101: varve.namespace.References.packs:type_name -> varve.block.Pack
-	21,  // 102: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	80,  // 103: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	73,  // 104: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	80,  // 105: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	51,  // 106: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	49,  // 107: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	66,  // 108: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	73,  // 109: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	70,  // 110: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	80,  // 111: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	90,  // 112: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	49,  // 113: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	70,  // 114: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	80,  // 115: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	80,  // 116: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	70,  // 117: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	55,  // 118: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	67,  // 119: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	73,  // 120: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	68,  // 121: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	57,  // 122: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	86,  // 123: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	75,  // 124: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	63,  // 125: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	97,  // 126: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	98,  // 127: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	99,  // 128: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	64,  // 129: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	100, // 130: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	101, // 131: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	102, // 132: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 133: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	48,  // 134: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	103, // 135: varve.namespace.Answer.places:type_name -> varve.block.Place
-	54,  // 136: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	58,  // 137: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	104, // 138: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	52,  // 139: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	105, // 140: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	50,  // 141: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	36,  // 142: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	44,  // 143: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	106, // 144: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	63,  // 145: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	24,  // 146: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	107, // 147: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	108, // 148: varve.namespace.Located.file:type_name -> varve.v1.File
-	103, // 149: varve.namespace.Located.places:type_name -> varve.block.Place
-	84,  // 150: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	83,  // 151: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	103, // 152: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	75,  // 153: varve.namespace.Located.error:type_name -> varve.v1.Error
-	90,  // 154: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	70,  // 155: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	90,  // 156: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	76,  // 157: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	103, // 158: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	159, // [159:159] is the sub-list for method output_type
-	159, // [159:159] is the sub-list for method input_type
-	159, // [159:159] is the sub-list for extension type_name
-	159, // [159:159] is the sub-list for extension extendee
-	0,   // [0:159] is the sub-list for field type_name
+	44,  // 62: varve.namespace.Result.sources:type_name -> varve.namespace.References
+	31,  // 63: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	88,  // 64: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	89,  // 65: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	31,  // 66: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	24,  // 67: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
+	90,  // 68: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	37,  // 69: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	39,  // 70: varve.namespace.Query.list:type_name -> varve.namespace.List
+	59,  // 71: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	60,  // 72: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	61,  // 73: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	40,  // 74: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	41,  // 75: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	42,  // 76: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	45,  // 77: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	46,  // 78: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	47,  // 79: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	53,  // 80: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	56,  // 81: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	91,  // 82: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	92,  // 83: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	93,  // 84: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	94,  // 85: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	35,  // 86: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	43,  // 87: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	65,  // 88: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	34,  // 89: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	38,  // 90: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	95,  // 91: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	73,  // 92: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	48,  // 93: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	96,  // 94: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	37,  // 95: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	83,  // 96: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 97: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	21,  // 98: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	69,  // 99: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	80,  // 100: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	80,  // 101: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	73,  // 102: varve.namespace.References.packs:type_name -> varve.block.Pack
+	21,  // 103: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	80,  // 104: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	73,  // 105: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	80,  // 106: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	51,  // 107: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	49,  // 108: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	66,  // 109: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	73,  // 110: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	70,  // 111: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	80,  // 112: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	90,  // 113: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	49,  // 114: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	70,  // 115: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	80,  // 116: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	80,  // 117: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	70,  // 118: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	55,  // 119: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	67,  // 120: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	73,  // 121: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	68,  // 122: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	57,  // 123: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	86,  // 124: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	75,  // 125: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	63,  // 126: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	97,  // 127: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	98,  // 128: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	99,  // 129: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	64,  // 130: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	100, // 131: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	101, // 132: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	102, // 133: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 134: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	48,  // 135: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	103, // 136: varve.namespace.Answer.places:type_name -> varve.block.Place
+	54,  // 137: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	58,  // 138: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	104, // 139: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	52,  // 140: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	105, // 141: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	50,  // 142: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	36,  // 143: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	44,  // 144: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	106, // 145: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	63,  // 146: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	24,  // 147: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	107, // 148: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	108, // 149: varve.namespace.Located.file:type_name -> varve.v1.File
+	103, // 150: varve.namespace.Located.places:type_name -> varve.block.Place
+	84,  // 151: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	83,  // 152: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	103, // 153: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	75,  // 154: varve.namespace.Located.error:type_name -> varve.v1.Error
+	90,  // 155: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	70,  // 156: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	90,  // 157: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	76,  // 158: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	103, // 159: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	160, // [160:160] is the sub-list for method output_type
+	160, // [160:160] is the sub-list for method input_type
+	160, // [160:160] is the sub-list for extension type_name
+	160, // [160:160] is the sub-list for extension extendee
+	0,   // [0:160] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

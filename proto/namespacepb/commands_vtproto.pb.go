@@ -1083,6 +1083,7 @@ func (m *Result) CloneVT() *Result {
 	r.TooLarge = m.TooLarge
 	r.GiveBack = m.GiveBack
 	r.Overtaken = m.Overtaken
+	r.Sources = m.Sources.CloneVT()
 	r.SeekFrom = m.SeekFrom
 	r.SeekVersion = m.SeekVersion
 	r.More = m.More
@@ -5445,6 +5446,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.Sources != nil {
+		size, err := m.Sources.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.LoggedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedMs))
@@ -10743,6 +10754,10 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.LoggedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoggedMs))
+	}
+	if m.Sources != nil {
+		l = m.Sources.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Results) > 0 {
 		for _, e := range m.Results {
@@ -18585,6 +18600,42 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sources", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Sources == nil {
+				m.Sources = &References{}
+			}
+			if err := m.Sources.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)

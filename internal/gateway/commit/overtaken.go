@@ -37,9 +37,14 @@ func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 
 // verifyAgain readies the next attempt at a small commit that has been overtaken. If that is too, the log makes the writers of its
 // sources wait for the one after. Else each try would be as likely to fail as the last, and most likely in a cluster that is slow.
-func (p *Publish) verifyAgain(piece *pb.Commit, r *request) error {
-	p.triesLeft, p.grounds = p.triesLeft-1, grounds{}
-	unread, err := p.confirmSources(r, piece.Changes)
+func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.References) (err error) {
+	unread := false
+	if p.triesLeft--; p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges()) {
+		p.asked.copiesHead = &sources.Head
+	} else {
+		p.grounds = grounds{}
+		unread, err = p.confirmSources(r, piece.Changes)
+	}
 	if unread {
 		p.triesLeft = 0 // The attempt only lets the writers go on.
 	} else {

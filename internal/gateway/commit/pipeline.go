@@ -410,7 +410,7 @@ func (p *Publish) remedy(piece *pb.Commit, r *request, result *pb.Result, rewrit
 	}
 	switch {
 	case result.GetOvertaken() && p.triesLeft > 0:
-		return true, p.verifyAgain(piece, r)
+		return true, p.verifyAgain(piece, r, result.Sources)
 	case result.GetOvertaken():
 		return false, nil
 	case len(result.GetRefusals()) > 0 && rewrites < maxRewrites:

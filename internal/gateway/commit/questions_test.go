@@ -2,6 +2,7 @@ package commit
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -9,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -114,5 +118,31 @@ func TestASmallCopyThatIsOvertakenInItsBatchHasItsNewSourceReadAndNeedsNoSpill(t
 		if !rotten {
 			r.wantFile("b", newer)
 		}
+	}
+}
+
+func TestTheLogTellsAnOvertakenCopyWhatAQueryWouldAboutItsSources(t *testing.T) {
+	t.Parallel()
+	r := newCopiesRig(t)
+	r.putTogether("", 3, 100)
+	r.put(Destination{}, "a", random(100))
+	copying, mixed := r.beginCopy("a", "b"), r.beginCopy("a", "c")
+	must(t, copying.Add(copyOf("2", "d", false), nil))
+	must(t, copying.Add(copyOf("1", "e", false), nil))
+	must(t, mixed.Add(&varvepb.Change{Path: "f", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "1", FromRef: "v1"}}}, nil))
+	var want *pb.References
+	r.inOneBatch([]*smallPublish{copying, mixed}, func() {
+		r.put(Destination{}, "a", random(wholeBlock))
+		answer, _, err := r.meta.Query(t.Context(), copying.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: copying.grounds.references[0]}})
+		must(t, err)
+		want = &pb.References{Head: answer.References.Head, Packs: answer.References.Packs, Ranges: answer.References.Ranges}
+		copying.room.member.grounds.heard, mixed.room.member.grounds.heard = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
+	})
+	must(t, errors.Join(copying.err, mixed.err))
+	if got := copying.room.member.result.Sources; len(want.Packs) != 2 || !proto.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if got := mixed.room.member.result; !got.Overtaken || got.Sources != nil {
+		t.Errorf("got %v, for a commit that has another source too", got)
 	}
 }

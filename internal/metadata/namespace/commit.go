@@ -44,7 +44,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		return failed(errHeldUp())
 	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, readsNewest))
-		return refuseOvertaken()
+		refusal := refuseOvertaken()
+		refusal.Sources = s.presentSources(commit)
+		return refusal
 	case s.header.StagedCommit != nil && s.holdsUp(p.eachPath):
 		return failed(errHeldUp())
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -20,6 +21,33 @@ import (
 
 func refuseOvertaken() *pb.Result {
 	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
+}
+
+// presentSources spares a batch's overtaken copy the query before its next attempt, which would cost it a second beat (journal 241).
+// It is nil unless it has all the stored bytes that the commit names.
+func (s step) presentSources(commit *pb.Commit) *pb.References {
+	if s.header.Level == level.Zero || s.decoded.command.GetBatch() == nil {
+		return nil
+	}
+	page, blocks := referencePage{References: &pb.References{Head: s.header.Head}}, 0
+	for _, c := range commit.Changes {
+		if c.Reuse != pb.Reuse_REUSE_HINT || readsHistory(c) {
+			return nil
+		} else if !CopiesInPlace(c) {
+			continue
+		}
+		for _, b := range s.head().file(sourcePath(c.Change)).GetBlocks() {
+			if blocks++; blocks > maxRangedPacks {
+				return nil
+			}
+			row := s.blocks.named(s.rows, b.Sha256)
+			if page.placeOf(row.Pack) < 0 {
+				page.Packs = append(page.Packs, s.blocks.pack(s.rows, row.Pack).Pack)
+			}
+			page.addRange(row.Pack, row.Offset, row.Offset+row.Size)
+		}
+	}
+	return page.References
 }
 
 // slideOf returns how far behind the head a change's source may follow it, or 0 if it does not.

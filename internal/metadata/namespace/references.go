@@ -219,13 +219,18 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 	return false
 }
 
+// placeOf returns where the page has a pack, or -1.
+func (p *referencePage) placeOf(id *blockpb.PackId) int {
+	return slices.IndexFunc(p.Packs, func(pack *blockpb.Pack) bool { return samePack(pack.GetId(), id) })
+}
+
 // addRange takes a block into the range of its pack, which the page has.
 func (p *referencePage) addRange(id *blockpb.PackId, start, end uint32) {
 	if len(p.Packs) > maxRangedPacks {
 		p.Ranges = nil
 		return
 	}
-	if i := 2 * slices.IndexFunc(p.Packs, func(pack *blockpb.Pack) bool { return samePack(pack.GetId(), id) }); i == len(p.Ranges) {
+	if i := 2 * p.placeOf(id); i == len(p.Ranges) {
 		p.Ranges = append(p.Ranges, start, end)
 	} else if i >= 0 {
 		p.Ranges[i], p.Ranges[i+1] = min(p.Ranges[i], start), max(p.Ranges[i+1], end)

@@ -20,7 +20,7 @@ func fitsCommand(result *pb.Result, command *pb.Command) bool {
 	case result.Reserved != nil && !fitsCommand(result.Reserved, &pb.Command{Op: &pb.Command_Reserve{Reserve: command.AlsoReserve}}):
 		return false
 	case result.Error != nil:
-		return true
+		return !slices.ContainsFunc(result.Sources.GetPacks(), malformedPack)
 	case command.Request != nil || command.GetBegin() != nil || command.GetFence() != nil:
 		return result.Outcome != nil
 	case command.GetBatch() != nil:
