@@ -54,8 +54,10 @@ type batcher struct {
 	oldest int
 	// inside counts the members that have not returned.
 	inside atomic.Int64
-	timer  *time.Timer
-	rounds rounds
+	// storing counts the batches that have been taken, and not yet proposed.
+	storing int
+	timer   *time.Timer
+	rounds  rounds
 }
 
 // member is one publish in a batch.
@@ -82,6 +84,9 @@ type member struct {
 // commit returns when the member's batch has ended, which it does in seconds. The client cannot call it off, since
 // others depend on its lease and its buffer.
 func (b *batcher) commit(m *member, id *varvepb.RequestId) {
+	if len(m.grounds.references) > 0 && b.justMissed() {
+		return
+	}
 	encoded := encodeAsOp(m.piece)
 	defer recycle.Put(encoded)
 	m.command.Request = id
@@ -91,6 +96,14 @@ func (b *batcher) commit(m *member, id *varvepb.RequestId) {
 	defer b.inside.Add(-1)
 	b.send(b.join(m))
 	m.done.Wait()
+}
+
+// justMissed reports whether most of a long beat lies before the next entries. A copy has spent a beat on its question already, and
+// then goes by itself (journal 241). At the longest beat the cluster has no entries to spare for that.
+func (b *batcher) justMissed() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.storing == 0 && b.lastSize >= steadyBatch && b.beatLength() == 2*b.beat && time.Until(b.nextBeat()) > b.beat
 }
 
 // encodeAsOp returns a commit as the field of a Command. Its publish does that while the changes are in the processor's cache.
@@ -182,7 +195,7 @@ func (b *batcher) take() (batch []*member) {
 	if len(b.waiting) > 0 {
 		batch, b.waiting, b.bytes = b.waiting, make([]*member, 0, 2*len(b.waiting)), 0
 		clear(b.changes[:])
-		b.lastSent, b.lastSize = time.Now(), len(batch)
+		b.lastSent, b.lastSize, b.storing = time.Now(), len(batch), b.storing+1
 		b.sent[b.oldest], b.oldest = b.lastSent, (b.oldest+1)%len(b.sent)
 		b.rounds.begin()
 	}
@@ -193,6 +206,7 @@ func (b *batcher) take() (batch []*member) {
 func (b *batcher) takeThoseWithoutBytes() (taken []*member) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.storing--
 	b.waiting = slices.DeleteFunc(b.waiting, func(m *member) bool {
 		if m.upload == nil {
 			taken = append(taken, m)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -205,4 +206,25 @@ func TestADeletionGoesWithTheBatchThatIsBeingStored(t *testing.T) {
 	if r.wantFile("new", put.data); r.describe().Files != 1 {
 		t.Errorf("there are %d files", r.describe().Files)
 	}
+}
+
+func TestACopyGoesAloneOnlyEarlyInADoubleBeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := &batcher{beat: DefaultBeat, waiting: make([]*member, steadyBatch)}
+		b.inside.Store(500)
+		time.Sleep(time.Until(time.Now().Truncate(mostBeats * b.beat).Add(mostBeats * b.beat)))
+		want := func(when string, round time.Duration, alone bool) {
+			if b.rounds = (rounds{round}); b.justMissed() != alone {
+				t.Errorf("%s: got %v", when, !alone)
+			}
+		}
+		b.take()
+		want("while the batch is being stored", 2*b.beat, false)
+		b.takeThoseWithoutBytes()
+		want("just after it", 2*b.beat, true)
+		want("at the longest beat", 10*b.beat, false)
+		want("at the shortest", b.beat/2, false)
+		time.Sleep(b.beat)
+		want("half a beat later", 2*b.beat, false)
+	})
 }

@@ -28,6 +28,8 @@ type beat struct {
 	senders [3]senders
 	// halfway lies between the last batches and the next. The query of a copy that is answered then lets it go with those.
 	halfway time.Time
+	// between counts the beats since those batches. A second one takes the copies that were verified too late for them.
+	between int
 }
 
 // senders is a set of nodes. Some share a bit.
@@ -100,10 +102,8 @@ func (in *inbox) strike() {
 func (b *beat) takeInto(work []task) []task {
 	if b.due = false; len(b.waiting) > 0 {
 		b.last, b.lastSize = time.Now(), len(b.waiting)
-		if b.senders[0] != 0 {
-			b.halfway = b.last.Add(b.shortest * 3 / 2)
-		}
-		b.load, b.senders = max(b.lastSize, b.load*3/4), [3]senders{0, b.senders[0], b.senders[1]}
+		b.load = max(b.lastSize, b.load*3/4)
+		b.planNext()
 		if !b.strikeAt.IsZero() {
 			b.timer.Stop()
 			b.strikeAt = time.Time{}
@@ -113,6 +113,19 @@ func (b *beat) takeInto(work []task) []task {
 		b.waiting = b.waiting[:0]
 	}
 	return work
+}
+
+// planNext follows a beat.
+func (b *beat) planNext() {
+	switch b.between++; {
+	case b.senders[0] != 0:
+		b.halfway, b.between = b.last.Add(b.shortest*3/2), 0
+	case b.between == 1 && b.senders[1] != 0:
+		b.halfway = b.last.Add(b.shortest)
+	case b.between == 2:
+		return // Those senders are still expected.
+	}
+	b.senders = [3]senders{0, b.senders[0], b.senders[1]}
 }
 
 // announces reports whether an append would only tell a follower of the commit index, and so needs no answer.

@@ -116,3 +116,25 @@ func TestABusyLeaderWaitsForItsGatewaysBatchesAndNoLonger(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderHasTwoRoundsBetweenBatchesAndStillKnowsTheirSenders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ms = time.Millisecond
+		in := &inbox{wake: make(chan struct{}, 1), beat: beat{shortest: 4 * ms}}
+		round := func(requests int, from senders) time.Duration {
+			began := time.Now()
+			for range requests {
+				in.postOnBeat(taskFunc(nil), from, false)
+			}
+			<-in.wake
+			in.take(nil, false)
+			return time.Since(began)
+		}
+		round(80, senderOf(1))
+		first, second := round(1, 0), round(1, 0)
+		time.Sleep(16*ms - first - second)
+		if batch := round(80, senderOf(1)); first != 6*ms || second != 4*ms || batch > ms {
+			t.Errorf("the requests waited %v and %v, and the next batch %v", first, second, batch)
+		}
+	})
+}
