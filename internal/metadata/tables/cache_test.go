@@ -259,3 +259,25 @@ func TestADigestIsNoReasonToLoadATable(t *testing.T) {
 		t.Fatalf("it has read %d rows, or counts as a scan", rows)
 	}
 }
+
+func TestATableThatIsSoughtTakesThePlaceOfRowsThatNobodyReads(t *testing.T) {
+	onSimulatedTime(t, func(t *testing.T) {
+		db := reopened(t, 1000, 100, 2<<20)
+		for i := range 150 {
+			write(t, db, func(b *Batch) {
+				for j := range 20 {
+					b.Put(fmt.Append(nil, "v", i, j), row(strings.Repeat("x", 1000)))
+				}
+			})
+		}
+		db.writer.wantsAll.Store(true)
+		if must(t, db.Flush(t.Context())); db.memory.hasRoomFor(100_000, false) {
+			t.Fatal("memory is not full")
+		}
+		pebbleReads(t, db, 0, 200, true)
+		time.Sleep(time.Second)
+		if reads := pebbleReads(t, db, 200, 1000, true); reads != 0 || db.memory.exceeded() {
+			t.Fatalf("%d rows were read from Pebble, and the records take %d bytes", reads, db.memory.bytes.Load())
+		}
+	})
+}

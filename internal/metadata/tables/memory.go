@@ -44,6 +44,37 @@ func (m *memory) hasRoomFor(diskBytes int64, scanned bool) bool {
 	return small && !m.exceeded() || m.bytes.Load()+inflation*diskBytes <= m.maxBytes*2/3
 }
 
+// mayDisplace reports whether memory has so many bytes that Pebble has too, in tables that spare far fewer seeks for their size than
+// the one would which is to take their place. An import leaves memory full of whatever came last.
+func (db *DB) mayDisplace(bytes int64, seeks uint32) bool {
+	const margin = 4
+	wantedBytes := db.memory.bytes.Load() + bytes - db.memory.maxBytes*7/8
+	for _, g := range db.allGroups() {
+		if wantedBytes <= 0 {
+			break
+		}
+		wantedBytes -= g.writtenBytes(float64(seeks) / float64(bytes) / margin)
+	}
+	return wantedBytes <= 0
+}
+
+// writtenBytes counts the pages that an eviction could drop from the tables that are worth less than so much.
+func (g *group) writtenBytes(worth float64) (bytes int64) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	for table, t := range g.forest.planted {
+		if float64(g.demand.spared[table].Load()) >= worth*float64(t.sizeBytes()) {
+			continue
+		}
+		for _, number := range t.pages.inUse {
+			if p := &t.pages.numbered[number]; p.newest <= g.written {
+				bytes += int64(len(p.records))
+			}
+		}
+	}
+	return bytes
+}
+
 // resident is what memory has of one group's table.
 type resident struct {
 	group *group
@@ -73,7 +104,7 @@ func (w *writer) evict() {
 	})
 }
 
-// byWorth returns the tables, the least first, and lets what they have done so far count half.
+// byWorth returns the tables, the least first, and lets the seeks that they have spared or cost so far count half.
 func byWorth(groups []*group) (tables []resident) {
 	for _, g := range groups {
 		g.mu.Lock()
@@ -84,6 +115,8 @@ func byWorth(groups []*group) (tables []resident) {
 		}
 		for table, t := range g.forest.planted {
 			spared := g.demand.spared[table].Load()
+			seeks := &g.demand.seeks[table]
+			seeks.Store(seeks.Load() - seeks.Load()/2)
 			if g.demand.spared[table].Store(spared / 2); t.pages.sizeBytes > 0 {
 				tables = append(tables, resident{g, table, (float64(spared) + credit) / float64(t.sizeBytes())})
 			}

@@ -83,10 +83,8 @@ func (g *group) loadTables() error {
 	}
 	for _, table := range partial {
 		size, err := g.diskBytes(tableSpan(table))
-		seeks := &g.demand.seeks[table]
-		if err == nil && (seeks.Load() > 0 || !g.db.memory.crowded()) &&
-			size <= tinyTableBytes+int64(seeks.Load())*loadBytesPerSeek && g.db.memory.hasRoomFor(size, g.demand.wasScanned(table)) {
-			seeks.Store(0)
+		if err == nil && g.worthLoading(table, size) {
+			g.demand.spared[table].Add(g.demand.seeks[table].Swap(0)) // Else it would be the first to go again.
 			err = g.load(table)
 		}
 		if err != nil {
@@ -94,6 +92,15 @@ func (g *group) loadTables() error {
 		}
 	}
 	return nil
+}
+
+func (g *group) worthLoading(table int, diskBytes int64) bool {
+	m, seeks := &g.db.memory, g.demand.seeks[table].Load()
+	if seeks == 0 && m.crowded() || diskBytes > tinyTableBytes+int64(seeks)*loadBytesPerSeek {
+		return false
+	}
+	return m.hasRoomFor(diskBytes, g.demand.wasScanned(table)) ||
+		seeks >= leastSeeks && inflation*diskBytes <= m.maxBytes/4 && g.db.mayDisplace(inflation*diskBytes, seeks)
 }
 
 // findPartial returns the tables that are not whole, after it has marked those of which Pebble has no row. It needs the token.
