@@ -124,15 +124,25 @@ func readVersion(rows *tables.Reader, version uint64) *pb.Version {
 // changesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
 // at a key of that form. Each is valid until the next, and so is its path.
 func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
+	return changesBut(rows, from, upTo, func(uint64) bool { return false })
+}
+
+// changesBut is changesFrom without some of the versions whose changes have rows. passOver is asked once about each of those.
+func changesBut(rows *tables.Reader, from []byte, upTo uint64, passOver func(version uint64) bool) iter.Seq2[uint64, *pb.Changed] {
 	return func(yield func(uint64, *pb.Changed) bool) {
 		cursor := rows.Scan(from, tables.After(tableKey(tableVersions)))
 		defer cursor.Close()
 		r := &changeReader{rows: rows, from: from, upTo: upTo}
-		for more := true; more && cursor.Valid(); cursor.Next() {
-			if key := cursor.Key(); isHistory(key) {
-				more = r.yieldHistory(cursor.Value(), numberOf(key), yield) && numberOf(key) < upTo
-			} else {
-				more = numberOf(key) <= upTo && yield(numberOf(key), r.readRow(cursor))
+		for more, asked := true, uint64(0); more && cursor.Valid(); cursor.Next() {
+			switch version := numberOf(cursor.Key()); {
+			case isHistory(cursor.Key()):
+				more = r.yieldHistory(cursor.Value(), version, yield) && version < upTo
+			case version > upTo:
+				more = false
+			case version != asked && passOver(version):
+				cursor.Seek(historyKey(version)) // That has this version alone, and lists nothing.
+			default:
+				more, asked = yield(version, r.readRow(cursor)), version
 			}
 		}
 	}
