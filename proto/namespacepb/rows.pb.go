@@ -1702,10 +1702,8 @@ type Version struct {
 	Changes       uint64 `protobuf:"varint,6,opt,name=changes,proto3" json:"changes,omitempty"`
 	ChangesBefore uint64 `protobuf:"varint,7,opt,name=changes_before,json=changesBefore,proto3" json:"changes_before,omitempty"`
 	// Its changes, in the order of their paths. If there are none here, each has a row.
-	Listed []*Changed `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
-	// Those rows are all of new paths, as in an import. From level 1 on.
-	OnlyCreates bool   `protobuf:"varint,9,opt,name=only_creates,json=onlyCreates,proto3" json:"only_creates,omitempty"`
-	Committer   string `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
+	Listed    []*Changed `protobuf:"bytes,8,rep,name=listed,proto3" json:"listed,omitempty"`
+	Committer string     `protobuf:"bytes,12,opt,name=committer,proto3" json:"committer,omitempty"`
 	// Only in a setback (see Header): the one before it, or 0.
 	PreviousSetback uint64 `protobuf:"varint,338,opt,name=previous_setback,json=previousSetback,proto3" json:"previous_setback,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1782,13 +1780,6 @@ func (x *Version) GetListed() []*Changed {
 		return x.Listed
 	}
 	return nil
-}
-
-func (x *Version) GetOnlyCreates() bool {
-	if x != nil {
-		return x.OnlyCreates
-	}
-	return false
 }
 
 func (x *Version) GetCommitter() string {
@@ -3843,15 +3834,14 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06blocks\x18\x01 \x03(\v2\x12.varve.block.BlockR\x06blocks\"\\\n" +
 	"\aHistory\x12\x1b\n" +
 	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\x124\n" +
-	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\xc0\x02\n" +
+	"\bversions\x18\x02 \x03(\v2\x18.varve.namespace.VersionR\bversions\"\x9d\x02\n" +
 	"\aVersion\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12\x18\n" +
 	"\achanges\x18\x06 \x01(\x04R\achanges\x12%\n" +
 	"\x0echanges_before\x18\a \x01(\x04R\rchangesBefore\x120\n" +
-	"\x06listed\x18\b \x03(\v2\x18.varve.namespace.ChangedR\x06listed\x12!\n" +
-	"\fonly_creates\x18\t \x01(\bR\vonlyCreates\x12\x1c\n" +
+	"\x06listed\x18\b \x03(\v2\x18.varve.namespace.ChangedR\x06listed\x12\x1c\n" +
 	"\tcommitter\x18\f \x01(\tR\tcommitter\x12*\n" +
 	"\x10previous_setback\x18\xd2\x02 \x01(\x04R\x0fpreviousSetbackJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05\"\xa7\x01\n" +
 	"\aChanged\x12\x12\n" +

@@ -524,7 +524,6 @@ func (m *Version) CloneVT() *Version {
 	r.Author = m.Author
 	r.Changes = m.Changes
 	r.ChangesBefore = m.ChangesBefore
-	r.OnlyCreates = m.OnlyCreates
 	r.Committer = m.Committer
 	r.PreviousSetback = m.PreviousSetback
 	if rhs := m.Listed; rhs != nil {
@@ -2720,16 +2719,6 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Committer)))
 		i--
 		dAtA[i] = 0x62
-	}
-	if m.OnlyCreates {
-		i--
-		if m.OnlyCreates {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if len(m.Listed) > 0 {
 		for iNdEx := len(m.Listed) - 1; iNdEx >= 0; iNdEx-- {
@@ -5248,9 +5237,6 @@ func (m *Version) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.OnlyCreates {
-		n += 2
 	}
 	l = len(m.Committer)
 	if l > 0 {
@@ -10106,26 +10092,6 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnlyCreates", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OnlyCreates = bool(v != 0)
 		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Committer", wireType)

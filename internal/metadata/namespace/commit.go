@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -57,7 +56,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 
 	// Every check is behind it.
 	s.enterCommit(commit)
-	s.newVersion(commit.Options, published, p.extent())
+	s.newVersion(commit.Options, published, uint64(len(p.edited)), p.fitsOneRow())
 	for _, e := range p.inOrder() {
 		path := e.path
 		if s.reference(e.after); e.before != nil {
@@ -105,26 +104,14 @@ func (s step) prejudge(options *varvepb.CommitOptions, c contents) *pb.Result {
 	return nil
 }
 
-// extent sums up a version's changes. listed is as for addVersion.
-type extent struct {
-	changes             uint64
-	listed, onlyCreates bool
-}
-
-func (p *plan) extent() extent {
-	listed := len(p.edited) <= maxListedChanges
-	return extent{uint64(len(p.edited)), listed, !listed && !slices.ContainsFunc(p.edited, func(e *edit) bool { return e.before != nil })}
-}
-
-// newVersion moves the head.
-func (s step) newVersion(options *varvepb.CommitOptions, c contents, of extent) {
+// newVersion moves the head. listed is as for addVersion.
+func (s step) newVersion(options *varvepb.CommitOptions, c contents, changes uint64, listed bool) {
 	h := s.header
 	version := s.arena.Versions.New()
 	version.Message, version.Author, version.Committer = options.GetMessage(), options.GetAuthor(), options.GetCommitter()
-	version.UnixMs, version.Changes, version.ChangesBefore = s.unixMs, of.changes, h.Changes
-	version.OnlyCreates = of.onlyCreates && h.Level >= level.One
-	s.addVersion(version, of.listed)
-	h.Changes += of.changes
+	version.UnixMs, version.Changes, version.ChangesBefore = s.unixMs, changes, h.Changes
+	s.addVersion(version, listed)
+	h.Changes += changes
 	s.useKey(options.GetIdempotencyKey(), c.compared(options))
 }
 

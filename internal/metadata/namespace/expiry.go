@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -95,8 +94,7 @@ func (s step) expireChanges() {
 	if bytes.Equal(from, end) {
 		return
 	}
-	passOver := func(version uint64) bool { return !b.spent() && s.leavesNothing(version) }
-	for version, changed := range changesBut(s.rows, from, h.Oldest, passOver) {
+	for version, changed := range changesFrom(s.rows, from, h.Oldest) {
 		if !first && b.spent() {
 			h.DisposedTo = numberTextKey(tableVersions, version, changed.Path)
 			return
@@ -111,14 +109,6 @@ func (s step) expireChanges() {
 		}
 	}
 	h.DisposedTo = end
-}
-
-// leavesNothing reports whether a version whose changes have rows has killed no file, and needs no traces. So an import
-// expires for the cost of its commits, and not of its files (journal 243).
-func (s step) leavesNothing(version uint64) bool {
-	row := &pb.History{}
-	return s.header.Level >= level.One && !s.pins.before(version) && s.rows.Get(historyKey(version), row) &&
-		len(row.Versions) == 1 && row.Versions[0].OnlyCreates
 }
 
 // dispose decides what becomes of a dead file that retention no longer covers. While a pinned version has it, it is kept,

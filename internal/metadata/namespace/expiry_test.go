@@ -2,49 +2,49 @@ package namespace
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func TestAnImportExpiresInOnePieceUnlessAFileDiedInItOrAnOlderPinNeedsItsTraces(t *testing.T) {
+func TestACommitOfNewPathsHasOneRowOfHistoryAndExpiresInOnePieceUnlessAPinNeedsItsTraces(t *testing.T) {
 	const files = 900
-	for _, staged := range []bool{false, true} {
-		for _, also := range []string{"nothing", "overwrite", "pin"} {
-			t.Run(fmt.Sprint(staged, " ", also), func(t *testing.T) {
-				b := newRig(t)
-				b.machine.pieceWork = pieceWork
-				b.wantCode(b.commit(put("z", "x")).Error, "")
-				var changes []*pb.Change
-				for i := range files {
-					changes = append(changes, put(fmt.Sprint(i), "x"))
-				}
-				switch also {
-				case "overwrite":
-					changes = append(changes, put("z", "x"))
-				case "pin":
-					b.snapshot("before", "v1")
-				}
-				if staged {
-					ref := b.beginAs(pb.Transaction_KIND_SPILL)
-					b.wantCode(b.writeBounded(ref, changes...).Error, "")
-					b.wantCode(b.commitBounded(ref).Error, "")
-					b.finishLargeWork()
-				} else {
-					b.wantCode(b.commit(changes...).Error, "")
-				}
-				b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(1))}}})
-				pieces := 1
-				for ; b.apply(advancing()).More; pieces++ {
-				}
+	for _, with := range []string{"nothing", "a pin", "an overwrite", "long paths"} {
+		t.Run(with, func(t *testing.T) {
+			b, folder := newRig(t), "d/"
+			b.machine.pieceWork = pieceWork
+			b.overwrite("z", 1)
+			var changes []*pb.Change
+			switch with {
+			case "a pin":
+				b.snapshot("before", "v1")
+			case "an overwrite":
+				changes = append(changes, put("z", "x"))
+			case "long paths":
+				folder = strings.Repeat(folder, 100)
+			}
+			for i := range files {
+				changes = append(changes, put(fmt.Sprint(folder, i), "x"))
+			}
+			b.wantCode(b.commit(changes...).Error, "")
+			has := func(table byte) bool {
 				rows := b.db.View(b.group)
 				defer rows.Close()
-				traced := marked(rows, numberTextKey(tableTraces, 2, "7"))
-				if (pieces == 1) != (also == "nothing") || b.deadRows() != 0 || traced != (also == "pin") {
-					t.Errorf("%d pieces have left %d dead files; traces: %v", pieces, b.deadRows(), traced)
-				}
-			})
-		}
+				return marked(rows, numberTextKey(table, 2, folder+"0")) && marked(rows, numberTextKey(table, 2, folder+"99"))
+			}
+			if listed := with == "nothing" || with == "a pin"; has(tableVersions) == listed {
+				t.Errorf("its changes have rows: %v", listed)
+			}
+			b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(1))}}})
+			pieces := 1
+			for b.apply(advancing()).More {
+				pieces++
+			}
+			if with == "nothing" && pieces > 1 || b.deadRows() != 0 || has(tableTraces) != (with == "a pin") {
+				t.Errorf("%d pieces have left %d dead files; traces: %v", pieces, b.deadRows(), has(tableTraces))
+			}
+		})
 	}
 }

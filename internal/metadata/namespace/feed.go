@@ -107,7 +107,7 @@ func (p *feedPage) begin(t tree, after uint64, from string) *varvepb.FeedVersion
 
 // addCommit reports whether the page had room for all the rest of a version's changes.
 func (p *feedPage) addCommit(part *varvepb.FeedVersion, t tree) (whole bool) {
-	if listed := t.version(t.at).GetListed(); len(listed) > 0 {
+	if listed := t.version(t.at).GetListed(); len(listed) > 0 && len(listed) <= maxListedChanges {
 		for _, changed := range listed {
 			if changed.Path >= part.From {
 				p.add(part, changed.Path, t.file(changed.Path), true)

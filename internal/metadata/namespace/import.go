@@ -50,7 +50,7 @@ func (s step) importVersion(v *varvepb.FeedVersion, id *varvepb.RequestId) error
 	}
 	defer s.backdate(entry.UnixMs)()
 	if len(changes) == 0 {
-		s.newVersion(optionsOf(entry), contents{}, extent{listed: true})
+		s.newVersion(optionsOf(entry), contents{}, 0, true)
 	} else if result := s.commit(&pb.Commit{Changes: changes, Options: optionsOf(entry)}, id); result.Error != nil {
 		result.Error.SendAlone = result.TooLarge
 		return result.Error
@@ -166,7 +166,7 @@ func (s step) newImportedVersion(changes uint64) {
 		changes = entry.Changes
 	}
 	defer s.backdate(entry.UnixMs)()
-	s.newVersion(optionsOf(entry), contents{}, extent{changes: changes})
+	s.newVersion(optionsOf(entry), contents{}, changes, false)
 	h.Mirror.Transaction, h.Mirror.Staged = "", nil
 }
 

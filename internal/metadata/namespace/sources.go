@@ -1,8 +1,8 @@
 package namespace
 
 import (
-	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -183,11 +183,12 @@ func (s step) advanceSource(source *pb.Source, to uint64, b budget) (same bool) 
 
 // changesUnder reports whether a version has changed a path that a Source's prefix stands for.
 func (s step) changesUnder(number uint64, version *pb.Version, prefix []byte) bool {
-	under := func(path string) bool { return bytes.HasPrefix([]byte(path+"\x00"), prefix) }
+	start, exact := strings.CutSuffix(string(prefix), "\x00")
+	under := func(path string) bool { return path == start || !exact && strings.HasPrefix(path, start) }
 	if listed := version.GetListed(); len(listed) > 0 {
 		return slices.ContainsFunc(listed, func(changed *pb.Changed) bool { return under(changed.Path) })
 	}
-	rows := s.rows.Scan(numberTextKey(tableVersions, number, bytes.TrimSuffix(prefix, []byte{0})), historyKey(number))
+	rows := s.rows.Scan(numberTextKey(tableVersions, number, start), historyKey(number))
 	defer rows.Close()
 	return rows.Valid() && under(pathOf(rows, numberedBytes, 0))
 }

@@ -211,7 +211,7 @@ func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.Comm
 	if s.header.Mirror != nil {
 		s.newImportedVersion(l.Changes)
 	} else {
-		s.newVersion(options, s.contentsOf(lease.Transaction), extent{changes: l.Changes, onlyCreates: int64(l.Changes) == l.Files})
+		s.newVersion(options, s.contentsOf(lease.Transaction), l.Changes, false)
 	}
 	s.noteMerge(lease.Transaction.Ref, options)
 	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.header.Head)

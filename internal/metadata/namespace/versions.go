@@ -8,15 +8,18 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // The table of versions has one History row for the commits of an entry, which lists what each changed. A commit that
-// changes many paths, or does so over several entries, has a History to itself and a row for each path.
+// overwrites or deletes among many paths, or takes several entries, has a History to itself and a row for each path.
 const (
 	maxRowVersions   = 32
 	maxListedChanges = 16
+	// New paths are listed up to so many bytes. An import's history is then as cheap to write and to expire as its commits are few (journal 243).
+	maxListedPathBytes = 128 << 10
 	// A change carries the hashes of the file that it killed, up to this many, so that expiry need not read that file.
 	maxCarriedHashes = 4
 
@@ -35,9 +38,24 @@ func firstVersion(key []byte, row *pb.History) uint64 {
 	return numberOf(key) + 1 - uint64(len(row.Versions))
 }
 
+// fitsOneRow reports whether the version that a plan makes is to list its changes.
+func (p *plan) fitsOneRow() bool {
+	if len(p.edited) <= maxListedChanges {
+		return true
+	}
+	bytes := 0
+	for _, e := range p.edited {
+		if bytes += len(e.path); e.before != nil {
+			return false
+		}
+	}
+	return p.header.Level >= level.One && len(p.edited) <= MaxPieceChanges && bytes <= maxListedPathBytes
+}
+
 // addVersion moves the head. If the version's changes are to be listed, they must follow before any other version.
+// One that lists many shares its row with none.
 func (s step) addVersion(version *pb.Version, listed bool) {
-	if !listed || len(s.unsaved.Versions) == maxRowVersions {
+	if n := len(s.unsaved.Versions); !listed || n == maxRowVersions || n > 0 && max(version.Changes, s.unsaved.Versions[n-1].Changes) > maxListedChanges {
 		s.saveHistory()
 	}
 	s.header.Head = versionAfter(s.header, s.header.Head)
@@ -124,25 +142,15 @@ func readVersion(rows *tables.Reader, version uint64) *pb.Version {
 // changesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
 // at a key of that form. Each is valid until the next, and so is its path.
 func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
-	return changesBut(rows, from, upTo, func(uint64) bool { return false })
-}
-
-// changesBut is changesFrom without some of the versions whose changes have rows. passOver is asked once about each of those.
-func changesBut(rows *tables.Reader, from []byte, upTo uint64, passOver func(version uint64) bool) iter.Seq2[uint64, *pb.Changed] {
 	return func(yield func(uint64, *pb.Changed) bool) {
 		cursor := rows.Scan(from, tables.After(tableKey(tableVersions)))
 		defer cursor.Close()
 		r := &changeReader{rows: rows, from: from, upTo: upTo}
-		for more, asked := true, uint64(0); more && cursor.Valid(); cursor.Next() {
-			switch version := numberOf(cursor.Key()); {
-			case isHistory(cursor.Key()):
-				more = r.yieldHistory(cursor.Value(), version, yield) && version < upTo
-			case version > upTo:
-				more = false
-			case version != asked && passOver(version):
-				cursor.Seek(historyKey(version)) // That has this version alone, and lists nothing.
-			default:
-				more, asked = yield(version, r.readRow(cursor)), version
+		for more := true; more && cursor.Valid(); cursor.Next() {
+			if key := cursor.Key(); isHistory(key) {
+				more = r.yieldHistory(cursor.Value(), numberOf(key), yield) && numberOf(key) < upTo
+			} else {
+				more = numberOf(key) <= upTo && yield(numberOf(key), r.readRow(cursor))
 			}
 		}
 	}
