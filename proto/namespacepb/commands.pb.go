@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -2638,8 +2638,8 @@ type Result struct {
 	GiveBack bool `protobuf:"varint,390,opt,name=give_back,json=giveBack,proto3" json:"give_back,omitempty"`
 	// With an error: the commit may name an old file that the stores were not asked about. The request may be sent again.
 	Overtaken bool `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
-	// With that, for a small commit that only copies files of the head: the head, and the packs and ranges that its sources have there.
-	Sources *References `protobuf:"bytes,11,opt,name=sources,proto3" json:"sources,omitempty"`
+	// With that, for a small commit that only copies files of the head.
+	Sources *SourceRanges `protobuf:"bytes,11,opt,name=sources,proto3" json:"sources,omitempty"`
 	// With an error: a change to a folder, in a transaction, has found no file before this path. The request may be sent again to look on.
 	SeekFrom string `protobuf:"bytes,90,opt,name=seek_from,json=seekFrom,proto3" json:"seek_from,omitempty"`
 	// The version in which it has looked.
@@ -2743,7 +2743,7 @@ func (x *Result) GetOvertaken() bool {
 	return false
 }
 
-func (x *Result) GetSources() *References {
+func (x *Result) GetSources() *SourceRanges {
 	if x != nil {
 		return x.Sources
 	}
@@ -2848,6 +2848,67 @@ func (x *Result) GetAwaited() *Awaited {
 	return nil
 }
 
+// SourceRanges say where the blocks of a commit's sources lie at a version. The fields are as in References.
+type SourceRanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	Packs         []*blockpb.Pack        `protobuf:"bytes,2,rep,name=packs,proto3" json:"packs,omitempty"`
+	Ranges        []uint32               `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SourceRanges) Reset() {
+	*x = SourceRanges{}
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SourceRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SourceRanges) ProtoMessage() {}
+
+func (x *SourceRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SourceRanges.ProtoReflect.Descriptor instead.
+func (*SourceRanges) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SourceRanges) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *SourceRanges) GetPacks() []*blockpb.Pack {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *SourceRanges) GetRanges() []uint32 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
 type Refusal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An index into the command's packs.
@@ -2860,7 +2921,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2933,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[30]
+	mi := &file_namespacepb_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2946,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Refusal) GetPack() uint32 {
@@ -2940,7 +3001,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3013,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[31]
+	mi := &file_namespacepb_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3026,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Query) GetRef() string {
@@ -3348,7 +3409,7 @@ type CheckDate struct {
 
 func (x *CheckDate) Reset() {
 	*x = CheckDate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3421,7 @@ func (x *CheckDate) String() string {
 func (*CheckDate) ProtoMessage() {}
 
 func (x *CheckDate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[32]
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3434,7 @@ func (x *CheckDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDate.ProtoReflect.Descriptor instead.
 func (*CheckDate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckDate) GetUnixMs() int64 {
@@ -3398,7 +3459,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3471,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3484,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -3469,7 +3530,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3542,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3555,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -3546,7 +3607,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3619,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3632,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Locate) GetPath() string {
@@ -3642,7 +3703,7 @@ type LocateMany struct {
 
 func (x *LocateMany) Reset() {
 	*x = LocateMany{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3654,7 +3715,7 @@ func (x *LocateMany) String() string {
 func (*LocateMany) ProtoMessage() {}
 
 func (x *LocateMany) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3667,7 +3728,7 @@ func (x *LocateMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMany.ProtoReflect.Descriptor instead.
 func (*LocateMany) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LocateMany) GetFiles() []*Locate {
@@ -3700,7 +3761,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3773,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3786,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *List) GetPrefix() string {
@@ -3788,7 +3849,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3861,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3874,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Log) GetPath() string {
@@ -3849,7 +3910,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3922,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3935,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -3915,7 +3976,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +3988,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4001,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Find) GetProtection() string {
@@ -3982,7 +4043,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4055,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4068,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -4112,7 +4173,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4185,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4198,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -4254,7 +4315,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4327,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4340,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -4302,7 +4363,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4314,7 +4375,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4388,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -4369,7 +4430,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4442,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4455,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -4467,7 +4528,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4479,7 +4540,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4492,7 +4553,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -4533,7 +4594,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4545,7 +4606,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4558,7 +4619,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -4593,7 +4654,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +4666,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +4679,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -4682,7 +4743,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4694,7 +4755,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4707,7 +4768,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -4773,7 +4834,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4846,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4859,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -4839,7 +4900,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4851,7 +4912,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +4925,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -4918,7 +4979,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +4991,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5004,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -5002,7 +5063,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5014,7 +5075,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5027,7 +5088,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -5086,7 +5147,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5098,7 +5159,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5111,7 +5172,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -5150,7 +5211,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5162,7 +5223,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5175,7 +5236,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -5224,7 +5285,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5297,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5310,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -5276,7 +5337,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5288,7 +5349,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5301,7 +5362,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Describe) GetOnlySettings() bool {
@@ -5321,7 +5382,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5394,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5407,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -5378,7 +5439,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5451,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5464,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -5482,7 +5543,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5555,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5568,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -5774,7 +5835,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5786,7 +5847,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5799,7 +5860,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -5926,7 +5987,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5938,7 +5999,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5951,7 +6012,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -6112,7 +6173,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6124,7 +6185,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6137,7 +6198,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -6167,7 +6228,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6179,7 +6240,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6192,7 +6253,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -6414,15 +6475,15 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\bif_empty\x18\x01 \x01(\bR\aifEmpty\x12#\n" +
 	"\rif_no_history\x18\xae\x03 \x01(\bR\vifNoHistory\x12*\n" +
 	"\x04turn\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12\x1c\n" +
-	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xc9\x06\n" +
+	"\tif_mirror\x18\x8e\x02 \x01(\bR\bifMirror\"\xcb\x06\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x11.varve.v1.OutcomeR\aoutcome\x124\n" +
 	"\brefusals\x18\x03 \x03(\v2\x18.varve.namespace.RefusalR\brefusals\x12\x1b\n" +
 	"\ttoo_large\x18\x06 \x01(\bR\btooLarge\x12\x1c\n" +
 	"\tgive_back\x18\x86\x03 \x01(\bR\bgiveBack\x12\x1d\n" +
-	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x125\n" +
-	"\asources\x18\v \x01(\v2\x1b.varve.namespace.ReferencesR\asources\x12\x1b\n" +
+	"\tovertaken\x18\xd9\x02 \x01(\bR\tovertaken\x127\n" +
+	"\asources\x18\v \x01(\v2\x1d.varve.namespace.SourceRangesR\asources\x12\x1b\n" +
 	"\tseek_from\x18Z \x01(\tR\bseekFrom\x12\"\n" +
 	"\fseek_version\x18\xe3\x02 \x01(\x04R\vseekVersion\x12\x12\n" +
 	"\x04more\x18\a \x01(\bR\x04more\x123\n" +
@@ -6438,7 +6499,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	" \x01(\x04R\bloggedMs\x12\x1c\n" +
 	"\theld_back\x18\xaf\x01 \x01(\bR\bheldBack\x12*\n" +
 	"\x10removed_snapshot\x18\x93\x02 \x01(\tR\x0fremovedSnapshot\x123\n" +
-	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\"G\n" +
+	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\"c\n" +
+	"\fSourceRanges\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12'\n" +
+	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x16\n" +
+	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xf3\n" +
@@ -6779,7 +6844,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -6813,94 +6878,95 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*TellStores)(nil),                       // 29: varve.namespace.TellStores
 	(*Seal)(nil),                             // 30: varve.namespace.Seal
 	(*Result)(nil),                           // 31: varve.namespace.Result
-	(*Refusal)(nil),                          // 32: varve.namespace.Refusal
-	(*Query)(nil),                            // 33: varve.namespace.Query
-	(*CheckDate)(nil),                        // 34: varve.namespace.CheckDate
-	(*ListHeld)(nil),                         // 35: varve.namespace.ListHeld
-	(*Held)(nil),                             // 36: varve.namespace.Held
-	(*Locate)(nil),                           // 37: varve.namespace.Locate
-	(*LocateMany)(nil),                       // 38: varve.namespace.LocateMany
-	(*List)(nil),                             // 39: varve.namespace.List
-	(*Log)(nil),                              // 40: varve.namespace.Log
-	(*Diff)(nil),                             // 41: varve.namespace.Diff
-	(*Find)(nil),                             // 42: varve.namespace.Find
-	(*ListReferences)(nil),                   // 43: varve.namespace.ListReferences
-	(*References)(nil),                       // 44: varve.namespace.References
-	(*ListTransactions)(nil),                 // 45: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 46: varve.namespace.Judge
-	(*Survey)(nil),                           // 47: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 48: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 49: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 50: varve.namespace.Weak
-	(*Recodable)(nil),                        // 51: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 52: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 53: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 54: varve.namespace.Inspection
-	(*Need)(nil),                             // 55: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 56: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 57: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 58: varve.namespace.Inventories
-	(*Describe)(nil),                         // 59: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 60: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 61: varve.namespace.Census
-	(*Answer)(nil),                           // 62: varve.namespace.Answer
-	(*Located)(nil),                          // 63: varve.namespace.Located
-	(*Counted)(nil),                          // 64: varve.namespace.Counted
-	(*FindCall)(nil),                         // 65: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 66: varve.namespace.Fallbacks.Found
-	nil,                                      // 67: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 68: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 69: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 70: varve.v1.Settings
-	(*varvepb.Recovery)(nil),                 // 71: varve.v1.Recovery
-	(*Turn)(nil),                             // 72: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 73: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 74: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 75: varve.v1.Error
-	(*Attempt)(nil),                          // 76: varve.namespace.Attempt
-	(*varvepb.ImportRequest)(nil),            // 77: varve.v1.ImportRequest
-	(Transaction_Kind)(0),                    // 78: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 79: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 80: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 81: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 82: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 83: varve.block.Block
-	(*Object)(nil),                           // 84: varve.namespace.Object
-	(Reuse)(0),                               // 85: varve.namespace.Reuse
-	(*Store)(nil),                            // 86: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 87: varve.v1.Outcome
-	(*Lease)(nil),                            // 88: varve.namespace.Lease
-	(*Header)(nil),                           // 89: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 90: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 91: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 92: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 93: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 94: varve.namespace.ListUploads
-	(*varvepb.FeedRequest)(nil),              // 95: varve.v1.FeedRequest
-	(Detail)(0),                              // 96: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 97: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 98: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 99: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 100: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 101: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 102: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 103: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 104: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 105: varve.namespace.Listing
-	(*Key)(nil),                              // 106: varve.namespace.Key
-	(*varvepb.FeedResponse)(nil),             // 107: varve.v1.FeedResponse
-	(*varvepb.File)(nil),                     // 108: varve.v1.File
+	(*SourceRanges)(nil),                     // 32: varve.namespace.SourceRanges
+	(*Refusal)(nil),                          // 33: varve.namespace.Refusal
+	(*Query)(nil),                            // 34: varve.namespace.Query
+	(*CheckDate)(nil),                        // 35: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 36: varve.namespace.ListHeld
+	(*Held)(nil),                             // 37: varve.namespace.Held
+	(*Locate)(nil),                           // 38: varve.namespace.Locate
+	(*LocateMany)(nil),                       // 39: varve.namespace.LocateMany
+	(*List)(nil),                             // 40: varve.namespace.List
+	(*Log)(nil),                              // 41: varve.namespace.Log
+	(*Diff)(nil),                             // 42: varve.namespace.Diff
+	(*Find)(nil),                             // 43: varve.namespace.Find
+	(*ListReferences)(nil),                   // 44: varve.namespace.ListReferences
+	(*References)(nil),                       // 45: varve.namespace.References
+	(*ListTransactions)(nil),                 // 46: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 47: varve.namespace.Judge
+	(*Survey)(nil),                           // 48: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 49: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 50: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 51: varve.namespace.Weak
+	(*Recodable)(nil),                        // 52: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 53: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 54: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 55: varve.namespace.Inspection
+	(*Need)(nil),                             // 56: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 57: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 58: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 59: varve.namespace.Inventories
+	(*Describe)(nil),                         // 60: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 61: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 62: varve.namespace.Census
+	(*Answer)(nil),                           // 63: varve.namespace.Answer
+	(*Located)(nil),                          // 64: varve.namespace.Located
+	(*Counted)(nil),                          // 65: varve.namespace.Counted
+	(*FindCall)(nil),                         // 66: varve.namespace.FindCall
+	(*Fallbacks_Found)(nil),                  // 67: varve.namespace.Fallbacks.Found
+	nil,                                      // 68: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 69: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 70: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 71: varve.v1.Settings
+	(*varvepb.Recovery)(nil),                 // 72: varve.v1.Recovery
+	(*Turn)(nil),                             // 73: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 74: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 75: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 76: varve.v1.Error
+	(*Attempt)(nil),                          // 77: varve.namespace.Attempt
+	(*varvepb.ImportRequest)(nil),            // 78: varve.v1.ImportRequest
+	(Transaction_Kind)(0),                    // 79: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 80: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 81: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 82: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 83: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 84: varve.block.Block
+	(*Object)(nil),                           // 85: varve.namespace.Object
+	(Reuse)(0),                               // 86: varve.namespace.Reuse
+	(*Store)(nil),                            // 87: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 88: varve.v1.Outcome
+	(*Lease)(nil),                            // 89: varve.namespace.Lease
+	(*Header)(nil),                           // 90: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 91: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 92: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 93: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 94: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 95: varve.namespace.ListUploads
+	(*varvepb.FeedRequest)(nil),              // 96: varve.v1.FeedRequest
+	(Detail)(0),                              // 97: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 98: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 99: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 100: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 101: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 102: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 103: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 104: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 105: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 106: varve.namespace.Listing
+	(*Key)(nil),                              // 107: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 108: varve.v1.FeedResponse
+	(*varvepb.File)(nil),                     // 109: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	69,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	70,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	27,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	28,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	70,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	71,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
 	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	22,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	25,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	26,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	70,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	71,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	8,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 10: varve.namespace.Command.import:type_name -> varve.namespace.Import
 	7,   // 11: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
@@ -6920,143 +6986,144 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	19,  // 25: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
 	9,   // 26: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
 	23,  // 27: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
-	71,  // 28: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	72,  // 29: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	72,  // 28: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	73,  // 29: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
 	5,   // 30: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	21,  // 31: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	73,  // 32: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	74,  // 33: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	75,  // 34: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	76,  // 35: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	73,  // 36: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	74,  // 32: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	75,  // 33: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	76,  // 34: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	77,  // 35: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	74,  // 36: varve.namespace.Batch.packs:type_name -> varve.block.Pack
 	3,   // 37: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	77,  // 38: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
-	75,  // 39: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
-	78,  // 40: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	79,  // 41: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	72,  // 42: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	74,  // 43: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	75,  // 44: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	75,  // 45: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	73,  // 46: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	80,  // 47: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	78,  // 38: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
+	76,  // 39: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
+	79,  // 40: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	80,  // 41: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	73,  // 42: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	75,  // 43: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	76,  // 44: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	76,  // 45: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	74,  // 46: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	81,  // 47: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	15,  // 48: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	80,  // 49: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	81,  // 50: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	81,  // 51: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	57,  // 52: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	82,  // 53: varve.namespace.Change.change:type_name -> varve.v1.Change
-	83,  // 54: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	84,  // 55: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	85,  // 56: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	86,  // 57: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	72,  // 58: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	75,  // 59: varve.namespace.Result.error:type_name -> varve.v1.Error
-	87,  // 60: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	32,  // 61: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	44,  // 62: varve.namespace.Result.sources:type_name -> varve.namespace.References
+	81,  // 49: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	82,  // 50: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	82,  // 51: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	58,  // 52: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	83,  // 53: varve.namespace.Change.change:type_name -> varve.v1.Change
+	84,  // 54: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	85,  // 55: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	86,  // 56: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	87,  // 57: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	73,  // 58: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	76,  // 59: varve.namespace.Result.error:type_name -> varve.v1.Error
+	88,  // 60: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	33,  // 61: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	32,  // 62: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
 	31,  // 63: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	88,  // 64: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	89,  // 65: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	89,  // 64: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	90,  // 65: varve.namespace.Result.header:type_name -> varve.namespace.Header
 	31,  // 66: varve.namespace.Result.results:type_name -> varve.namespace.Result
 	24,  // 67: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	90,  // 68: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	37,  // 69: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	39,  // 70: varve.namespace.Query.list:type_name -> varve.namespace.List
-	59,  // 71: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	60,  // 72: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	61,  // 73: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	40,  // 74: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	41,  // 75: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	42,  // 76: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	45,  // 77: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	46,  // 78: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	47,  // 79: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	53,  // 80: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	56,  // 81: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	91,  // 82: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	92,  // 83: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	93,  // 84: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	94,  // 85: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	35,  // 86: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	43,  // 87: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	65,  // 88: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	34,  // 89: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	38,  // 90: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	95,  // 91: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	73,  // 92: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	48,  // 93: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	96,  // 94: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	37,  // 95: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	83,  // 96: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 97: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	21,  // 98: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	69,  // 99: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	80,  // 100: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	80,  // 101: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	73,  // 102: varve.namespace.References.packs:type_name -> varve.block.Pack
-	21,  // 103: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	80,  // 104: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	73,  // 105: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	80,  // 106: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	51,  // 107: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	49,  // 108: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	66,  // 109: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	73,  // 110: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	70,  // 111: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	80,  // 112: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	90,  // 113: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	49,  // 114: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	70,  // 115: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	80,  // 116: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	80,  // 117: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	70,  // 118: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	55,  // 119: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	67,  // 120: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	73,  // 121: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	68,  // 122: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	57,  // 123: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	86,  // 124: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	75,  // 125: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	63,  // 126: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	97,  // 127: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	98,  // 128: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	99,  // 129: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	64,  // 130: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	100, // 131: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	101, // 132: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	102, // 133: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 134: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	48,  // 135: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	103, // 136: varve.namespace.Answer.places:type_name -> varve.block.Place
-	54,  // 137: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	58,  // 138: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	104, // 139: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	52,  // 140: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	105, // 141: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	50,  // 142: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	36,  // 143: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	44,  // 144: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	106, // 145: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	63,  // 146: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	24,  // 147: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	107, // 148: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	108, // 149: varve.namespace.Located.file:type_name -> varve.v1.File
-	103, // 150: varve.namespace.Located.places:type_name -> varve.block.Place
-	84,  // 151: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	83,  // 152: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	103, // 153: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	75,  // 154: varve.namespace.Located.error:type_name -> varve.v1.Error
-	90,  // 155: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	70,  // 156: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	90,  // 157: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	76,  // 158: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	103, // 159: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	160, // [160:160] is the sub-list for method output_type
-	160, // [160:160] is the sub-list for method input_type
-	160, // [160:160] is the sub-list for extension type_name
-	160, // [160:160] is the sub-list for extension extendee
-	0,   // [0:160] is the sub-list for field type_name
+	74,  // 68: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
+	91,  // 69: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	38,  // 70: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	40,  // 71: varve.namespace.Query.list:type_name -> varve.namespace.List
+	60,  // 72: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	61,  // 73: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	62,  // 74: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	41,  // 75: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	42,  // 76: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	43,  // 77: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	46,  // 78: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	47,  // 79: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	48,  // 80: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	54,  // 81: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	57,  // 82: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	92,  // 83: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	93,  // 84: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	94,  // 85: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	95,  // 86: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	36,  // 87: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	44,  // 88: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	66,  // 89: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	35,  // 90: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	39,  // 91: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	96,  // 92: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	74,  // 93: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	49,  // 94: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	97,  // 95: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	38,  // 96: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	84,  // 97: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 98: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	21,  // 99: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	70,  // 100: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	81,  // 101: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	81,  // 102: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	74,  // 103: varve.namespace.References.packs:type_name -> varve.block.Pack
+	21,  // 104: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	81,  // 105: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	74,  // 106: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	81,  // 107: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	52,  // 108: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	50,  // 109: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	67,  // 110: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	74,  // 111: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	71,  // 112: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	81,  // 113: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	91,  // 114: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	50,  // 115: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	71,  // 116: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	81,  // 117: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	81,  // 118: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	71,  // 119: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	56,  // 120: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	68,  // 121: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	74,  // 122: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	69,  // 123: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	58,  // 124: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	87,  // 125: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	76,  // 126: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	64,  // 127: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	98,  // 128: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	99,  // 129: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	100, // 130: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	65,  // 131: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	101, // 132: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	102, // 133: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	103, // 134: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 135: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	49,  // 136: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	104, // 137: varve.namespace.Answer.places:type_name -> varve.block.Place
+	55,  // 138: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	59,  // 139: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	105, // 140: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	53,  // 141: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	106, // 142: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	51,  // 143: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	37,  // 144: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	45,  // 145: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	107, // 146: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	64,  // 147: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	24,  // 148: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	108, // 149: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	109, // 150: varve.namespace.Located.file:type_name -> varve.v1.File
+	104, // 151: varve.namespace.Located.places:type_name -> varve.block.Place
+	85,  // 152: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	84,  // 153: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	104, // 154: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	76,  // 155: varve.namespace.Located.error:type_name -> varve.v1.Error
+	91,  // 156: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	71,  // 157: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	91,  // 158: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	77,  // 159: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	104, // 160: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	161, // [161:161] is the sub-list for method output_type
+	161, // [161:161] is the sub-list for method input_type
+	161, // [161:161] is the sub-list for extension type_name
+	161, // [161:161] is the sub-list for extension extendee
+	0,   // [0:161] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -7098,7 +7165,7 @@ func file_namespacepb_commands_proto_init() {
 	file_namespacepb_commands_proto_msgTypes[2].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[6].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[26].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[31].OneofWrappers = []any{
+	file_namespacepb_commands_proto_msgTypes[32].OneofWrappers = []any{
 		(*Query_Locate)(nil),
 		(*Query_List)(nil),
 		(*Query_Describe)(nil),
@@ -7123,15 +7190,15 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_LocateMany)(nil),
 		(*Query_Feed)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[45].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[62].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[46].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

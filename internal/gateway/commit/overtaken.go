@@ -37,7 +37,7 @@ func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 
 // verifyAgain readies the next attempt at a small commit that has been overtaken. If that is too, the log makes the writers of its
 // sources wait for the one after. Else each try would be as likely to fail as the last, and most likely in a cluster that is slow.
-func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.References) (err error) {
+func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.SourceRanges) (err error) {
 	unread := false
 	if p.triesLeft--; p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges()) {
 		p.asked.copiesHead = &sources.Head

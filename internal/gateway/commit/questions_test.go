@@ -130,12 +130,12 @@ func TestTheLogTellsAnOvertakenCopyWhatAQueryWouldAboutItsSources(t *testing.T) 
 	must(t, copying.Add(copyOf("2", "d", false), nil))
 	must(t, copying.Add(copyOf("1", "e", false), nil))
 	must(t, mixed.Add(&varvepb.Change{Path: "f", Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: "1", FromRef: "v1"}}}, nil))
-	var want *pb.References
+	var want *pb.SourceRanges
 	r.inOneBatch([]*smallPublish{copying, mixed}, func() {
 		r.put(Destination{}, "a", random(wholeBlock))
 		answer, _, err := r.meta.Query(t.Context(), copying.ns, &pb.Query{Op: &pb.Query_ListReferences{ListReferences: copying.grounds.references[0]}})
 		must(t, err)
-		want = &pb.References{Head: answer.References.Head, Packs: answer.References.Packs, Ranges: answer.References.Ranges}
+		want = &pb.SourceRanges{Head: answer.References.Head, Packs: answer.References.Packs, Ranges: answer.References.Ranges}
 		copying.room.member.grounds.heard, mixed.room.member.grounds.heard = time.Now().Add(time.Hour), time.Now().Add(time.Hour)
 	})
 	must(t, errors.Join(copying.err, mixed.err))

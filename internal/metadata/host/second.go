@@ -47,8 +47,7 @@ func (s *summer) ofResult(result *pb.Result) uint64 {
 }
 
 func mayHoldMap(result *pb.Result) bool {
-	return result != nil && (result.Lease.GetTransaction() != nil || len(result.Sources.GetJobs()) > 0 ||
-		mayHoldMap(result.Reserved) || slices.ContainsFunc(result.Results, mayHoldMap))
+	return result != nil && (result.Lease.GetTransaction() != nil || mayHoldMap(result.Reserved) || slices.ContainsFunc(result.Results, mayHoldMap))
 }
 
 // ofTrouble is compared too, since a leader whose rows show no trouble would never count its packs.

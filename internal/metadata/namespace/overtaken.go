@@ -25,11 +25,11 @@ func refuseOvertaken() *pb.Result {
 
 // presentSources spares a batch's overtaken copy the query before its next attempt, which would cost it a second beat (journal 241).
 // It is nil unless it has all the stored bytes that the commit names.
-func (s step) presentSources(commit *pb.Commit) *pb.References {
+func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
 	if s.header.Level == level.Zero || s.decoded.command.GetBatch() == nil {
 		return nil
 	}
-	page, blocks := referencePage{References: &pb.References{Head: s.header.Head}}, 0
+	page, blocks := referencePage{References: &pb.References{}}, 0
 	for _, c := range commit.Changes {
 		if c.Reuse != pb.Reuse_REUSE_HINT || readsHistory(c) {
 			return nil
@@ -47,7 +47,7 @@ func (s step) presentSources(commit *pb.Commit) *pb.References {
 			page.addRange(row.Pack, row.Offset, row.Offset+row.Size)
 		}
 	}
-	return page.References
+	return &pb.SourceRanges{Head: s.header.Head, Packs: page.Packs, Ranges: page.Ranges}
 }
 
 // slideOf returns how far behind the head a change's source may follow it, or 0 if it does not.
