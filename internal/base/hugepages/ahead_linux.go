@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -35,7 +37,10 @@ func (f *frontier) advance(heapBytes uint64, took time.Duration) (from, to uintp
 // must compact its memory for it, or a virtual machine's host must supply it, and would hold up every commit of a beat (journal 242).
 func (f *frontier) touchAhead() {
 	for grewAt := time.Now(); ; {
-		pause := min(max(time.Since(grewAt)/pauseShare, leastPause), mostPause)
+		pause := max(time.Since(grewAt)/pauseShare, leastPause)
+		if pause > mostPause/4 {
+			pause = pulse.Next(mostPause)
+		}
 		time.Sleep(pause)
 		from, to := f.advance(heapSize(), pause)
 		for at := roundUp(from); at+hugeBytes <= to; at += hugeBytes {

@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -26,7 +28,7 @@ func Gather() {
 		return
 	}
 	for gatheredBytes, tries := uint64(0), 0; ; {
-		time.Sleep(gatherEvery)
+		time.Sleep(pulse.Next(gatherEvery))
 		if bytes := runtimeSize(); bytes >= gatheredBytes+hugeBytes {
 			if tries++; gatherAll() || tries >= mostTries {
 				gatheredBytes = bytes
