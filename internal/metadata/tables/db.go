@@ -66,6 +66,8 @@ type DB struct {
 	ahead       readAhead
 	filterBytes atomic.Int64
 	warming     atomic.Bool // some group's tables are being loaded, or its filter built
+	// These wait for that.
+	wantTables, wantFilters groupQueue
 
 	// recentGroups spare most readers the four waits for memory that finding a group in the map takes.
 	recentGroups [1021]atomic.Pointer[group]

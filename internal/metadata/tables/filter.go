@@ -3,8 +3,6 @@ package tables
 import (
 	"hash/maphash"
 	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -89,85 +87,4 @@ func (f *filter) sizeBytes() int64 {
 func (g *group) setFilter(f *filter) {
 	g.db.filterBytes.Add(f.sizeBytes() - g.filter.sizeBytes())
 	g.filter = f
-}
-
-// renewFilter builds one anew, once the lookups in which Pebble found nothing have cost as much as reading all the group's
-// keys. This one rule serves a restart, a filter that has filled up, and a group not worth one.
-func (g *group) renewFilter() error {
-	diskBytes, err := g.diskBytes(allKeys())
-	rows := diskBytes/rowDiskBytes + leastRows
-	if err != nil || g.demand.misses.Load() < max(rows/rowsPerSeek, leastSeeks) {
-		return err
-	}
-	defer g.demand.misses.Store(0)
-	g.mu.Lock()
-	old, needless := g.filter, g.forest.partial == 0
-	g.mu.Unlock()
-	least := rows * leastFilterBitsPerRow / 8
-	if needless || least > g.db.memory.maxFilterBytes {
-		return nil
-	}
-	free := g.db.freeFilterBytes(least-old.sizeBytes()) + old.sizeBytes()
-	if free < least {
-		return nil
-	}
-	// A roomy filter must not leave the groups that come later with none.
-	bytes := max(least, min(rows*filterBitsPerRow/8, free/4))
-	next := &filter{words: make([]atomic.Uint64, bytes/8)}
-	err = g.fill(next)
-	g.endFilling(next, err == nil)
-	return err
-}
-
-// freeFilterBytes returns how many are free, once idle groups have given up their filters for so many. They do for no other
-// reason: after a lull, every group would else have to read all its keys again, just as the load returns.
-func (db *DB) freeFilterBytes(wantedBytes int64) int64 {
-	free := func() int64 { return db.memory.maxFilterBytes - db.filterBytes.Load() }
-	for _, g := range db.allGroups() {
-		if free() >= wantedBytes {
-			break
-		}
-		g.mu.Lock()
-		if g.idle && !g.used.Load() {
-			g.setFilter(nil)
-		}
-		g.mu.Unlock()
-	}
-	return free()
-}
-
-// endFilling puts a filter to use, unless an import has brought keys meanwhile that no write-back added to it.
-func (g *group) endFilling(next *filter, filled bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if filled && g.nextFilter == next {
-		g.setFilter(next)
-	}
-	g.nextFilter = nil
-}
-
-// fill adds the keys that Pebble has between two write-backs. Every later one adds its own.
-func (g *group) fill(next *filter) error {
-	var iter *pebble.Iterator
-	if err := g.db.writer.alone(func() (err error) {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.nextFilter = next
-		iter, err = g.newIter(allKeys())
-		return err
-	}); err != nil {
-		return err
-	}
-	added := additions{to: [...]*filter{next, nil}}
-	defer added.flush()
-	for rows, valid := 1, iter.First(); valid; rows, valid = rows+1, iter.Next() {
-		added.add(hashOf(iter.Key()[prefixBytes:]))
-		if rows%rowsPerSlice == 0 {
-			if g.db.disk.giveWay(); g.db.disk.closing.Load() {
-				_ = iter.Close() // Nothing of it is used.
-				return errClosed()
-			}
-		}
-	}
-	return iter.Close()
 }

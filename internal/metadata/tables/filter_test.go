@@ -176,7 +176,7 @@ func TestAFilterThatWasFilledBeforeAChangeHidesNoRowAfterIt(t *testing.T) {
 	} {
 		scatter(other, 1)
 		g, next := db.groupOf(0), &filter{words: make([]atomic.Uint64, filteredKeys)}
-		must(t, g.fill(next))
+		must(t, db.fill([]renewal{{g, next}}, func(renewal, bool) {}))
 		change()
 		g.endFilling(next, true)
 		r := db.View(0)

@@ -3,7 +3,10 @@ package tables
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -15,6 +18,8 @@ const (
 	leastSeeks, mostSeeks = 64, 8192
 	// A table of under tinyTableBytes is not worth a second thought.
 	tinyTableBytes = 32 << 10
+	// Filters wait so long for a table that is being loaded, which may make one needless.
+	patientFilters = 100 * time.Millisecond
 )
 
 // demand is what readers have asked of a group. It decides what memory keeps.
@@ -45,22 +50,64 @@ func (g *group) sought(seeks, misses int64) {
 	db, d := g.db, &g.demand
 	d.misses.Add(misses)
 	patience := max(d.patience.Load(), leastSeeks)
-	if d.unheeded.Add(seeks) < patience || !db.warming.CompareAndSwap(false, true) {
+	if d.unheeded.Add(seeks) < patience {
 		return
 	}
 	d.unheeded.Store(0)
 	d.patience.Store(min(2*patience, mostSeeks))
-	db.users.Go(func() { // The caller is one, so the tables are still open.
-		defer db.warming.Store(false)
-		err := g.loadTables()
-		if err == nil {
-			err = g.renewFilter()
+	db.wantFilters.add(g)
+	if db.wantTables.add(g); db.warming.CompareAndSwap(false, true) {
+		db.users.Go(db.warm) // The caller is one, so the tables are still open.
+	}
+}
+
+// groupQueue has each group at most once.
+type groupQueue struct {
+	mu     sync.Mutex
+	groups []*group
+}
+
+func (q *groupQueue) add(g *group) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !slices.Contains(q.groups, g) {
+		q.groups = append(q.groups, g)
+	}
+}
+
+func (q *groupQueue) takeAll() (groups []*group) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	groups, q.groups = q.groups, nil
+	return groups
+}
+
+func (q *groupQueue) empty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.groups) == 0
+}
+
+// warm goes on until no group waits. So what an import has left undone is done in the lull after it, and not when the load returns.
+func (db *DB) warm() {
+	for more := true; more; {
+		for _, g := range db.wantTables.takeAll() {
+			if db.disk.closing.Load() {
+				return
+			}
+			db.noteWarming(g.loadTables())
+			db.renewFilters()
 		}
-		if err != nil {
-			// Pebble has reported any damage, and readers go on asking it.
-			db.disk.log.Debug("rows were not loaded", "group", g.id, "error", err)
-		}
-	})
+		db.warming.Store(false)
+		more = !db.wantTables.empty() && db.warming.CompareAndSwap(false, true)
+	}
+}
+
+// noteWarming only logs a failure. Pebble has reported any damage, and readers go on asking it.
+func (db *DB) noteWarming(err error) {
+	if err != nil {
+		db.disk.log.Debug("rows were not loaded", "error", err)
+	}
 }
 
 func (g *group) newIter(within span) (*pebble.Iterator, error) {
@@ -135,12 +182,15 @@ func (g *group) load(table int) error {
 	g.mu.Lock()
 	g.loading = true
 	g.mu.Unlock()
-	for rest := new(tableSpan(table)); rest != nil; g.db.disk.giveWay() {
+	for rest, began := new(tableSpan(table)), time.Now(); rest != nil; g.db.disk.giveWay() {
 		if err := g.db.writer.alone(func() (err error) {
 			rest, err = g.loadSome(table, *rest)
 			return err
 		}); err != nil {
 			return err
+		}
+		if time.Since(began) > patientFilters {
+			g.db.renewFilters()
 		}
 	}
 	return nil
