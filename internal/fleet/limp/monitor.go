@@ -98,13 +98,13 @@ func (m *Monitor) Changed() <-chan struct{} {
 	return m.changed
 }
 
-// Lasted returns for how long a node that is marked has been found slow again and again.
+// Lasted returns for how long in all the node has been found slow, unless the last time is a while ago.
 func (m *Monitor) Lasted() (longest time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, k := range m.marks {
-		if k.holds(time.Now()) {
-			longest = max(longest, k.last.Sub(k.first))
+		if time.Since(k.last) < m.Hold {
+			longest = max(longest, k.lasted)
 		}
 	}
 	return longest
@@ -212,8 +212,8 @@ func (m *Monitor) mostAreQuicker(c cause, own time.Duration, now time.Time) bool
 
 // mark is for one cause. It holds until `hold` after it was last found.
 type mark struct {
-	first, last time.Time
-	hold        time.Duration
+	last         time.Time
+	hold, lasted time.Duration
 }
 
 func (k *mark) holds(now time.Time) bool { return now.Sub(k.last) < k.hold }
@@ -221,9 +221,11 @@ func (k *mark) holds(now time.Time) bool { return now.Sub(k.last) < k.hold }
 func (k *mark) renew(now time.Time, least time.Duration) {
 	switch {
 	case now.Sub(k.last) > k.hold+longestHolds*least:
-		k.first, k.hold = now, least
+		k.lasted, k.hold = 0, least
 	case !k.holds(now):
 		k.hold = min(2*k.hold, longestHolds*least)
+	default:
+		k.lasted += min(now.Sub(k.last), freshFor)
 	}
 	k.last = now
 }
