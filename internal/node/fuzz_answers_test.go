@@ -71,7 +71,7 @@ func answerTo(c tappedCall) fuzztest.Message {
 		transport.KindMembership: &membershippb.Ping{}, transport.KindMembership + 1: &clusterpb.Delta{},
 		transport.KindMembership + 3: &membershippb.Testimony{}, transport.KindUpkeep + 1: &upkeeppb.Moved{},
 		transport.KindWitness: &witnesspb.Memory{}, transport.KindWitness + 2: &witnesspb.Waits{},
-		transport.KindRepair: &repairpb.Outcomes{}, transport.KindFleet: &fleetpb.Replicas{},
+		transport.KindRepair: &repairpb.Outcomes{}, transport.KindFleet: &fleetpb.Replicas{}, transport.KindLimp: &fleetpb.Pace{},
 	}[c.kind]
 }
 
