@@ -13,6 +13,7 @@ from proxy import cut_reply, error_page, refuse
 
 import varve
 from varve import Put
+from varve._processes import Processes
 
 
 @pytest.fixture
@@ -43,6 +44,53 @@ def test_a_folder_takes_a_few_requests_and_a_repeat_fetches_only_what_differs(be
     (tmp_path / "d/3/3").write_bytes(b"bad")
     download()
     assert proxy.file_bytes == 3
+
+
+@pytest.fixture
+def shared(monkeypatch):
+    """Says of each batch whether another process has saved it."""
+    outcomes, do = [], Processes.do
+
+    def noted(*arguments):
+        outcomes.append(done := do(*arguments))
+        return done
+
+    monkeypatch.setattr("varve._downloads._BATCHES_PER_PROCESS", 1)
+    monkeypatch.setattr("varve._processes._cores", lambda: 4)
+    monkeypatch.setattr(Processes, "do", noted)
+    return outcomes
+
+
+def test_other_processes_save_a_large_folder(client, ns, files, tmp_path, shared):
+    progress = []
+    client.download(ns, tmp_path, progress=lambda *told: progress.append(told))
+    total = sum(map(len, files.values()))
+    assert (saved(tmp_path), shared, progress[-1]) == (files, [True] * 3, (total, total))
+
+
+def test_what_another_process_leaves_undone_is_done_by_the_caller(client, ns, files, tmp_path, shared, monkeypatch):
+    monkeypatch.setattr("varve._processes._PROGRAM", "print('not this')")
+    client.download(ns, tmp_path)
+    assert (saved(tmp_path), shared) == (files, [False] * 3)
+
+
+def test_an_error_in_another_process_reaches_the_caller(client, ns, files, tmp_path, shared):
+    (tmp_path / "d/3/3").mkdir(parents=True)
+    with pytest.raises(IsADirectoryError):
+        client.download(ns, tmp_path)
+    assert False in shared and saved(tmp_path).items() < files.items()
+
+
+def test_a_file_that_appears_in_an_empty_folder_meanwhile_is_replaced(behind, proxy, client, ns, tmp_path):
+    def intrude(request):
+        (tmp_path / "b").write_bytes(b"another's")
+        request.answer(*request.forward())
+
+    files = {"a": b"1", "b": b"2", "c": b"3"}
+    client.publish(ns, [Put(path, data, metadata={"mtime": "5.25"}) for path, data in files.items()])
+    proxy.next["ReadFiles"].append(intrude)
+    behind.download(ns, tmp_path)
+    assert saved(tmp_path) == files and {file.stat().st_mtime for file in tmp_path.iterdir()} == {5.25}
 
 
 def test_cat_and_a_copy_to_another_namespace_read_in_batches(client, fs, proxy, ns, files, monkeypatch):

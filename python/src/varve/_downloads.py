@@ -10,15 +10,19 @@ from functools import partial
 from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
+from typing import Any
 
 from ._batches import SMALL_FILE_BYTES, in_batches, read_files
 from ._lookalikes import check_apart
+from ._processes import Processes
+from ._same import Same, pinning, same_for
 from ._session import Message, Session
 from ._sources import CHUNK_BYTES
 from ._trees import apply_attributes, entered, is_link, is_partial, partial_name
 from ._turns import Turns
-from ._unnamed import EmptyFolders, Unnamed
+from ._unnamed import Unnamed, is_empty
 from .address import Address
+from .config import Config
 from .errors import Conflict, Damaged, Invalid, VarveError
 from .reader import Download, Found, look_up
 from .records import Blocks, Stamp, stamp_of
@@ -30,6 +34,8 @@ KEPT_BYTES = 4 << 20
 # Each holds its folder and a file or two open.
 _LARGE_AT_ONCE = 32
 _MOST_LINK_BYTES = 4095
+# A process takes as long to start as a few batches do.
+_BATCHES_PER_PROCESS, _MOST_PROCESSES = 32, 8
 _FOLDER, _HOST = attrgetter("folder", "top"), attrgetter("address.namespace", "address.ref")
 
 _Content = tuple[Stamp, Mapping[str, str], bytes]
@@ -59,7 +65,7 @@ class Wanted:
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
     check_apart(files)
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
-    saver = _Saver(session, transfer.count, transfer.turns)
+    saver = _Saver(session, transfer.count, transfer.turns, set(filter(is_empty, {file.folder for file in files})))
     # One that is named like a partial file comes last, since the download of another would take it for its own.
     last = [file for file in files if is_partial(file.name)]
     _save_all(transfer, saver, [file for file in files if not is_partial(file.name)] if last else files)
@@ -72,7 +78,10 @@ def _save_all(transfer: Transfer, saver: "_Saver", files: Sequence[Wanted]) -> N
     small = groupby((file for file in plain if file.size <= SMALL_FILE_BYTES), _HOST)
     batches = [batch for _, of_host in small for batch in in_batches(of_host, attrgetter("size"))]
     batches += ([file] for file in plain if SMALL_FILE_BYTES < file.size <= SHARE_BYTES)
-    transfer.run([partial(saver.save_batch, batch) if len(batch) > 1 else partial(saver.save, *batch) for batch in batches])
+    with saver.processes(sum(len(batch) > 1 for batch in batches), transfer.workers, plain) as others:
+        transfer.run(
+            [partial(saver.share, others, batch) if len(batch) > 1 else partial(saver.save, *batch) for batch in batches]
+        )
     large = [file for file in plain if file.size > SHARE_BYTES]
     for first in range(0, len(large), _LARGE_AT_ONCE):
         with ExitStack() as drafts:
@@ -87,12 +96,25 @@ class _Saver:
     session: Session
     count: Callable[[int], None]
     turns: Turns
-    empty_folders: EmptyFolders = field(default_factory=EmptyFolders)
+    #: As they were before the download.
+    empty_folders: set[Path]
     unnamed: Unnamed = field(default_factory=Unnamed)
 
     def _look_up(self, file: Wanted) -> tuple[Wanted, Found]:
         now, found = look_up(self.session, file.address)
         return _as_found(file, now._stamp, now.metadata), found
+
+    def processes(self, batches: int, workers: int, files: Sequence[Wanted]) -> Processes:
+        count = min(batches // _BATCHES_PER_PROCESS, workers, _MOST_PROCESSES)
+        hosts = {_HOST(file): file.address for file in files} if count else {}
+        config = replace(self.session.config, cluster_id=self.session.transport.cluster_id)
+        pins = [(at, same_for(config, at)) for at in hosts.values()]
+        return Processes(count, partial(_saving_batches, config, pins, self.empty_folders))
+
+    def share(self, others: Processes, files: Sequence[Wanted]) -> None:
+        if any(file.place for file in files) or not others.do(files):
+            return self.save_batch(files)
+        self.count(sum(file.size for file in files))
 
     def save_batch(self, files: Sequence[Wanted]) -> None:
         """Saves small files of one version, with one request for those that are not there."""
@@ -100,13 +122,13 @@ class _Saver:
         with self.turns.take():
             for (path, top), neighbours in groupby(files, _FOLDER):
                 with entered(path, top) as folder:
-                    empty = self.empty_folders.include(path)
+                    empty = path in self.empty_folders
                     lacking += [file for file in neighbours if empty or not self._keep(folder, file)]
         contents = iter(read_files(self.session, files[0].address, [file.address.path for file in lacking], _to_save))
         with self.turns.take():
             for (path, top), neighbours in groupby(lacking, _FOLDER):
                 with entered(path, top) as folder:
-                    empty = self.empty_folders.include(path)
+                    empty = path in self.empty_folders
                     for file in neighbours:
                         self._write(folder, empty, file, next(contents))
 
@@ -195,6 +217,15 @@ class _Saver:
                 return
             self.count(start - end)
         raise Damaged(f"the bytes of {found.address} from {start} on do not have their hash")
+
+
+@contextmanager
+def _saving_batches(config: Config, pins: list[tuple[Address, Same]], empty: set[Path]) -> Iterator[Callable[[Any], None]]:
+    """Runs in another process, which keeps to the same cluster and namespaces."""
+    with ExitStack() as pinned:
+        for at, same in pins:
+            pinned.enter_context(pinning(config, at, same))
+        yield _Saver(Session(config), lambda _: None, Turns(), empty).save_batch
 
 
 def _to_save(file: Message, data: bytes) -> _Content:

@@ -43,6 +43,10 @@ class Transport:
             raise Invalid(f"cannot read the config's ca_file {config.ca_file}: {error}") from None
         weakref.finalize(self, _close_all, self._idle)
 
+    @property
+    def cluster_id(self) -> str:
+        return self._headers.get(_CLUSTER, "")
+
     def close(self) -> None:
         _close_all(self._idle)
 

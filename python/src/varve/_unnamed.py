@@ -6,25 +6,18 @@ which cost more than the writing does (journal 253).
 
 import os
 from collections.abc import Mapping
-from contextlib import suppress
 from pathlib import Path
 
 from ._trees import apply_first_attributes
 
 
-class EmptyFolders:
-    """Knows which folders were empty when a download came to them. They have no file to compare, and none to take up."""
-
-    def __init__(self) -> None:
-        self._were_empty: dict[Path, bool] = {}
-
-    def include(self, folder: Path) -> bool:
-        if folder not in self._were_empty:
-            empty = False
-            with suppress(OSError), os.scandir(folder) as entries:
-                empty = next(entries, None) is None
-            self._were_empty.setdefault(folder, empty)
-        return self._were_empty[folder]
+def is_empty(folder: Path) -> bool:
+    """Such a folder has no file to compare, and none to take up."""
+    try:
+        with os.scandir(folder) as entries:
+            return next(entries, None) is None
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
 
 
 class Unnamed:

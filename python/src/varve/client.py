@@ -345,8 +345,10 @@ class Client:
             # If a link is coming, the one there may be of an earlier download, and is not meant to be followed.
             into = local.is_dir() and (slash or not (is_link(file["metadata"]) and local.is_symlink()))
             return [want(file, local, Path(at.path).name) if into else want(file, local.parent, local.name)]
-        found = {file["path"][len(folder) :]: file for file in files}
-        return [want(found[path], inner, name, local) for path, inner, name in lay_out(found, local)]
+        found = {file["path"][len(folder) :]: want(file, local, "", local) for file in files}
+        for path, inner, name in lay_out(found, local):
+            found[path].folder, found[path].name = inner, name
+        return list(found.values())
 
     def _files_at(self, at: Address, blocks: bool = False) -> tuple[str | None, Iterable[Message]]:
         """Returns None and the file that an address names; or else its folder, and all that is in it."""

@@ -28,7 +28,7 @@ class Transfer:
     """Runs tasks side by side, counts their bytes, and stops them all at the first failure."""
 
     def __init__(self, session: Session, total: int, progress: Progress | None, workers: int = 1) -> None:
-        self._session, self._total, self._progress, self._workers = session, total, progress, workers
+        self._session, self._total, self._progress, self.workers = session, total, progress, workers
         self._done, self._lock = 0, threading.Lock()
         self._error: BaseException | None = None
         self.turns = Turns()
@@ -46,7 +46,7 @@ class Transfer:
 
     def write(self, to: Address, items: Sequence[Item], protection: str) -> None:
         """Writes into a transaction, in as many parts as it takes."""
-        parts = list(split(items, SHARE_BYTES if self._workers > 1 else self._total))
+        parts = list(split(items, SHARE_BYTES if self.workers > 1 else self._total))
         if len(parts) > 1:
             _check_apart(items)
         written, doubts = [], []
@@ -81,7 +81,7 @@ class Transfer:
         if len(tasks) == 1:
             tasks[0]()
             return
-        with ThreadPoolExecutor(min(self._workers, most_at_once or self._workers), "varve") as pool:
+        with ThreadPoolExecutor(min(self.workers, most_at_once or self.workers), "varve") as pool:
             try:
                 list(pool.map(self._run_one, tasks))
             except BaseException as interrupt:
