@@ -11,12 +11,20 @@ import (
 // A busy leader begins a round when its gateways' batches come. So a gateway that has a batch in every beat keeps its reads for that.
 // They then need no message of their own, and more of them share a query (journal 196). Only time depends on this.
 
+// A gateway that has no batches, and is crowded with reads of several namespaces, gives them a beat of their own (journal 251).
+// With fewer, a reader that asks again at once would lose more than the leaders gain.
+const (
+	crowdedReads, crowdedTopics = 64, 8
+	readBeat                    = 4 * time.Millisecond
+)
+
 // piggyback is under the lock of sharedQueries.
 type piggyback struct {
 	expected bool
 	waiting  []*sharedQuery
 	// overdue sends them without a batch.
-	overdue *time.Timer
+	overdue  *time.Timer
+	sendHeld func()
 }
 
 // heldQuery is sent by whoever sends the batch. Its first sharer sleeps until that attempt has ended.
@@ -37,6 +45,12 @@ type locating struct {
 func (l *locating) of(ref string, files []*pb.Locate) *pb.Query {
 	l.query.Ref, l.query.Op, l.op.LocateMany, l.many.Files = ref, &l.op, &l.many, files
 	return &l.query
+}
+
+// expectBeat goes by the time of day, as batches do, so that a leader has one round for all its gateways.
+func (p *piggyback) expectBeat() {
+	now := time.Now()
+	p.expected, p.overdue = true, time.AfterFunc(readBeat-now.Sub(now.Truncate(readBeat)), p.sendHeld)
 }
 
 func (p *piggyback) hold(t topic, q *sharedQuery) {
@@ -66,7 +80,7 @@ func (n *Namespaces) takeHeld(next time.Duration) (held []*sharedQuery) {
 		s.overdue.Stop()
 	}
 	if s.overdue = nil; s.expected {
-		s.overdue = time.AfterFunc(next, func() { n.SendQueries(0) })
+		s.overdue = time.AfterFunc(next, s.sendHeld)
 	}
 	return held
 }

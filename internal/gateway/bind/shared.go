@@ -50,6 +50,8 @@ type sharedQueries struct {
 	mu         sync.Mutex
 	last       map[topic]*sharedQuery
 	apartUntil map[uint64]time.Time
+	// reads counts the sharers of the queries that have not ended.
+	reads int
 	piggyback
 }
 
@@ -116,6 +118,9 @@ func (s *sharedQueries) join(t topic, file *pb.Locate) (q *sharedQuery, place in
 		if ahead, q = q, (&sharedQuery{done: make(chan struct{})}); s.isApart(t.namespace.GetId()) {
 			ahead = nil
 		} else if t.piggybacks {
+			if !s.expected && s.reads >= crowdedReads && len(s.last) >= crowdedTopics {
+				s.expectBeat()
+			}
 			s.hold(t, q)
 		}
 		q.left = ahead == nil && q.held == nil
@@ -124,7 +129,7 @@ func (s *sharedQueries) join(t topic, file *pb.Locate) (q *sharedQuery, place in
 	if place = len(q.files); file != nil {
 		q.files = append(q.files, file)
 	}
-	q.sharers++
+	q.sharers, s.reads = q.sharers+1, s.reads+1
 	return q, place, q.sharers == 1, ahead
 }
 
@@ -160,7 +165,7 @@ func (s *sharedQueries) end(t topic, q *sharedQuery) {
 	defer close(q.done)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.last[t] == q {
+	if s.reads -= q.sharers; s.last[t] == q {
 		delete(s.last, t)
 	}
 	if len(q.files) > 1 && errs.Is(q.err, errs.Unavailable) {

@@ -97,3 +97,32 @@ func TestAFileInDisputeFailsItsNeighboursOnlyOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyACrowdOfReadsOfSeveralNamespacesWaitsForABeat(t *testing.T) {
+	for _, c := range []struct {
+		reads, topics int
+		waits         bool
+	}{{crowdedReads, crowdedTopics, true}, {crowdedReads - 1, crowdedTopics, false}, {10 * crowdedReads, crowdedTopics - 1, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			var beats atomic.Int32
+			s := sharedQueries{piggyback: piggyback{sendHeld: func() { beats.Add(1) }}}
+			out := map[*sharedQuery]topic{}
+			for i := range c.reads {
+				about := topic{ref: fmt.Sprint(i % c.topics), piggybacks: true}
+				q, _, _, _ := s.join(about, nil)
+				out[q] = about
+			}
+			q, _, _, _ := s.join(topic{piggybacks: true}, nil)
+			time.Sleep(readBeat)
+			if synctest.Wait(); (q.held != nil) != c.waits || (beats.Load() == 1) != c.waits {
+				t.Errorf("%+v: the next query is held as %v, and there were %d beats", c, q.held, beats.Load())
+			}
+			for q, about := range out {
+				s.end(about, q)
+			}
+			if s.reads != 1 {
+				t.Errorf("%+v: %d reads are counted, with one left", c, s.reads)
+			}
+		})
+	}
+}
