@@ -61,7 +61,7 @@ func layers() [][]string {
 func only() map[string][]string {
 	return map[string][]string{
 		"client": {"internal/base/errs", "internal/base/era", "internal/base/names", "internal/base/prefetch", "internal/base/recycle", "internal/base/socket", "internal/base/textfile", "proto/varvepb"},
-		"lab/":   {"client", "internal/base/errs", "internal/base/heap", "internal/base/hugepages", "internal/base/names", "internal/base/prefetch", "internal/base/textfile", "internal/base/trust", "internal/cli/dev", "proto/"},
+		"lab/":   {"client", "internal/base/errs", "internal/base/hugepages", "internal/base/names", "internal/base/prefetch", "internal/base/textfile", "internal/base/trust", "internal/cli/dev", "proto/"},
 		"internal/upkeep/audit": {
 			"internal/metadata/cluster", "internal/metadata/consensus", "internal/storage/store", "internal/base/transport", "internal/metadata/tables", "internal/base/block", "internal/base/errs",
 			"internal/base/background", "proto/",

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +17,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tidewater-imaging/varve/internal/base/heap"
 	"github.com/tidewater-imaging/varve/internal/base/hugepages"
 	"github.com/tidewater-imaging/varve/internal/base/textfile"
 	"github.com/tidewater-imaging/varve/lab/load"
@@ -25,9 +25,11 @@ import (
 )
 
 const (
-	// Each collection holds up the jobs, however little it frees, and that is charged to the store. So ballast makes them rarer (journal 90).
-	// It is never touched, but as much garbage gathers. With more of it, some held the jobs up for seconds.
-	ballastBytesPerCore, maxBallastBytes = 24 << 20, 768 << 20
+	// gcPercent trades memory for fewer pauses, which would be charged to the store.
+	gcPercent = 300
+	// Each collection holds up every job for 20 to 40 ms, however little it frees, so ballast makes them rarer (journal 90).
+	// It is never touched, but three times as much garbage gathers. With more of it, some held the jobs up for seconds.
+	ballastBytesPerCore, maxBallastBytes = 8 << 20, 256 << 20
 	// Thousands of jobs are spread over far more small pages than the processor can remember (journal 119).
 	hugeHeapBytes = 4 << 30
 	// leastProcessors are three times what 10,000 small commits a second need.
@@ -36,15 +38,13 @@ const (
 
 // tuneRuntime keeps the generator out of the way of servers on the same machine. Go's collector takes every processor that
 // is idle, so it gets only a third of a large machine (journal 66), unless a closed loop asks for all that can be done.
-func tuneRuntime(ctx context.Context, groups []workload.Group) (ballast []byte) {
+func tuneRuntime(groups []workload.Group) (ballast []byte) {
 	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
 		ballast = make([]byte, min(runtime.NumCPU()*ballastBytesPerCore, maxBallastBytes))
 	}
 	hugepages.Prefer(hugeHeapBytes)
 	go hugepages.Gather()
-	if ballast != nil {
-		go heap.Collect(ctx, math.MaxInt64)
-	}
 	closedLoop := slices.ContainsFunc(groups, func(g workload.Group) bool { return g.Rate == 0 })
 	if os.Getenv("GOMAXPROCS") == "" && !closedLoop {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(leastProcessors, runtime.NumCPU()/3)))
@@ -72,7 +72,7 @@ func (a *app) loadCommand() *cobra.Command {
 			if err := f.complete(args[0]); err != nil {
 				return err
 			}
-			defer runtime.KeepAlive(tuneRuntime(command.Context(), f.config.Workload.Groups))
+			defer runtime.KeepAlive(tuneRuntime(f.config.Workload.Groups))
 			f.config.Log = slog.New(slog.NewTextHandler(a.stderr, nil))
 			if f.config.Part == 0 {
 				f.config.OnTrial = func(all *report.Report) { fmt.Fprintln(a.stderr, all.Text()) }
