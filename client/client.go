@@ -108,6 +108,8 @@ type Client struct {
 	gateways gateways
 	clocks   clocks
 	pace     pace
+	// spare is left by a call that was answered in time.
+	spare atomic.Pointer[firstAttempt[[]byte]]
 	// statusTurn counts the times that Status has left its gateway for another.
 	statusTurn atomic.Uint64
 	branches   sync.Map // branchName → uint64

@@ -30,6 +30,8 @@ type connection struct {
 	net.Conn
 	client *Client
 	in     bufio.Reader
+	// lastHead is the text of the last reply's.
+	lastHead string
 	// socket lies beneath any TLS.
 	socket *socket.Conn
 	raw    syscall.RawConn

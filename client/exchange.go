@@ -64,7 +64,7 @@ func (c *Client) fetch(w *watchdog, path string, body []byte) ([]byte, *failure)
 		f.doubt = !f.local && !w.unsent.Load() && !isDialError(err)
 		return nil, f
 	}
-	defer a.close()
+	defer a.release()
 	return receive(w, a)
 }
 

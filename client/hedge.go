@@ -84,18 +84,17 @@ func hedged[T any](ctx context.Context, c *Client, to route, attempt func(*watch
 	if !r.brief {
 		return attempt(c.watch(ctx, to))
 	}
-	first, h, delay := c.unarmed(ctx, to), &hedges[T]{}, c.pace.delay(c.config.HedgeAfter)
+	state := takeFirstAttempt[T](c)
+	first, h, delay := state.watchdog.begin(ctx, c, to), &state.hedges, c.pace.delay(c.config.HedgeAfter)
 	if first.interval() <= delay {
 		first.arm()
 	}
 	first.asksProcessing = delay < processingPatience && c.gateways.listed > 1
-	timer := time.AfterFunc(delay, func() {
-		if first.arm(); c.awaitHedge(first, delay) {
-			h.run(ctx, c, first, attempt)
-		}
-	})
+	state.hedgeAfter(delay, attempt)
 	value, f := attempt(first)
-	timer.Stop()
+	if state.timer.Stop() && first.unshared() {
+		defer state.giveBack(c)
+	}
 	h.end(r.final(f))
 	switch {
 	case r.final(f) && !h.won:

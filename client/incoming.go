@@ -8,6 +8,7 @@ import (
 	"net/textproto"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -21,6 +22,15 @@ type incoming struct {
 }
 
 func (a *incoming) close() { _ = a.body.Close() }
+
+var spentReplies = sync.Pool{New: func() any { return new(incoming) }}
+
+// release is close for a caller that is done with the head too.
+func (a *incoming) release() {
+	a.close()
+	*a = incoming{}
+	spentReplies.Put(a)
+}
 
 // head is all that the client heeds of a reply's status line and headers.
 type head struct {
@@ -84,15 +94,18 @@ func incomingOf(response *http.Response, err error) (*incoming, error) {
 
 // readPlainHead takes a head that has come whole, and is of the form that a gateway gives a small reply: final, with a
 // Content-Length, and on a connection that stays open. Any other it leaves unread, for http.ReadResponse, which reads these
-// alike but allocates for every line (journal 119).
-func readPlainHead(in *bufio.Reader) (h head, ok bool) {
+// alike but allocates for every line (journal 119). Those of a second's commits are the same, and share the text in `last`.
+func readPlainHead(in *bufio.Reader, last *string) (h head, ok bool) {
 	const endOfHead = "\r\n\r\n"
 	buffered, _ := in.Peek(in.Buffered())
 	size := bytes.Index(buffered, []byte(endOfHead))
 	if size < 0 {
 		return h, false
 	}
-	line, fields, _ := strings.Cut(string(buffered[:size]), "\r\n")
+	if *last != string(buffered[:size]) {
+		*last = string(buffered[:size])
+	}
+	line, fields, _ := strings.Cut(*last, "\r\n")
 	if h.status, ok = strings.CutPrefix(line, "HTTP/1.1 "); !ok || strings.IndexByte(h.status, ' ') != 3 || !isPrintable(line) {
 		return h, false
 	}

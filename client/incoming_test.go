@@ -18,7 +18,7 @@ func buffered(reply []byte) *bufio.Reader {
 
 func TestASmallReplyHasAPlainHead(t *testing.T) {
 	want := head{code: 200, status: "200 OK", length: 2, at: "7", gateways: "a b", namesGateways: true}
-	if h, ok := readPlainHead(buffered([]byte(plainReply))); !ok || h != want {
+	if h, ok := readPlainHead(buffered([]byte(plainReply)), new(string)); !ok || h != want {
 		t.Fatalf("got %+v, %v", h, ok)
 	}
 }
@@ -37,7 +37,7 @@ func FuzzPlainHeads(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, reply []byte) {
 		in, reference := buffered(reply), buffered(reply)
-		h, ok := readPlainHead(in)
+		h, ok := readPlainHead(in, new(string))
 		if ok {
 			response, err := http.ReadResponse(reference, nil) //nolint:bodyclose // It is in memory.
 			if err != nil || response.Close || response.TransferEncoding != nil || headOf(response) != h {

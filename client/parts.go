@@ -16,6 +16,7 @@ type partEncoder struct {
 	end     varvepb.PublishPart_EndCrc32C
 	commit  varvepb.PublishPart_Commit
 	encoded encodedChange
+	options varvepb.CommitOptions
 }
 
 var partEncoders = sync.Pool{New: func() any { return new(partEncoder) }}
@@ -39,6 +40,11 @@ func appendKnownPart(body []byte, block Block) []byte {
 
 func appendCommitPart(body []byte, options *varvepb.CommitOptions) []byte {
 	return appendPart(body, func(e *partEncoder) { e.part.Part, e.commit.Commit = &e.commit, options })
+}
+
+// appendCommitPartOf is appendCommitPart for options that are yet to be encoded.
+func appendCommitPartOf(body []byte, options *PublishOptions, id *varvepb.RequestId) []byte {
+	return appendPart(body, func(e *partEncoder) { e.part.Part, e.commit.Commit = &e.commit, options.encodeIn(&e.options, id) })
 }
 
 func appendPart(body []byte, describe func(*partEncoder)) []byte {

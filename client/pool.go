@@ -64,13 +64,12 @@ func (p *pool) send(w *watchdog, m *message) (*incoming, error) {
 		if err != nil {
 			return nil, err
 		}
-		a := &incoming{pooled: pooledBody{pool: p, conn: c, watchdog: w}}
-		a.body = &a.pooled
 		w.hold(c)
 		err = c.send(m)
 		prefetch.Object(w)
-		prefetch.Object(a)
 		prefetch.Object(operation)
+		a := spentReplies.Get().(*incoming)
+		a.body, a.pooled = &a.pooled, pooledBody{pool: p, conn: c, watchdog: w}
 		if w.unsent.Store(!c.written); err == nil {
 			err = a.readHead(m.method)
 		}
@@ -91,7 +90,7 @@ func (a *incoming) readHead(method string) error {
 			return cutShort(err)
 		}
 		if method != http.MethodHead {
-			if a.head, b.plain = readPlainHead(&b.conn.in); b.plain {
+			if a.head, b.plain = readPlainHead(&b.conn.in, &b.conn.lastHead); b.plain {
 				b.left, b.ended = a.length, a.length == 0
 				return nil
 			}

@@ -61,10 +61,15 @@ type PublishOptions struct {
 }
 
 func (o *PublishOptions) encode(id *varvepb.RequestId) *varvepb.CommitOptions {
-	return &varvepb.CommitOptions{
+	return o.encodeIn(new(varvepb.CommitOptions), id)
+}
+
+func (o *PublishOptions) encodeIn(room *varvepb.CommitOptions, id *varvepb.RequestId) *varvepb.CommitOptions {
+	*room = varvepb.CommitOptions{
 		RequestId: id, Message: o.Message, Author: o.Author, IdempotencyKey: o.Key, KeyDigest: o.KeyDigest, IfHead: o.IfHead,
 		WriteName: o.writeName,
 	}
+	return room
 }
 
 func (o *PublishOptions) advice(to Address) string {
@@ -163,7 +168,7 @@ func (c *Client) publishSmall(ctx context.Context, to Address, changes []byte, o
 	}
 	w := write{client: c, namespace: to.Namespace, advice: options.advice(to), brief: len(changes) <= briefBytes}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
-		return c.post(ctx, gateway, path, appendCommitPart(changes, options.encode(id)), out)
+		return c.post(ctx, gateway, path, appendCommitPartOf(changes, options, id), out)
 	}
 	return w.run(ctx)
 }

@@ -40,6 +40,7 @@ type retrier struct {
 // near returns a retrier for small work, which keeps to the namespace's own gateways so that batches form.
 func (c *Client) near(namespace string) *retrier {
 	prefetch.Object(c.own.last.Load())
+	prefetch.Object(c.spare.Load())
 	r := c.newRetrier(0)
 	r.namespace = namespace
 	return r

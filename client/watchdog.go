@@ -49,7 +49,19 @@ func (c *Client) watch(ctx context.Context, gateway route) *watchdog {
 
 // unarmed is watch for a caller that will call arm before the first interval is over.
 func (c *Client) unarmed(ctx context.Context, gateway route) *watchdog {
-	return &watchdog{route: gateway, client: c, parent: ctx, silence: c.config.SilenceTimeout, answer: c.config.AnswerTimeout, since: time.Now()}
+	return new(watchdog).begin(ctx, c, gateway)
+}
+
+func (w *watchdog) begin(ctx context.Context, c *Client, gateway route) *watchdog {
+	*w = watchdog{route: gateway, client: c, parent: ctx, silence: c.config.SilenceTimeout, answer: c.config.AnswerTimeout, since: time.Now()}
+	return w
+}
+
+// unshared reports whether it has had neither a timer nor a context, by which alone other goroutines come to know it.
+func (w *watchdog) unshared() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.timer == nil && w.ctx == nil
 }
 
 func (w *watchdog) arm() {
