@@ -28,6 +28,8 @@ type Node struct {
 	Draining bool     `json:"draining"`
 	// Slow has the roles in which it is far slower than its peers, and is spared work: leader, store or gateway.
 	Slow []string `json:"slow,omitempty"`
+	// SlowCause is then processor, network or disk.
+	SlowCause string `json:"slow_cause,omitempty"`
 	// Cell is that of its store. A small cluster has only cell 0.
 	Cell uint32 `json:"cell,omitempty"`
 	// WrittenOff says that it has been down for so long that its shards are rebuilt elsewhere.
@@ -51,7 +53,7 @@ func nodeOf(n *varvepb.Node) Node {
 	return Node{
 		Name: n.Name, State: state, Address: n.Address, Zone: n.Zone, Machine: n.Machine, Roles: orEmpty(n.Roles),
 		Up: n.Up, Draining: n.Draining, WrittenOff: n.WrittenOff, Incarnation: n.Incarnation, Replicas: int(n.Replicas), FreeBytes: n.FreeBytes,
-		Cell: n.Cell, Slow: n.Slow,
+		Cell: n.Cell, Slow: n.Slow, SlowCause: n.SlowCause,
 	}
 }
 

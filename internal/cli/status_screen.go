@@ -46,7 +46,9 @@ func drawStatus(status client.Status, width int) string {
 	s.line("", "%s", describeMargin("group", "replica", status.WeakestGroup))
 	s.line("nodes", "%d up, %d down%s%s", status.NodesUp-len(status.NodesSilent), status.NodesDown,
 		prefixed(fmt.Sprintf(", %d silent: ", len(status.NodesSilent)), listed(status.NodesSilent, func(name string) string { return name })),
-		prefixed("; slow: ", listed(slow, func(n client.Node) string { return n.Name + " (" + strings.Join(n.Slow, ", ") + ")" })))
+		prefixed("; slow: ", listed(slow, func(n client.Node) string {
+			return fmt.Sprintf("%s (its %s; as %s)", n.Name, n.SlowCause, strings.Join(n.Slow, ", "))
+		})))
 	s.line("zones", "%s", listed(status.Zones, func(z client.Zone) string { return fmt.Sprintf("%s %d/%d", z.Name, z.Up, z.Nodes) }))
 	s.line("root", "%s, led by %s", strings.Join(status.RootReplicas, " "), cmp.Or(status.RootLeader, "nobody"))
 	s.line("data", "%s stored, %s raw, %s free; %s", formatBytes(status.StoredBytes), formatBytes(status.RawBytes), formatBytes(status.FreeBytes),

@@ -2087,7 +2087,9 @@ type Node struct {
 	// The cell of its store.
 	Cell uint32 `protobuf:"varint,20,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The roles in which it is far slower than its peers, and is spared work: "leader", "store" or "gateway".
-	Slow          []string `protobuf:"bytes,220,rep,name=slow,proto3" json:"slow,omitempty"`
+	Slow []string `protobuf:"bytes,220,rep,name=slow,proto3" json:"slow,omitempty"`
+	// Why: "processor", "network" or "disk".
+	SlowCause     string `protobuf:"bytes,221,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2211,6 +2213,13 @@ func (x *Node) GetSlow() []string {
 		return x.Slow
 	}
 	return nil
+}
+
+func (x *Node) GetSlowCause() string {
+	if x != nil {
+		return x.SlowCause
+	}
+	return ""
 }
 
 type ListNodesRequest struct {
@@ -8236,7 +8245,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xcb\x02\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xeb\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -8253,7 +8262,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\vwritten_off\x18\v \x01(\bR\n" +
 	"writtenOff\x12\x12\n" +
 	"\x04cell\x18\x14 \x01(\rR\x04cell\x12\x13\n" +
-	"\x04slow\x18\xdc\x01 \x03(\tR\x04slow\"\x12\n" +
+	"\x04slow\x18\xdc\x01 \x03(\tR\x04slow\x12\x1e\n" +
+	"\n" +
+	"slow_cause\x18\xdd\x01 \x01(\tR\tslowCause\"\x12\n" +
 	"\x10ListNodesRequest\"9\n" +
 	"\x11ListNodesResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.varve.v1.NodeR\x05nodes\"q\n" +

@@ -734,6 +734,7 @@ func (m *Node) CloneVT() *Node {
 	r.Draining = m.Draining
 	r.WrittenOff = m.WrittenOff
 	r.Cell = m.Cell
+	r.SlowCause = m.SlowCause
 	if rhs := m.Roles; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -4687,6 +4688,15 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SlowCause) > 0 {
+		i -= len(m.SlowCause)
+		copy(dAtA[i:], m.SlowCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlowCause)))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xea
 	}
 	if len(m.Slow) > 0 {
 		for iNdEx := len(m.Slow) - 1; iNdEx >= 0; iNdEx-- {
@@ -10939,6 +10949,10 @@ func (m *Node) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SlowCause)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18023,6 +18037,38 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Slow = append(m.Slow, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 221:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlowCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

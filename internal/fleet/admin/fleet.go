@@ -72,7 +72,8 @@ func describe(m *cluster.Map, nodes []*clusterpb.Node) (described []*varvepb.Nod
 	for _, node := range nodes {
 		described = append(described, &varvepb.Node{
 			Name: node.Name, Address: node.Address, Zone: node.Zone, Machine: node.Machine, Roles: roles(node),
-			Up: !node.Down, Draining: node.Draining, WrittenOff: node.WrittenOff, Cell: node.Cell, Slow: cluster.SlownessOf(node).Roles(node),
+			Up: !node.Down, Draining: node.Draining, WrittenOff: node.WrittenOff, Cell: node.Cell,
+			Slow: cluster.SlownessOf(node).Roles(node), SlowCause: cluster.SlownessOf(node).String(),
 			Incarnation: node.Incarnation, FreeBytes: node.FreeBytes, Replicas: replicas[cluster.Peer(node)],
 		})
 	}

@@ -9,7 +9,7 @@ func Remedies() []Remedy {
 		{"ROOT_UNAVAILABLE", "Start the root's nodes again. Existing namespaces go on for an hour. If most are gone for good, run `varve root recover`."},
 		{"NODE_DOWN", "Start them again, on an empty disk if need be. Remove one that is gone for good with `varve node rm`. If one runs, others cannot reach its address in `varve node ls`."},
 		{"NODE_SILENT", "Start them again, or mend the network between them and the node that was asked; `varve node ls` has their addresses."},
-		{"NODE_SLOW", "Look at what is named: other programs or a quota on the processor, the network, or the disk. If that cannot be mended, `varve node drain` the node."},
+		{"LEADER_SLOW", "Bring their groups' other voters back, or mend the processor, network or disk that is named."},
 		{"NODE_DRAINING", "Wait with `varve node drain NAME`, and then `varve node rm NAME`; or call it off with --cancel."},
 		{"GROUP_DEGRADED", "Nothing, if there are meta nodes enough: the replica is replaced after --replace-after."},
 		{"GROUP_NO_MAJORITY", "Bring their nodes back, with their disks: those that are named here as down or silent. Wipe and remove none. If they are gone for good, run `varve ns recover`."},

@@ -54,7 +54,7 @@ func (s Slowness) Roles(node *clusterpb.Node) (roles []string) {
 	return roles
 }
 
-// String names the likeliest cause. To a process that is held up, its link and its disks seem slow too.
+// String names the likeliest cause, if any. To a process that is held up, its link and its disks seem slow too.
 func (s Slowness) String() string {
 	switch {
 	case s&SlowProcess != 0:
@@ -64,5 +64,5 @@ func (s Slowness) String() string {
 	case s.Limps():
 		return "disk"
 	}
-	return "nothing"
+	return ""
 }
