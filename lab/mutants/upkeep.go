@@ -8,6 +8,8 @@ func upkeepClauses() []clause {
 	return []clause{
 		by("copies-under-their-stripes-names", "TestAStripeThatWouldWaitForAStoreIsCopiesUnderNewNames",
 			"internal/storage/packs/stripes.go", "= w.sent, w.passedOver()", "= w.sent-1, w.passedOver()"),
+		by("copy-a-shard-unchecked", "TestAShardIsCopiedOnlyIfItMatchesTheHashInItsRow",
+			"internal/storage/packs/copy.go", "xxh3.Hash(data) != old.Hash", "§ && false"),
 		by("slice-a-block-twice", "TestBlocksThatAreSortedByKindAreStillSlicedEachOnce",
 			"internal/metadata/namespace/slices.go", "b.offset, nil, run[1:]", "b.offset, b.hash, run[1:]"),
 		by("take-anothers-read-back", "TestNamespacesThatShareAReadBackEachLearnOfTheirOwnPacks",

@@ -95,7 +95,9 @@ type Shard struct {
 	// Set on a shard that repair has put in another's place: the ID, of repair's own lease, that it is named by.
 	Replacement *PackId `protobuf:"bytes,4,opt,name=replacement,proto3" json:"replacement,omitempty"`
 	// Someone has found it missing or corrupt. It counts as lost, and may still be tried as a source.
-	Faulty        bool `protobuf:"varint,5,opt,name=faulty,proto3" json:"faulty,omitempty"`
+	Faulty bool `protobuf:"varint,5,opt,name=faulty,proto3" json:"faulty,omitempty"`
+	// The XXH3 of its bytes, as they were coded, or 0. Only a large stripe's shards have one, so that they can be moved one by one.
+	Hash          uint64 `protobuf:"fixed64,250,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *Shard) GetFaulty() bool {
 		return x.Faulty
 	}
 	return false
+}
+
+func (x *Shard) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
 }
 
 // Pack is one or more blocks, end to end, stored as copies or as a stripe.
@@ -401,13 +410,14 @@ const file_blockpb_block_proto_rawDesc = "" +
 	"\x06PackId\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xa0\x01\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xb5\x01\n" +
 	"\x05Shard\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
 	"\x04send\x18\x03 \x01(\rR\x04send\x125\n" +
 	"\vreplacement\x18\x04 \x01(\v2\x13.varve.block.PackIdR\vreplacement\x12\x16\n" +
-	"\x06faulty\x18\x05 \x01(\bR\x06faulty\"\xf6\x01\n" +
+	"\x06faulty\x18\x05 \x01(\bR\x06faulty\x12\x13\n" +
+	"\x04hash\x18\xfa\x01 \x01(\x06R\x04hash\"\xf6\x01\n" +
 	"\x04Pack\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x02id\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\x12\x12\n" +

@@ -50,6 +50,7 @@ func (m *Shard) CloneVT() *Shard {
 	r.Send = m.Send
 	r.Replacement = m.Replacement.CloneVT()
 	r.Faulty = m.Faulty
+	r.Hash = m.Hash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -237,6 +238,14 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Hash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hash))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd1
 	}
 	if m.Faulty {
 		i--
@@ -549,6 +558,9 @@ func (m *Shard) SizeVT() (n int) {
 	}
 	if m.Faulty {
 		n += 2
+	}
+	if m.Hash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -889,6 +901,16 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Faulty = bool(v != 0)
+		case 250:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+			}
+			m.Hash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -156,7 +156,9 @@ type Job struct {
 	Pack   *blockpb.Pack `protobuf:"bytes,1,opt,name=pack,proto3" json:"pack,omitempty"`
 	Places []uint32      `protobuf:"varint,2,rep,packed,name=places,proto3" json:"places,omitempty"`
 	// One for each place: the receipt that is wanted, which names the shard and its store.
-	Shards        []*blockpb.Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*blockpb.Shard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The old shards should still read, and have hashes, so they are rebuilt only if they cannot be copied.
+	Copies        bool `protobuf:"varint,250,opt,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Job) GetShards() []*blockpb.Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Job) GetCopies() bool {
+	if x != nil {
+		return x.Copies
+	}
+	return false
 }
 
 // Outcomes answers a Batch, with one for each job.
@@ -335,11 +344,12 @@ const file_repairpb_repair_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\x06R\tnamespace\x12\x12\n" +
 	"\x04rank\x18\x03 \x01(\rR\x04rank\x12%\n" +
-	"\x04jobs\x18\x04 \x03(\v2\x11.varve.repair.JobR\x04jobs\"p\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x11.varve.repair.JobR\x04jobs\"\x89\x01\n" +
 	"\x03Job\x12%\n" +
 	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x16\n" +
 	"\x06places\x18\x02 \x03(\rR\x06places\x12*\n" +
-	"\x06shards\x18\x03 \x03(\v2\x12.varve.block.ShardR\x06shards\"U\n" +
+	"\x06shards\x18\x03 \x03(\v2\x12.varve.block.ShardR\x06shards\x12\x17\n" +
+	"\x06copies\x18\xfa\x01 \x01(\bR\x06copies\"U\n" +
 	"\bOutcomes\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x121\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x15.varve.repair.OutcomeR\boutcomes\"\xc8\x01\n" +

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -72,9 +74,10 @@ type write struct {
 	doubtedZone string
 	placement   *cluster.Placement
 
-	sums     [][]byte  // of a large pack's first sends, which leave in order
-	sends    [][]*send // by shard, oldest first
-	winners  []*send   // by shard; nil while it has no receipt
+	sums     [][]byte      // of a large pack's first sends, which leave in order
+	hashes   []xxh3.Hasher // of a large stripe's shards
+	sends    [][]*send     // by shard, oldest first
+	winners  []*send       // by shard; nil while it has no receipt
 	outcomes chan outcome
 	lagAfter time.Duration
 
@@ -191,10 +194,15 @@ func (w *write) store(ctx context.Context) error {
 // encode makes the parity. A large pack is far larger than any cache, so its checksums are made in the same pass.
 func (w *write) encode() error {
 	if u := w.packs[0]; w.streamed() {
-		w.sums = make([][]byte, w.width)
+		if w.sums, w.hashes = make([][]byte, w.width), nil; w.scheme().Data > 1 {
+			w.hashes = make([]xxh3.Hasher, w.width)
+		}
 		return w.coder.EncodeInSteps(w.scheme(), u.Data, store.SumsStepBytes, func(parts [][]byte) {
 			for i, part := range parts {
 				w.sums[i] = store.ExtendSums(w.sums[i], block.NameShard(u.Namespace, u.Pack.Id, uint32(w.sent+i)), part)
+			}
+			for i := range w.hashes {
+				_, _ = w.hashes[i].Write(parts[i]) // It cannot fail.
 			}
 		})
 	}
@@ -220,6 +228,9 @@ func (w *write) conclude(err error) {
 	for i := range receipts {
 		r, won := &memory[i], w.winners[i%w.width].receipt
 		receipts[i], r.Node, r.Incarnation, r.Send = r, won.Node, won.Incarnation, won.Send
+	}
+	for i := range w.hashes {
+		receipts[i].Hash = w.hashes[i].Sum64()
 	}
 	for _, u := range w.packs {
 		u.Pack.Size, u.Pack.PassedOver = uint32(len(u.Data)), append(u.Pack.PassedOver, w.passedOver()...)

@@ -29,11 +29,18 @@ func jobFor(m *cluster.Map, need *pb.Need, usable func(node uint32) bool) (*repa
 	if len(stores) == 0 {
 		return nil, err
 	}
-	job := &repairpb.Job{Pack: need.Pack, Places: places}
+	job := &repairpb.Job{Pack: need.Pack, Places: places, Copies: true}
 	for i, store := range stores {
-		job.Shards = append(job.Shards, &blockpb.Shard{Node: store.Id, Incarnation: store.Incarnation, Send: uint32(i)})
+		old := need.Pack.Shards[places[i]]
+		job.Copies = job.Copies && canBeCopied(m, old)
+		job.Shards = append(job.Shards, &blockpb.Shard{Node: store.Id, Incarnation: store.Incarnation, Send: uint32(i), Hash: old.Hash})
 	}
 	return job, nil
+}
+
+func canBeCopied(m *cluster.Map, shard *blockpb.Shard) bool {
+	node := m.Node(shard.Node)
+	return shard.Hash != 0 && !shard.Faulty && node.GetIncarnation() == shard.Incarnation && !node.GetDown() && !node.GetStoreDead()
 }
 
 func storesFor(m *cluster.Map, need *pb.Need, places []uint32, usable func(node uint32) bool) ([]*clusterpb.Node, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/repairpb"
@@ -247,7 +248,10 @@ func (w *worker) hasMemory(b *request) bool {
 
 // bytesOf returns what a job reads and writes.
 func bytesOf(job *repairpb.Job) int {
-	return int(job.Pack.Size) + len(job.Places)*block.ShardBytes(job.Pack.Scheme, int(job.Pack.Size))
+	if job.Copies {
+		return 2 * int(shardBytesOf(job))
+	}
+	return int(job.Pack.Size) + int(shardBytesOf(job))
 }
 
 // costOf is that of some jobs which begin together, and so share their requests.
@@ -271,8 +275,9 @@ func appendNodes(nodes []uint32, shards []*blockpb.Shard) []uint32 {
 	return nodes
 }
 
+// patienceFor allows for a rebuild, since a copy may fail.
 func patienceFor(job *repairpb.Job) time.Duration {
-	return basePatience + time.Duration(bytesOf(job)/slowestBytesPerSecond)*time.Second
+	return basePatience + time.Duration((uint64(job.Pack.Size)+shardBytesOf(job))/slowestBytesPerSecond)*time.Second
 }
 
 // start begins a batch's next job, and a few more if they are small, so that they share their reads and a sync. It is called with w.mu held.
@@ -307,22 +312,15 @@ func (w *worker) start(ctx context.Context, b *request, now time.Time) {
 func (w *worker) rebuild(ctx context.Context, group uint64, jobs []*repairpb.Job) []*repairpb.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, patienceFor(jobs[0]))
 	defer cancel()
-	var wanted []*blockpb.Pack
-	for _, job := range jobs {
-		wanted = append(wanted, job.Pack)
-	}
 	outcomes := make([]*repairpb.Outcome, len(jobs))
 	var receipts []*blockpb.Shard
 	var shards [][]byte
-	for i, rebuilt := range w.Packs.RebuildMany(ctx, group, wanted) {
+	for i, rebuilt := range w.fetch(ctx, group, jobs) {
 		if rebuilt.Err != nil {
 			outcomes[i] = &repairpb.Outcome{Kind: repairpb.Outcome_KIND_UNREAD, Error: errs.From(rebuilt.Err, errs.Unavailable)}
 			continue
 		}
-		receipts = append(receipts, jobs[i].Shards...)
-		for _, place := range jobs[i].Places {
-			shards = append(shards, rebuilt.Shards[place])
-		}
+		receipts, shards = append(receipts, jobs[i].Shards...), append(shards, rebuilt.Shards...)
 	}
 	failures := w.Packs.Send(ctx, group, receipts, shards)
 	for i, job := range jobs {
@@ -331,6 +329,32 @@ func (w *worker) rebuild(ctx context.Context, group uint64, jobs []*repairpb.Job
 		}
 	}
 	return outcomes
+}
+
+// fetch returns the shards at each job's places. A job that copies is large, and so comes alone.
+func (w *worker) fetch(ctx context.Context, group uint64, jobs []*repairpb.Job) []packs.Rebuilt {
+	if job := jobs[0]; job.Copies && len(jobs) == 1 {
+		if shards := w.Packs.Copy(ctx, group, job.Pack, job.Places); shards != nil {
+			return []packs.Rebuilt{{Shards: shards}}
+		}
+		job.Copies = false
+		w.mu.Lock()
+		w.budget.spend(time.Now(), float64(job.Pack.Size))
+		w.mu.Unlock()
+	}
+	var wanted []*blockpb.Pack
+	for _, job := range jobs {
+		wanted = append(wanted, job.Pack)
+	}
+	all := w.Packs.RebuildMany(ctx, group, wanted)
+	for i, rebuilt := range all {
+		if all[i].Shards = nil; rebuilt.Err == nil {
+			for _, place := range jobs[i].Places {
+				all[i].Shards = append(all[i].Shards, rebuilt.Shards[place])
+			}
+		}
+	}
+	return all
 }
 
 // outcomeOf takes what became of each of a job's shards.
