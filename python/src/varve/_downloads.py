@@ -6,7 +6,7 @@ import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field, replace
-from functools import partial
+from functools import lru_cache, partial
 from itertools import groupby
 from operator import attrgetter
 from pathlib import Path
@@ -38,6 +38,7 @@ _MOST_LINK_BYTES = 4095
 _BATCHES_PER_PROCESS, _MOST_PROCESSES = 32, 8
 _FOLDER, _HOST = attrgetter("folder", "top"), attrgetter("address.namespace", "address.ref")
 
+_host = lru_cache(maxsize=1)(Address)
 _Content = tuple[Stamp, Mapping[str, str], bytes]
 
 
@@ -60,6 +61,16 @@ class Wanted:
     stamp: Stamp | None = None
     #: Set if its listing had them.
     blocks: Blocks | None = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """The default takes several times as long."""
+        at = self.address
+        rest = self.size, self.folder, self.name, self.metadata, self.top, self.place, self.changing, self.stamp, self.blocks
+        return _unpickled, (at.namespace, at.ref, at.path, *rest)
+
+
+def _unpickled(namespace: str, ref: str, path: str, *rest: Any) -> Wanted:
+    return Wanted(_host(namespace, ref).with_path(path), *rest)
 
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
