@@ -245,7 +245,7 @@ func (r *rounds) quickest() time.Duration {
 func (b *batcher) busy() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return time.Since(b.sent[b.oldest]) < 2*time.Duration(len(b.sent))*b.beat
+	return time.Since(b.sent[b.oldest]) < 2*time.Duration(len(b.sent))*b.beatLength()
 }
 
 // send makes the bytes durable, and then proposes the entries. It does not wait for the logs, so a namespace
