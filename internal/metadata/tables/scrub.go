@@ -188,7 +188,7 @@ func (db *DB) scrubTable(path string, pace func(bytes int64) error) error {
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(f)
+	readable, err := sstable.NewSimpleReadable(newReadThrough(f))
 	if err == nil && pace(readable.Size()) != nil {
 		err = context.Canceled
 	}

@@ -167,9 +167,12 @@ func (w *worker) write(ctx context.Context, move *upkeeppb.Move, read []packs.Wa
 		*u = packs.Unwritten{Namespace: l.Namespace, Pack: pack, Data: buffers[i], MakesRoom: l.MakesRoom}
 		unwritten[i], moved.Loads[i] = u, &room[i].outcome
 		for j, r := range read[:len(l.Places)] {
-			if r.Err != nil {
+			switch {
+			case r.Err != nil:
 				moved.Loads[i].Unread = append(moved.Loads[i].Unread, uint32(j))
-			} else {
+			case len(moved.Loads[i].Unread) == 0: // It was read into its place.
+				u.Data, u.Pack.Blocks = u.Data[:len(u.Data)+len(r.Into)], append(u.Pack.Blocks, r.Place.Block)
+			default:
 				u.Data, u.Pack.Blocks = append(u.Data, r.Into...), append(u.Pack.Blocks, r.Place.Block)
 			}
 		}
