@@ -82,6 +82,7 @@ func (e *entry) pack(others []*packs.Unwritten) (all []*packs.Unwritten) {
 			packer.Add(m.upload)
 		}
 	}
+	packer.End()
 	e.packs = packer.Packs[len(others):]
 	return packer.Packs
 }

@@ -238,6 +238,9 @@ func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error
 		}
 	}
 	added.Blocks, err = p.upload.File(change.Path, change.GetPut().Size, content)
+	if change.IfVersion != nil && *change.IfVersion == 0 {
+		p.upload.NoteNewPath(added.Blocks)
+	}
 	p.blocks += len(added.Blocks)
 	return err
 }

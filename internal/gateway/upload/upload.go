@@ -81,6 +81,7 @@ type Upload struct {
 	shareBytes int64
 	intake     []byte
 	gathered   []*blockpb.Block
+	newPaths   uint64 // a bit for each of the first of those
 	filled     int
 
 	burst   burst
@@ -300,7 +301,7 @@ func (u *Upload) gather(data []byte) (*blockpb.Block, error) {
 
 func (u *Upload) writeGathered() error {
 	blocks, size := u.gathered, u.filled
-	u.gathered, u.filled = nil, 0
+	u.gathered, u.newPaths, u.filled = nil, 0, 0
 	scheme := u.scheme(int(blocks[0].Size))
 	var stripe *block.Scheme
 	// Only in an import: a small publish is quicker with three stores than with nine.
