@@ -9,3 +9,5 @@ and a home of two cores then held 1,700 ([entry 69](69-a-hundred-machines.md)). 
 2. What does each role use of its machine, the network included? That sizes the run of the whole target.
 
 The smallest set that can tell is one home and one cell: 36 stores of one core, four gateways of four, three meta nodes of two, and two generators of four. That is 66 cores.
+
+The first run added a third, for the same machines: its median was 28 ms with nothing half busy. Is that the beat, which doubles because distance looks like a queue?
