@@ -64,8 +64,9 @@ ask_node() {
 	curl --fail --silent --show-error --insecure --user "$(jq -r '.access_key + ":" + .secret_key' "$VARVE_CONFIG")" "https://127.0.0.1:$port/$1"
 }
 
-within_five_minutes() {
-	for _ in $(seq 300); do
+within_two_minutes() {
+	local end=$((SECONDS + 120))
+	while ((SECONDS < end)); do
 		"$@" >/dev/null 2>&1 && return
 		sleep 1
 	done
@@ -81,21 +82,22 @@ case $verb:$roles in
 	;;
 start:load | start:check)
 	start_noting
-	rm -f "$VARVE_CONFIG"
+	rm -f "$data"/cluster.*
 	if [ "$name" = "$(having load | head -1)" ]; then
-		within_five_minutes "$bin/varve" init "$(having meta | head -1 | addresses)"
+		within_two_minutes "$bin/varve" init "$(having meta | head -1 | addresses)"
 	fi
-	within_five_minutes "$bin/varve" config "$VARVE_CONFIG" --endpoint "$(having gateway | addresses)"
-	within_five_minutes all_up
+	within_two_minutes "$bin/varve" config "$VARVE_CONFIG" --endpoint "$(having gateway | addresses)"
+	within_two_minutes all_up
 	;;
 start:*)
-	rm -rf "$data/node" "$logs/log" "$VARVE_CONFIG"
+	rm -rf "$data/node" "$logs/log" "$data"/cluster.*
 	start_noting
 	serve "$@"
 	;;
 restart:load | restart:check) ;;
 restart:*)
 	stop
+	start_noting
 	serve "$@"
 	;;
 load:load)
