@@ -16,7 +16,7 @@ func (n *node) newMonitor(parts membership.Parts) *limp.Monitor {
 		config.Applied = parts.Host.Applied
 	}
 	if !n.SharesProcess {
-		config.CPUTimes = machine.CPUTimes
+		config.CPUTimes, config.HostTimes = machine.CPUTimes, machine.HostTimes
 	}
 	return limp.New(config)
 }

@@ -519,8 +519,10 @@ type Pace struct {
 	// Likewise: how long it takes to apply an entry, and how many it applies.
 	EntryNs          float64 `protobuf:"fixed64,3,opt,name=entry_ns,json=entryNs,proto3" json:"entry_ns,omitempty"`
 	EntriesPerSecond float64 `protobuf:"fixed64,4,opt,name=entries_per_second,json=entriesPerSecond,proto3" json:"entries_per_second,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Likewise: the share of the processor time that its machine asks for which the host withholds, if that is known.
+	Withheld      *float64 `protobuf:"fixed64,240,opt,name=withheld,proto3,oneof" json:"withheld,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pace) Reset() {
@@ -577,6 +579,13 @@ func (x *Pace) GetEntryNs() float64 {
 func (x *Pace) GetEntriesPerSecond() float64 {
 	if x != nil {
 		return x.EntriesPerSecond
+	}
+	return 0
+}
+
+func (x *Pace) GetWithheld() float64 {
+	if x != nil && x.Withheld != nil {
+		return *x.Withheld
 	}
 	return 0
 }
@@ -960,12 +969,14 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aB\n" +
 	"\x14WritesPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x86\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb5\x01\n" +
 	"\x04Pace\x12\x18\n" +
 	"\aworried\x18\x01 \x01(\bR\aworried\x12\x1b\n" +
 	"\tdelays_us\x18\x02 \x03(\rR\bdelaysUs\x12\x19\n" +
 	"\bentry_ns\x18\x03 \x01(\x01R\aentryNs\x12,\n" +
-	"\x12entries_per_second\x18\x04 \x01(\x01R\x10entriesPerSecond\"N\n" +
+	"\x12entries_per_second\x18\x04 \x01(\x01R\x10entriesPerSecond\x12 \n" +
+	"\bwithheld\x18\xf0\x01 \x01(\x01H\x00R\bwithheld\x88\x01\x01B\v\n" +
+	"\t_withheld\"N\n" +
 	"\aFormats\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\x12\x15\n" +
@@ -1045,6 +1056,7 @@ func file_fleetpb_fleet_proto_init() {
 	if File_fleetpb_fleet_proto != nil {
 		return
 	}
+	file_fleetpb_fleet_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

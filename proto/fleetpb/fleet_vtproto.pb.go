@@ -213,6 +213,10 @@ func (m *Pace) CloneVT() *Pace {
 		copy(tmpContainer, rhs)
 		r.DelaysUs = tmpContainer
 	}
+	if rhs := m.Withheld; rhs != nil {
+		tmpVal := *rhs
+		r.Withheld = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -853,6 +857,14 @@ func (m *Pace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Withheld != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(*m.Withheld))))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.EntriesPerSecond != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.EntriesPerSecond))))
@@ -1418,6 +1430,9 @@ func (m *Pace) SizeVT() (n int) {
 	}
 	if m.EntriesPerSecond != 0 {
 		n += 9
+	}
+	if m.Withheld != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3067,6 +3082,18 @@ func (m *Pace) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.EntriesPerSecond = float64(math.Float64frombits(v))
+		case 240:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			v2 := float64(math.Float64frombits(v))
+			m.Withheld = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,3 +18,16 @@ func CPUTimes() (ran, waited time.Duration) {
 	}
 	return ran, waited
 }
+
+// HostTimes returns how long all of the machine's cores have run, and how long they were ready to run while the host of a
+// virtual machine ran something else. Both are 0 where the kernel does not say.
+func HostTimes() (given, withheld time.Duration) {
+	const tick = 10 * time.Millisecond
+	text, _ := os.ReadFile("/proc/stat") // Then nothing is found in it.
+	var label string
+	var user, nice, system, idle, ioWait, irq, softIRQ, steal int64
+	if _, err := fmt.Sscan(string(text), &label, &user, &nice, &system, &idle, &ioWait, &irq, &softIRQ, &steal); err != nil {
+		return 0, 0
+	}
+	return time.Duration(user+nice+system+irq+softIRQ) * tick, time.Duration(steal) * tick
+}

@@ -54,7 +54,9 @@ type Config struct {
 	// CPUTimes is machine.CPUTimes, or nil if the process is not the node's alone. It may use so many Cores.
 	CPUTimes func() (ran, waited time.Duration)
 	Cores    int
-	Log      *slog.Logger
+	// HostTimes is machine.HostTimes, or nil.
+	HostTimes func() (given, withheld time.Duration)
+	Log       *slog.Logger
 }
 
 // Monitor is safe for concurrent use.
@@ -67,6 +69,8 @@ type Monitor struct {
 	marks    [causes]mark
 	speed    speed
 	outpaced mark
+	hunger   hunger
+	starved  mark
 	changed  chan struct{}
 	heard    map[transport.Peer]heard
 	// quickest is the shortest round trip that has ended in this period, or 0.
@@ -114,7 +118,7 @@ func (m *Monitor) Lasted() (longest time.Duration) {
 func (m *Monitor) Run(ctx context.Context) {
 	for busy, examined := false, false; ctx.Err() == nil; {
 		s := sample{process: max(awaitPeriod(ctx, busy, examined), 1), logDisk: m.LogSyncs.take(), storeDisk: m.StoreSyncs.take()}
-		busy = s[logDisk]+s[storeDisk] > 0 || m.Slowness().Limps() || m.Serving()
+		busy = s[logDisk]+s[storeDisk] > 0 || m.Slowness()&^cluster.Outpaced != 0 || m.Serving()
 		m.mu.Lock()
 		s[link], m.quickest = m.quickest, 0
 		asked := time.Since(m.askedAt) < freshFor
@@ -176,6 +180,12 @@ func (m *Monitor) judge(s sample) (worried bool) {
 	if m.outpaced.holds(now) {
 		slowness |= cluster.Outpaced
 	}
+	if m.HostTimes != nil {
+		m.hunger.note(m.HostTimes, now)
+	}
+	if m.starved.holds(now) {
+		slowness |= cluster.Starved
+	}
 	if was := cluster.Slowness(m.slowness.Swap(uint32(slowness))); was != slowness {
 		m.announce(was, slowness)
 	}
@@ -190,6 +200,8 @@ func (m *Monitor) announce(was, slowness cluster.Slowness) {
 			"stalls", m.windows[process].low(), "round_trip", m.windows[link].low(), "log_sync", m.windows[logDisk].low(), "store_sync", m.windows[storeDisk].low())
 	case was.Limps() && !slowness.Limps():
 		m.Log.Info("this node is no longer slower than its peers")
+	case slowness&^was&cluster.Starved != 0:
+		m.Log.Info("this machine's host withholds its cores, so others are preferred as leaders and gateways", "share", m.hunger.shares[0])
 	case slowness&^was&cluster.Outpaced != 0:
 		m.Log.Info("another node of this one's home has quicker cores", "entry", time.Duration(m.speed.costs[0]))
 	}

@@ -34,6 +34,8 @@ type ailment struct {
 	// It applies a thousand entries a second and `more`, each in 100 µs and `entry`.
 	entry time.Duration
 	more  float64
+	// Its machine asks for one core, and the host withholds this share.
+	withheld float64
 }
 
 type testNode struct {
@@ -84,6 +86,14 @@ func (n *testNode) cpuTimes() func() (time.Duration, time.Duration) {
 	}
 }
 
+func (n *testNode) hostTimes() func() (time.Duration, time.Duration) {
+	withheld, began, at := time.Duration(0), time.Now(), time.Now()
+	return func() (time.Duration, time.Duration) {
+		withheld, at = withheld+time.Duration(n.ailment.Load().withheld*float64(time.Since(at))), time.Now()
+		return at.Sub(began) - withheld, withheld
+	}
+}
+
 func (n *testNode) applied() func() (uint64, float64) {
 	entries, logs, at := uint64(0), 0.0, time.Now()
 	return func() (uint64, float64) {
@@ -112,7 +122,8 @@ func withFleet(t *testing.T, at ailment, test func(*testing.T, fleet)) {
 			maps.Merge(delta)
 			n.Monitor = New(Config{
 				Net: f.connect(t, i), Maps: maps, Hold: hold, LogSyncs: &Delays{}, StoreSyncs: &Delays{},
-				Serving: func() bool { return false }, CPUTimes: n.cpuTimes(), Applied: n.applied(), Cores: 2, Log: slog.New(slog.DiscardHandler),
+				Serving: func() bool { return false }, CPUTimes: n.cpuTimes(), HostTimes: n.hostTimes(),
+				Applied: n.applied(), Cores: 2, Log: slog.New(slog.DiscardHandler),
 			})
 			running.Go(func() { n.Run(n.ctx) })
 			running.Go(func() { n.sync(n.LogSyncs, func(a *ailment) time.Duration { return a.log }) })
@@ -224,6 +235,20 @@ func TestANodeIsOutpacedOnlyByOneOfItsHomeThatDoesTheSameWorkMuchSooner(t *testi
 		f[:1].ail(ailment{entry: ms / 10})
 		time.Sleep(8 * speedSpan)
 		f.want(t, cluster.Outpaced, 0)
+	})
+}
+
+func TestANodeIsStarvedWhileItsHostWithholdsMuchMoreThanAPeersDoes(t *testing.T) {
+	withFleet(t, ailment{withheld: 0.3}, func(t *testing.T, f fleet) {
+		f[:1].ail(ailment{withheld: 0.4})
+		f.want(t, 0, 4*hungerSpan)
+		f[:1].ail(ailment{withheld: 0.6})
+		time.Sleep(4 * hungerSpan)
+		f[:1].ail(ailment{withheld: 0.6, idle: true})
+		f.want(t, cluster.Starved, 2*hold)
+		f[:1].ail(ailment{withheld: 0.3})
+		time.Sleep(hold + 3*hungerSpan)
+		f.want(t, 0, time.Second)
 	})
 }
 

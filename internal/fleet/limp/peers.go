@@ -59,6 +59,10 @@ func shareAHome(m *cluster.Map, a, b uint32) bool {
 	})
 }
 
+func couldStandIn(m *cluster.Map, a, b uint32) bool {
+	return m.Node(a).GetGateway() && m.Node(b).GetGateway() || shareAHome(m, a, b)
+}
+
 // ask times a round trip to one peer, or to all, and learns their delays.
 func (m *Monitor) ask(all, worried bool) {
 	if now := m.Maps.Map(); now != m.peersOf {
@@ -90,6 +94,9 @@ func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pace, roundTrip time
 	if m.speed.outpacedBy(answer) && shareAHome(m.Maps.Map(), m.Net.Self().Node, peer.Node) {
 		m.outpaced.renew(h.at, longestHolds*m.Hold)
 	}
+	if m.hunger.starvedBeside(answer) && couldStandIn(m.Maps.Map(), m.Net.Self().Node, peer.Node) {
+		m.starved.renew(h.at, m.Hold)
+	}
 }
 
 func (m *Monitor) answer(_ transport.Peer, request []byte, reply transport.Reply) {
@@ -99,6 +106,7 @@ func (m *Monitor) answer(_ transport.Peer, request []byte, reply transport.Reply
 		m.askedAt = now
 	}
 	m.speed.tell(answer)
+	m.hunger.tell(answer)
 	for c, w := range m.windows {
 		if w.fresh(now) {
 			answer.DelaysUs[c] = uint32(max(min(w.high(), time.Minute).Microseconds(), 1))

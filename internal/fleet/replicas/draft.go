@@ -26,6 +26,8 @@ func absent(node *clusterpb.Node) bool { return node.Down || node.MetaFull }
 
 func slowToLead(node *clusterpb.Node) bool { return cluster.SlownessOf(node).AsLeader() }
 
+func isStarved(node *clusterpb.Node) bool { return cluster.SlownessOf(node)&cluster.Starved != 0 }
+
 // draft is the meta nodes and their homes during one pass of planning.
 type draft struct {
 	hosts map[uint32]*host

@@ -35,6 +35,7 @@ type gateway struct {
 const (
 	noDrawback = iota
 	leadsIdleHome
+	starved
 	shared
 	followsHotHome
 	leadsBusyHome
@@ -52,6 +53,8 @@ func (g *gateway) drawback(has bool) int {
 		return followsHotHome
 	case g.given > 0 || !has && g.promised > 0:
 		return shared
+	case isStarved(g.Node):
+		return starved
 	case g.leads:
 		return leadsIdleHome
 	}

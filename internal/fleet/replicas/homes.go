@@ -169,7 +169,7 @@ func (at *home) chooseLeader() {
 		unproven := func(on *host) bool { return on != old && !on.steady }
 		return cmp.Or(compareBools(unfit(a.host), unfit(b.host)), compareBools(slowToLead(a.host.Node), slowToLead(b.host.Node)),
 			compareBools(unproven(a.host), unproven(b.host)), cmp.Compare(a.host.leads, b.host.leads), cmp.Compare(b.host.Cores, a.host.Cores),
-			compareBools(outpaced(a.host), outpaced(b.host)))
+			compareBools(isStarved(a.host.Node), isStarved(b.host.Node)), compareBools(outpaced(a.host), outpaced(b.host)))
 	})
 	old.leads++
 	i := slices.Index(at.members, best)

@@ -311,6 +311,28 @@ func TestTheQuickestNodeOfAHomeLeads(t *testing.T) {
 	}
 }
 
+func TestAStarvedNodeYieldsOnlyToOneThatIsNot(t *testing.T) {
+	p, ids := newHomes(t, "abcabcabc", 1)
+	p.bear(map[uint64]float64{ids[0]: 1000})
+	starve := func(nodes ...uint32) *clusterpb.Home {
+		for _, id := range nodes {
+			p.alter(id, func(n *clusterpb.Node) { n.Slow = uint32(cluster.Starved) })
+		}
+		p.settle()
+		return p.homeOf(ids[0])
+	}
+	before := starve()
+	leader, gateway := before.Nodes[0], before.Gateways[0]
+	if home := starve(leader, gateway); home.Nodes[0] == leader || slices.Contains(home.Gateways, gateway) {
+		t.Fatalf("with %d and %d starved it is %v", leader, gateway, home)
+	}
+	for _, node := range p.m().Nodes() {
+		if home := starve(node.Id); len(home.Gateways) != len(before.Gateways) {
+			t.Fatalf("%v has become %v", before, home)
+		}
+	}
+}
+
 func TestASlowNodeLosesItsHomeAndItsClientsAndIsNotHandedTheLeadBack(t *testing.T) {
 	p, ids := newHomes(t, "abcabcabc", 3)
 	p.bear(map[uint64]float64{ids[0]: 2000})

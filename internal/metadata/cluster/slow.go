@@ -13,6 +13,8 @@ const (
 	SlowStoreDisk
 	// Outpaced is no fault. It says only that another node of its home has quicker cores, and had better lead.
 	Outpaced
+	// Starved is none either. Its machine is virtual, and waits for its host's cores much more than a peer's does.
+	Starved
 )
 
 // Pace is what a node has found out about itself, which the map may not say yet.
@@ -33,7 +35,7 @@ func NextChange(p Pace) <-chan struct{} {
 func SlownessOf(node *clusterpb.Node) Slowness { return Slowness(node.GetSlow()) }
 
 // Limps reports whether the node is slow in any role.
-func (s Slowness) Limps() bool { return s&^Outpaced != 0 }
+func (s Slowness) Limps() bool { return s&^(Outpaced|Starved) != 0 }
 
 // AsGateway reports whether the node's clients would wait.
 func (s Slowness) AsGateway() bool { return s&(SlowProcess|SlowLink) != 0 }
