@@ -48,6 +48,7 @@ type Limiter struct {
 	// free counts, by key, the work in flight that is within freePerFlow.
 	free    map[string]*int
 	sweepAt int
+	usual   usual
 }
 
 type flow struct {
@@ -192,13 +193,15 @@ func (work Work) End(served bool) {
 
 func (work Work) observe(now time.Time) {
 	w, target := work.flow, work.limiter.target
+	work.limiter.usual.note(now, min(now.Sub(work.began), 4*target), w.size > 0 || w.key.limits())
+	least := work.limiter.usual.leastAim(target)
 	if !work.limiter.follows {
-		w.key.note(now, now.Sub(work.passed), target, &w.share)
+		w.key.note(now, now.Sub(work.passed), target, least, &w.share)
 	}
 	if w.key.limits() {
 		target *= 2 // The queue that the key's window leaves is not the flow's to shorten.
 	}
-	w.observe(now, now.Sub(work.began), target)
+	w.observe(now, now.Sub(work.began), target, least)
 }
 
 // sweep leaves the keys, of which a cluster has few.

@@ -66,7 +66,7 @@ func (k *key) serveLine() {
 }
 
 // note takes in a commit's delay since it passed the key's line.
-func (k *key) note(now time.Time, delay, target time.Duration, of *share) {
+func (k *key) note(now time.Time, delay, target, least time.Duration, of *share) {
 	if of.round != k.roundBegan {
 		*of = share{round: k.roundBegan}
 	}
@@ -79,7 +79,7 @@ func (k *key) note(now time.Time, delay, target time.Duration, of *share) {
 		// A short queue keeps the batches full. One flow's long one is for its own window.
 		delay, target = min(delay, 4*target), target*3/2
 	}
-	if k.observe(now, delay, target); k.answers > 0 {
+	if k.observe(now, delay, target, least); k.answers > 0 {
 		return
 	}
 	if flows := answers * answers / k.squares; flows < wideFlows/2 || !limited && (flows < wideFlows || k.late < answers/2) {

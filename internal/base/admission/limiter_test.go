@@ -221,6 +221,22 @@ func TestASlowFlowThatFallsBehindCatchesUp(t *testing.T) {
 	})
 }
 
+// A large gateway has far more of one flow in flight than freePerFlow, so a window that stayed there would never catch up.
+func TestABusySlowFlowCatchesUpAfterABadSpell(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := newWorld(10_000, 45*ms)
+		y := w.offer(Flow{}, 200, 2500, &tally{from: 15 * time.Second, until: 18 * time.Second})
+		time.Sleep(epoch + time.Second)
+		for range 10 {
+			time.Sleep(w.occupy(200*ms) + 10*ms)
+		}
+		w.jobs.Wait()
+		if flow := w.limiter.windows[Flow{}]; flow.lastHeld.IsZero() || flow.size != 0 || y.refusals > 0 || y.perSecond() < 2375 {
+			t.Errorf("%d refusals, %d a second, window %v, last held at %v", y.refusals, y.perSecond(), flow.size, flow.lastHeld)
+		}
+	})
+}
+
 // On a machine that is short of CPU the line is not served in order.
 func TestAQueueIsSeenThoughSomeWorkSlipsThrough(t *testing.T) {
 	var w window
@@ -231,7 +247,7 @@ func TestAQueueIsSeenThoughSomeWorkSlipsThrough(t *testing.T) {
 			delay = 15 * ms
 		}
 		now = now.Add(ms / 2)
-		w.observe(now, delay, target)
+		w.observe(now, delay, target, 0)
 	}
 	if w.size == 0 {
 		t.Error("there is no window after a second")

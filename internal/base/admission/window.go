@@ -74,8 +74,8 @@ func (w *window) refuse(now time.Time) time.Duration {
 	return max(retry, minRetry)
 }
 
-// observe takes in the delay that one piece of work has met.
-func (w *window) observe(now time.Time, delay, target time.Duration) {
+// observe takes in the delay that one piece of work has met. The window aims no lower than `least`.
+func (w *window) observe(now time.Time, delay, target, least time.Duration) {
 	if now.Sub(w.epochBegan) > epoch {
 		w.epochBegan, w.fastestBefore, w.fastest = now, cmp.Or(w.fastest, delay), delay
 	}
@@ -83,14 +83,14 @@ func (w *window) observe(now time.Time, delay, target time.Duration) {
 	w.answers, w.delays = w.answers+1, w.delays+delay
 	if length := now.Sub(w.roundBegan); length >= round {
 		w.pace = length / time.Duration(w.answers)
-		w.adjust(now, target)
+		w.adjust(now, target, least)
 		w.roundBegan, w.answers, w.delays = now, 0, 0
 	}
 }
 
-func (w *window) adjust(now time.Time, target time.Duration) {
+func (w *window) adjust(now time.Time, target, least time.Duration) {
 	// What even the fastest answer takes is distance or a slow disk, and no window would shorten it.
-	aim, mean := max(target, min(w.fastest, w.fastestBefore)*5/4), w.delays/time.Duration(w.answers)
+	aim, mean := max(target, least, min(w.fastest, w.fastestBefore)*5/4), w.delays/time.Duration(w.answers)
 	if mean > aim+3*target {
 		w.slowRounds = min(w.slowRounds+1, standingRounds)
 	} else {
