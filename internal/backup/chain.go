@@ -130,14 +130,15 @@ func (c *chain) scan(p *part) error {
 		}
 		p.trusted = math.MaxInt64
 	}
-	for p.bytes < p.trusted {
-		h, record, err := readRecord(file, p.bytes, c.group)
+	for room := []byte(nil); p.bytes < p.trusted; {
+		h, record, err := readRecord(file, p.bytes, c.group, room)
 		if err != nil && !errors.Is(err, errDamaged) {
 			return err
 		}
 		if err != nil || !p.add(h, len(record)) {
 			break
 		}
+		room = record
 	}
 	return nil
 }
@@ -286,7 +287,7 @@ func (c *chain) fetch(serial uint64, offset int64, bytes int) (records []byte, e
 	}
 	defer file.Close()
 	for offset < c.parts[i].bytes && len(records) < bytes {
-		_, record, err := readRecord(file, offset, c.group)
+		_, record, err := readRecord(file, offset, c.group, nil)
 		if err != nil {
 			return nil, errors.Join(err, c.verify())
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -100,12 +101,12 @@ func kindOf(record []byte) recordKind { return recordKind(record[frameBytes+1]) 
 
 func contentsOf(record []byte) (pairs, error) { return s2.Decode(nil, record[headerBytes:]) }
 
-// readRecord returns errDamaged at the file's end too.
-func readRecord(file io.ReaderAt, offset int64, group uint64) (header, []byte, error) {
-	record := make([]byte, frameBytes)
+// readRecord returns errDamaged at the file's end too. It uses the room if that is large enough.
+func readRecord(file io.ReaderAt, offset int64, group uint64, room []byte) (header, []byte, error) {
+	record := slices.Grow(room[:0], frameBytes)[:frameBytes]
 	_, err := file.ReadAt(record, offset)
 	if length := binary.LittleEndian.Uint32(record); err == nil && length <= maxRecordBytes {
-		record = make([]byte, length)
+		record = slices.Grow(record[:0], int(length))[:length]
 		_, err = file.ReadAt(record, offset)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -42,11 +43,13 @@ func (l *Log) Scrub(pace func(bytes int64) error) (damaged uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	var room []byte
 	for _, s := range segments {
 		if err := pace(s.end); err != nil {
 			return 0, err
 		}
-		err := l.scrubSegment(s)
+		room = slices.Grow(room, int(s.end))
+		err := l.scrubSegment(s, room[:s.end])
 		if oldest, _ := l.Span(); err == nil || s.number < oldest {
 			continue // Its file may have been used again meanwhile.
 		}
@@ -69,7 +72,7 @@ func (l *Log) Scrub(pace func(bytes int64) error) (damaged uint64, err error) {
 }
 
 // scrubSegment opens the file anew, since its name may be gone.
-func (l *Log) scrubSegment(s segment) (err error) {
+func (l *Log) scrubSegment(s segment, data []byte) (err error) {
 	f, err := l.config.FS.Open(l.segmentPath(s.number))
 	if err != nil {
 		return err
@@ -82,7 +85,6 @@ func (l *Log) scrubSegment(s segment) (err error) {
 	if info.Size() < s.bytes {
 		return fmt.Errorf("%w: it has %d of its %d bytes", ErrDamaged, info.Size(), s.bytes)
 	}
-	data := make([]byte, s.end)
 	if _, err := io.ReadFull(f, data); err != nil {
 		return cutShort(err)
 	}
