@@ -16,7 +16,7 @@ func (n *node) newMonitor(parts membership.Parts) *limp.Monitor {
 		config.Applied = parts.Host.Applied
 	}
 	if !n.SharesProcess {
-		config.CPUTimes, config.HostTimes = machine.CPUTimes, machine.HostTimes
+		config.CPUTimes, config.HostTimes, config.CorePool = machine.CPUTimes, machine.HostTimes, machine.CorePool
 	}
 	return limp.New(config)
 }

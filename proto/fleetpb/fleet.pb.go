@@ -519,6 +519,8 @@ type Pace struct {
 	// Likewise: how long it takes to apply an entry, and how many it applies.
 	EntryNs          float64 `protobuf:"fixed64,3,opt,name=entry_ns,json=entryNs,proto3" json:"entry_ns,omitempty"`
 	EntriesPerSecond float64 `protobuf:"fixed64,4,opt,name=entries_per_second,json=entriesPerSecond,proto3" json:"entries_per_second,omitempty"`
+	// Likewise: a name for the cores that it runs on.
+	CorePool string `protobuf:"bytes,5,opt,name=core_pool,json=corePool,proto3" json:"core_pool,omitempty"`
 	// Likewise: the share of the processor time that its machine asks for which the host withholds, if that is known.
 	Withheld      *float64 `protobuf:"fixed64,240,opt,name=withheld,proto3,oneof" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -581,6 +583,13 @@ func (x *Pace) GetEntriesPerSecond() float64 {
 		return x.EntriesPerSecond
 	}
 	return 0
+}
+
+func (x *Pace) GetCorePool() string {
+	if x != nil {
+		return x.CorePool
+	}
+	return ""
 }
 
 func (x *Pace) GetWithheld() float64 {
@@ -969,12 +978,13 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\x1aB\n" +
 	"\x14WritesPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb5\x01\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd2\x01\n" +
 	"\x04Pace\x12\x18\n" +
 	"\aworried\x18\x01 \x01(\bR\aworried\x12\x1b\n" +
 	"\tdelays_us\x18\x02 \x03(\rR\bdelaysUs\x12\x19\n" +
 	"\bentry_ns\x18\x03 \x01(\x01R\aentryNs\x12,\n" +
-	"\x12entries_per_second\x18\x04 \x01(\x01R\x10entriesPerSecond\x12 \n" +
+	"\x12entries_per_second\x18\x04 \x01(\x01R\x10entriesPerSecond\x12\x1b\n" +
+	"\tcore_pool\x18\x05 \x01(\tR\bcorePool\x12 \n" +
 	"\bwithheld\x18\xf0\x01 \x01(\x01H\x00R\bwithheld\x88\x01\x01B\v\n" +
 	"\t_withheld\"N\n" +
 	"\aFormats\x12\x12\n" +

@@ -208,6 +208,7 @@ func (m *Pace) CloneVT() *Pace {
 	r.Worried = m.Worried
 	r.EntryNs = m.EntryNs
 	r.EntriesPerSecond = m.EntriesPerSecond
+	r.CorePool = m.CorePool
 	if rhs := m.DelaysUs; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -865,6 +866,13 @@ func (m *Pace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x81
 	}
+	if len(m.CorePool) > 0 {
+		i -= len(m.CorePool)
+		copy(dAtA[i:], m.CorePool)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CorePool)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.EntriesPerSecond != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.EntriesPerSecond))))
@@ -1430,6 +1438,10 @@ func (m *Pace) SizeVT() (n int) {
 	}
 	if m.EntriesPerSecond != 0 {
 		n += 9
+	}
+	l = len(m.CorePool)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Withheld != nil {
 		n += 10
@@ -3082,6 +3094,38 @@ func (m *Pace) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.EntriesPerSecond = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorePool", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CorePool = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 240:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)

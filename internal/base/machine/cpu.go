@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 	"os"
+	"strings"
 	"time"
 )
 
@@ -17,6 +18,15 @@ func CPUTimes() (ran, waited time.Duration) {
 		}
 	}
 	return ran, waited
+}
+
+// CorePool returns a name for the cores that the process may run on, which no other machine's have. It is empty where the system does not say.
+func CorePool() string {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Then the name is empty.
+	status, _ := os.ReadFile("/proc/self/status")             // Likewise.
+	_, rest, _ := strings.Cut(string(status), "Cpus_allowed_list:")
+	cores, _, _ := strings.Cut(rest, "\n")
+	return strings.TrimSpace(string(boot)) + cores
 }
 
 // HostTimes returns how long all of the machine's cores have run, and how long they were ready to run while the host of a

@@ -54,6 +54,8 @@ type Config struct {
 	// CPUTimes is machine.CPUTimes, or nil if the process is not the node's alone. It may use so many Cores.
 	CPUTimes func() (ran, waited time.Duration)
 	Cores    int
+	// CorePool is machine.CorePool, and comes with CPUTimes.
+	CorePool func() string
 	// HostTimes is machine.HostTimes, or nil.
 	HostTimes func() (given, withheld time.Duration)
 	Log       *slog.Logger
@@ -75,6 +77,7 @@ type Monitor struct {
 	heard    map[transport.Peer]heard
 	// quickest is the shortest round trip that has ended in this period, or 0.
 	quickest time.Duration
+	corePool string
 	// askedAt is when a peer last wanted this node's delays to compare its own with.
 	askedAt time.Time
 
@@ -88,6 +91,9 @@ type Monitor struct {
 // New returns a Monitor that answers its peers.
 func New(config Config) *Monitor {
 	m := &Monitor{Config: config, heard: map[transport.Peer]heard{}, changed: make(chan struct{})}
+	if m.CorePool != nil {
+		m.corePool = m.CorePool()
+	}
 	m.Net.Handle(kindPace, m.answer)
 	return m
 }
@@ -124,13 +130,30 @@ func (m *Monitor) Run(ctx context.Context) {
 		asked := time.Since(m.askedAt) < freshFor
 		m.mu.Unlock()
 		if m.CPUTimes != nil {
-			m.usage.correct(&s, m.Config, asked || busy && s.worst() >= leastDelay/10)
+			m.addWaits(&s, m.usage.correct(&s, m.Config, asked || busy && s.worst() >= leastDelay/10))
 		}
 		worried := m.judge(s) && busy
 		if examined = worried || asked; examined || busy && time.Since(m.calledAt) >= idlePeriod-period/2 {
 			m.ask(examined, worried)
 		}
 	}
+}
+
+// addWaits counts a wait for cores, unless a peer has the very same. The kernel then has them wait alike, and what differs is chance.
+func (m *Monitor) addWaits(s *sample, wait time.Duration) {
+	if wait < leastDelay/slowerFactor {
+		return
+	}
+	pool := m.CorePool() // It can be changed while the process runs.
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.corePool = pool
+	for _, h := range m.heard {
+		if h.corePool == pool {
+			return
+		}
+	}
+	s[process] = max(s[process], wait)
 }
 
 // awaitPeriod returns how late the process has been meanwhile.

@@ -1,6 +1,7 @@
 package limp
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -30,6 +31,7 @@ const (
 type ailment struct {
 	link, log, store time.Duration
 	runs, waits      float64
+	pool             string // of cores, if it is shared
 	idle             bool
 	// It applies a thousand entries a second and `more`, each in 100 µs and `entry`.
 	entry time.Duration
@@ -123,7 +125,8 @@ func withFleet(t *testing.T, at ailment, test func(*testing.T, fleet)) {
 			n.Monitor = New(Config{
 				Net: f.connect(t, i), Maps: maps, Hold: hold, LogSyncs: &Delays{}, StoreSyncs: &Delays{},
 				Serving: func() bool { return false }, CPUTimes: n.cpuTimes(), HostTimes: n.hostTimes(),
-				Applied: n.applied(), Cores: 2, Log: slog.New(slog.DiscardHandler),
+				Applied:  n.applied(),
+				CorePool: func() string { return cmp.Or(n.ailment.Load().pool, strconv.Itoa(i)) }, Cores: 2, Log: slog.New(slog.DiscardHandler),
 			})
 			running.Go(func() { n.Run(n.ctx) })
 			running.Go(func() { n.sync(n.LogSyncs, func(a *ailment) time.Duration { return a.log }) })
@@ -249,6 +252,13 @@ func TestANodeIsStarvedWhileItsHostWithholdsMuchMoreThanAPeersDoes(t *testing.T)
 		f[:1].ail(ailment{withheld: 0.3})
 		time.Sleep(hold + 3*hungerSpan)
 		f.want(t, 0, time.Second)
+	})
+}
+
+func TestNodesOnTheSameCoresAreNotJudgedByWhoWaitsForThem(t *testing.T) {
+	withFleet(t, ailment{pool: "shared"}, func(t *testing.T, f fleet) {
+		f[:1].ail(ailment{pool: "shared", runs: 0.2, waits: 1.8})
+		f.want(t, 0, 2*findWithin)
 	})
 }
 

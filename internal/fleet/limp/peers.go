@@ -20,8 +20,9 @@ const (
 
 // heard is what a peer last said of itself.
 type heard struct {
-	delays sample
-	at     time.Time
+	delays   sample
+	corePool string
+	at       time.Time
 }
 
 // peersOf returns the nodes whose work is most like that of one: those of its home, and then the next with its roles in its cell.
@@ -45,12 +46,17 @@ func peersOf(m *cluster.Map, id uint32) (peers []transport.Peer) {
 	// It looks no further than a few, or a cluster that was slow but for two nodes would end up marked but for those.
 	at, alike := slices.Index(nodes, self), 0
 	for i := 1; i < len(nodes) && alike < maxPeers+1; i++ {
-		if node := nodes[(at+i)%len(nodes)]; !node.Down && node.Gateway == self.Gateway && node.Store == self.Store && node.Meta == self.Meta && node.Cell == self.Cell {
+		if node := nodes[(at+i)%len(nodes)]; !node.Down && ofAKind(node, self) {
 			alike++
 			add(node)
 		}
 	}
 	return peers
+}
+
+// ofAKind is false of two nodes of one machine, which would be slow together.
+func ofAKind(a, b *clusterpb.Node) bool {
+	return a.Gateway == b.Gateway && a.Store == b.Store && a.Meta == b.Meta && a.Cell == b.Cell && (a.Machine == "" || a.Machine != b.Machine)
 }
 
 func shareAHome(m *cluster.Map, a, b uint32) bool {
@@ -82,7 +88,7 @@ func (m *Monitor) ask(all, worried bool) {
 }
 
 func (m *Monitor) hear(peer transport.Peer, answer *fleetpb.Pace, roundTrip time.Duration) {
-	h := heard{at: time.Now()}
+	h := heard{at: time.Now(), corePool: answer.CorePool}
 	for c := range min(len(h.delays), len(answer.DelaysUs)) {
 		h.delays[c] = time.Duration(answer.DelaysUs[c]) * time.Microsecond
 	}
@@ -105,6 +111,7 @@ func (m *Monitor) answer(_ transport.Peer, request []byte, reply transport.Reply
 	if question.UnmarshalVT(request) == nil && question.Worried {
 		m.askedAt = now
 	}
+	answer.CorePool = m.corePool
 	m.speed.tell(answer)
 	m.hunger.tell(answer)
 	for c, w := range m.windows {

@@ -90,16 +90,16 @@ type usage struct {
 	ran, waited time.Duration
 }
 
-// correct takes from a sample what the node's own load explains, and adds its waits for cores that other processes have.
+// correct takes from a sample what the node's own load explains, and returns its wait for cores that other processes have.
 // A reading costs a few calls for each thread, so none is made unless it is wanted.
-func (u *usage) correct(s *sample, config Config, wanted bool) {
+func (u *usage) correct(s *sample, config Config, wanted bool) (wait time.Duration) {
 	last := *u
 	if *u = (usage{}); !wanted {
-		return
+		return 0
 	}
 	u.ran, u.waited = config.CPUTimes()
 	if u.at = time.Now(); last.at.IsZero() || u.ran <= last.ran {
-		return
+		return 0
 	}
 	ran, waited, room := u.ran-last.ran, u.waited-last.waited, u.at.Sub(last.at)*time.Duration(config.Cores)
 	for c, delay := range s {
@@ -108,6 +108,7 @@ func (u *usage) correct(s *sample, config Config, wanted bool) {
 		}
 	}
 	if ran < room/2 {
-		s[process] = max(s[process], time.Duration(float64(typicalWork)*float64(waited)/float64(ran)))
+		wait = time.Duration(float64(typicalWork) * float64(waited) / float64(max(ran, typicalWork)))
 	}
+	return wait
 }
