@@ -71,7 +71,7 @@ func TestMalformedRequestsAreInvalid(t *testing.T) {
 		}
 		wantInvalid(t, method+" in broken protobuf", scene.Send(t, http.MethodPost, b.api+method, []byte{0x0a, 0x7f}, "Content-Type", varvepb.ContentType))
 		wantInvalid(t, method+" by GET", scene.Send(t, http.MethodGet, b.api+method, nil))
-		if !slices.Contains([]string{"Init", "RecoverRoot", "Status", "ListNamespaces", "ListNodes", "ListKeys"}, method) {
+		if !slices.Contains([]string{"Init", "RecoverRoot", "Status", "ListNamespaces", "ListNodes", "ListKeys", "GetUpgrade", "FinishUpgrade"}, method) {
 			wantInvalid(t, method+" of nothing", scene.Send(t, http.MethodPost, b.api+method, []byte("{}")))
 		}
 	}
