@@ -9,7 +9,7 @@ import (
 // newMonitor returns one whose Serving has yet to be set, if the node is a gateway.
 func (n *node) newMonitor(parts membership.Parts) *limp.Monitor {
 	config := limp.Config{
-		Net: parts.Net, Maps: parts.Maps, Hold: 2 * n.DownAfter, LogSyncs: &n.metaFS.awaitedSyncs, StoreSyncs: &n.storeFS.awaitedSyncs,
+		Net: parts.Net, Maps: parts.Maps, Hold: 2 * n.DownAfter, LogSyncs: &n.metaFS.logSyncs, StoreSyncs: &n.storeSyncs,
 		Serving: func() bool { return false }, Cores: int(n.record.Cores), Log: n.Log,
 	}
 	if parts.Host != nil {

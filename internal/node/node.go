@@ -25,6 +25,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/console"
 	"github.com/tidewater-imaging/varve/internal/doors/s3"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
+	"github.com/tidewater-imaging/varve/internal/fleet/limp"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/replicas"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
@@ -65,6 +66,7 @@ type node struct {
 	witness *rollback.Witness
 	// storeFS and metaFS lie over syncs, and tell when a role's disk hangs.
 	storeFS, metaFS *watchedFS
+	storeSyncs      limp.Delays
 	ballast         []byte
 	// rolledBack is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
 	rolledBack *membership.RolledBack
@@ -130,7 +132,7 @@ func (n *node) openStore(identity *membershippb.Identity) (err error) {
 	}
 	dir := n.FS.PathJoin(n.Dir, storeFolder)
 	config := store.Config{FS: owingFS{n.storeFS, n}, Dir: dir, ReserveBytes: n.ReserveBytes, MustExist: identity.HasRun, Log: n.Log}
-	config.IndexMemoryBytes = n.TableMemoryBytes / indexShare
+	config.IndexMemoryBytes, config.Synced = n.TableMemoryBytes/indexShare, n.storeSyncs.Note
 	n.store, err = store.Open(config)
 	// The incarnation goes on, since a new one would cost the replicas and the other shards, which may be needed.
 	// A lone node has nobody to repair from, so it waits for the part to be put back.

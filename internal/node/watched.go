@@ -18,8 +18,8 @@ type watchedFS struct {
 	// failed says that a sync, or a call that had hung, has ended with an error.
 	failed atomic.Bool
 	syncs  atomic.Uint64
-	// awaitedSyncs are those that commits wait for: of Raft's log, or of a store's segments.
-	awaitedSyncs limp.Delays
+	// logSyncs are those of Raft's log.
+	logSyncs limp.Delays
 
 	mu    sync.Mutex
 	ticks uint64
@@ -81,8 +81,7 @@ func (w *watchedFS) open(name string, call func() (vfs.File, error)) (vfs.File, 
 	if err != nil {
 		return nil, err
 	}
-	folder := w.PathBase(w.PathDir(name))
-	return &watchedFile{File: file, fs: w, awaited: folder == "log" || folder == "segments"}, nil
+	return &watchedFile{File: file, fs: w, ofLog: w.PathBase(w.PathDir(name)) == "log"}, nil
 }
 
 func (w *watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -131,8 +130,8 @@ func (w *watchedFS) Unwrap() vfs.FS { return w.FS }
 
 type watchedFile struct {
 	vfs.File
-	fs      *watchedFS
-	awaited bool
+	fs    *watchedFS
+	ofLog bool
 }
 
 func (f *watchedFile) Read(p []byte) (int, error) {
@@ -168,8 +167,8 @@ func (f *watchedFile) SyncTo(length int64) (whole bool, err error) {
 }
 
 func (f *watchedFile) SyncData() error {
-	if f.awaited {
-		defer func(began time.Time) { f.fs.awaitedSyncs.Note(time.Since(began)) }(time.Now())
+	if f.ofLog {
+		defer func(began time.Time) { f.fs.logSyncs.Note(time.Since(began)) }(time.Now())
 	}
 	return f.fs.sync(f.File.SyncData)
 }

@@ -78,6 +78,8 @@ type Monitor struct {
 	// quickest is the shortest round trip that has ended in this period, or 0.
 	quickest time.Duration
 	corePool string
+	// wait is for cores. It speaks for a peer even if it is not held against this node.
+	wait time.Duration
 	// askedAt is when a peer last wanted this node's delays to compare its own with.
 	askedAt time.Time
 
@@ -141,13 +143,13 @@ func (m *Monitor) Run(ctx context.Context) {
 
 // addWaits counts a wait for cores, unless a peer has the very same. The kernel then has them wait alike, and what differs is chance.
 func (m *Monitor) addWaits(s *sample, wait time.Duration) {
-	if wait < leastDelay/slowerFactor {
-		return
+	pool := m.corePool
+	if wait >= leastDelay {
+		pool = m.CorePool() // It can be changed while the process runs.
 	}
-	pool := m.CorePool() // It can be changed while the process runs.
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.corePool = pool
+	m.corePool, m.wait = pool, max(wait, m.wait*3/4)
 	for _, h := range m.heard {
 		if h.corePool == pool {
 			return

@@ -114,9 +114,10 @@ func (m *Monitor) answer(_ transport.Peer, request []byte, reply transport.Reply
 	answer.CorePool = m.corePool
 	m.speed.tell(answer)
 	m.hunger.tell(answer)
+	least := sample{process: m.wait}
 	for c, w := range m.windows {
 		if w.fresh(now) {
-			answer.DelaysUs[c] = uint32(max(min(w.high(), time.Minute).Microseconds(), 1))
+			answer.DelaysUs[c] = uint32(max(min(max(w.high(), least[c]), time.Minute).Microseconds(), 1))
 		}
 	}
 	m.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,6 +42,7 @@ type disk struct {
 	reserveBytes int64
 	indexBytes   int
 	log          *slog.Logger
+	synced       func(took time.Duration) // or nil
 	closing      chan struct{}
 	inMemory     bool
 
@@ -64,7 +66,7 @@ type disk struct {
 func newDisk(c Config) *disk {
 	return &disk{
 		fs: c.FS, dir: c.Dir, reserveBytes: c.ReserveBytes, indexBytes: int(c.IndexMemoryBytes),
-		log: cmp.Or(c.Log, slog.Default()), closing: make(chan struct{}),
+		log: cmp.Or(c.Log, slog.Default()), closing: make(chan struct{}), synced: c.Synced,
 		spent:    spentFiles{reading: map[block.ShardName]int{}},
 		readers:  sharedFiles{open: map[fileID]*sharedFile{}},
 		accounts: accounts{bySegment: map[segmentID]account{}}, faults: faults{shards: map[block.ShardName]struct{}{}},

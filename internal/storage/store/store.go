@@ -59,7 +59,9 @@ type Config struct {
 	// TidyEvery is how often the store looks for space to give back; zero means four times a second. A store
 	// that has had next to nothing to do for eight times as long gives back all that it can.
 	TidyEvery time.Duration
-	Log       *slog.Logger
+	// Synced, if set, hears how long each sync took that commits wait for.
+	Synced func(took time.Duration)
+	Log    *slog.Logger
 }
 
 // Store is the shards of one directory.

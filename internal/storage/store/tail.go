@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -73,8 +74,12 @@ func (t *tail) write(ended []byte) error {
 }
 
 func (t *tail) sync() error {
+	began := time.Now()
 	if err := t.disk.sync(t.file.SyncData); err != nil {
 		return err
+	}
+	if t.disk.synced != nil && (t.life == Young || t.life == Lasting) {
+		t.disk.synced(time.Since(began))
 	}
 	if err := t.awaitName(); err != nil {
 		t.closeSegment()
