@@ -41,14 +41,19 @@ type shipper struct {
 	*job
 	branch  string
 	parcels *semaphore.Weighted
+	// branchHolder holds all of a branch's blocks until the mirror is finished, since a branch is begun anew after a fault.
+	branchHolder func() (string, error)
 
 	mu sync.Mutex
 	// planned has the hashes of the shipments that are not yet imported. A later one is imported after those, and so finds their blocks.
 	planned map[string]bool
 }
 
-func newShipper(j *job, branch string) *shipper {
-	return &shipper{job: j, branch: branch, parcels: semaphore.NewWeighted(parcelsAtOnce), planned: map[string]bool{}}
+func newShipper(ctx context.Context, j *job, branch string) *shipper {
+	return &shipper{
+		job: j, branch: branch, parcels: semaphore.NewWeighted(parcelsAtOnce), planned: map[string]bool{},
+		branchHolder: sync.OnceValues(func() (string, error) { return j.begin(ctx) }),
+	}
 }
 
 func refOf(version *pb.FeedVersion, branch string) string {
@@ -80,17 +85,19 @@ func (sh *shipper) release(ctx context.Context, s *shipment) {
 		delete(sh.planned, p.block.Sha256)
 	}
 	sh.mu.Unlock()
-	// A branch is begun anew after a fault, so its blocks stay held.
-	if s.holder != "" && sh.branch == "" {
+	if s.holder != "" {
 		_ = sh.To.Transaction(sh.Name, s.holder).Abort(sh.mirror.bind(ctx)) // Otherwise the mirror's finish ends it.
 	}
 }
 
 // send answers on s.sent.
 func (sh *shipper) send(ctx context.Context, s *shipment) {
-	begin := sync.OnceValue(func() (err error) {
+	begin := sync.OnceValues(func() (_ string, err error) {
+		if sh.branch != "" {
+			return sh.branchHolder()
+		}
 		s.holder, err = sh.begin(ctx)
-		return err
+		return s.holder, err
 	})
 	s.sent <- forSome(ctx, parcelsAtOnce, parcelsOf(s.pieces), func(ctx context.Context, parcel []*piece) error {
 		if sh.parcels.Acquire(ctx, 1) != nil {
@@ -104,10 +111,11 @@ func (sh *shipper) send(ctx context.Context, s *shipment) {
 		if err := sh.fetch(ctx, missing); err != nil {
 			return err
 		}
-		if err := begin(); err != nil {
+		holder, err := begin()
+		if err != nil {
 			return err
 		}
-		return sh.upload(ctx, s.holder, missing)
+		return sh.upload(ctx, holder, missing)
 	})
 }
 
@@ -140,7 +148,7 @@ func (sh *shipper) findMissing(ctx context.Context, parcel []*piece) (missing []
 func (sh *shipper) fetch(ctx context.Context, pieces []*piece) error {
 	var small, others []*piece
 	for _, p := range pieces {
-		if _, can := sh.feed.(ownFeed); can && sh.branch == "" && p.block.Size == p.file.Size && p.file.Size <= client.MaxBatchedBytes {
+		if !sh.old && sh.branch == "" && p.block.Size == p.file.Size && p.file.Size <= client.MaxBatchedBytes {
 			small = append(small, p)
 		} else {
 			others = append(others, p)
@@ -153,12 +161,10 @@ func (sh *shipper) fetch(ctx context.Context, pieces []*piece) error {
 }
 
 func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
-	const maxPathBytes, framingBytes = 60 << 10, 16
 	for len(pieces) > 0 {
 		request := &pb.ReadFilesRequest{Namespace: sh.Source}
-		for i, bytes := 0, 0; i < len(pieces) && bytes < maxPathBytes; i++ {
-			request.Paths, request.Versions = append(request.Paths, pieces[i].file.Path), append(request.Versions, pieces[i].version.Entry.GetVersion())
-			bytes += len(pieces[i].file.Path) + framingBytes
+		for _, p := range pieces[:pathsInRequest(pieces, func(p *piece) string { return p.file.Path })] {
+			request.Paths, request.Versions = append(request.Paths, p.file.Path), append(request.Versions, p.version.Entry.GetVersion())
 		}
 		answer, err := ask[pb.ReadFilesResponse](ctx, sh.source, "ReadFiles", request)
 		if err != nil {

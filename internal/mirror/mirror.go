@@ -54,7 +54,10 @@ type job struct {
 	Options
 	source, mirror *site
 	feed           feed
-	sentBytes      atomic.Int64
+	// old is set if the source runs an earlier release.
+	old       bool
+	agreed    agreed
+	sentBytes atomic.Int64
 	// steps counts what has been imported, by which a failure is known to have followed progress.
 	steps atomic.Int64
 }
@@ -112,8 +115,8 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	if err != nil {
 		return nil, nil, err
 	}
-	j.source.id, j.mirror.id = source.Id, mirror.Id
-	if j.feed = (ownFeed{j.source, j.mirror}); source.Origin == nil {
+	j.source.id, j.mirror.id, j.old = source.Id, mirror.Id, source.Origin == nil
+	if j.feed = (ownFeed{j.source, j.mirror}); j.old {
 		j.feed = oldFeed{j.source, j.mirror}
 	}
 	if mirror.Mirror != nil {
@@ -132,16 +135,19 @@ func (j *job) describe(ctx context.Context) (source, mirror *pb.Namespace, err e
 	if mirror, err = j.mirror.describe(ctx); err == nil {
 		source, err = j.source.describe(ctx)
 	}
-	lost := func(r *pb.Recovery) bool { return r.LastVersion < mirror.Head && mirror.Head < r.ResumedVersion }
 	switch {
 	case err != nil:
 	case mirror.Mirror == nil:
 		err = errs.New(errs.Conflict, "somebody else has finished the mirror %s meanwhile", j.Name)
-	case mirror.Head > source.Head || slices.ContainsFunc(source.Recoveries, lost):
+	case hasLost(source, mirror.Head):
 		err = errs.New(errs.Conflict, "the mirror has version %d, which the source has since lost; save what you need of it, and begin again after `varve mirror rm %s`",
 			mirror.Head, j.Name)
 	}
 	return source, mirror, err
+}
+
+func hasLost(source *pb.Namespace, version uint64) bool {
+	return version > source.Head || slices.ContainsFunc(source.Recoveries, func(r *pb.Recovery) bool { return r.LastVersion < version && version < r.ResumedVersion })
 }
 
 // persist repeats work that has met a change: a version has expired, a block has lost a shard, or another run has come first.

@@ -367,7 +367,15 @@ func TestABlockThatRotsBeforeItsImportIsSentAgain(t *testing.T) {
 }
 
 func TestASnapshotThatDiffersFromItsSourcesNeverAppears(t *testing.T) {
+	t.Parallel()
+	t.Run("listed in full", func(t *testing.T) { wantSpoiledFeedNoticed(t, 1) })
+	t.Run("compared by its changes", func(t *testing.T) { wantSpoiledFeedNoticed(t, 20) })
+}
+
+func wantSpoiledFeedNoticed(t *testing.T, earlierFiles int) {
 	from, to := newPair(t)
+	from.commit(folder("e", earlierFiles)...)
+	from.snapshot("earlier")
 	from.commit(put("a", "one").WithContentType("text/right"))
 	from.snapshot("paper")
 	from.commit(put("a", "two"))

@@ -1,18 +1,17 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // snapshotsAtOnce are compared and then imported, so no more than that is lost to a fault.
-const snapshotsAtOnce, comparedAtOnce = 100, 4
+const snapshotsAtOnce = 100
 
 // named is a source's snapshots and branches.
 type named struct {
@@ -90,10 +89,17 @@ func (j *job) bringSnapshots(ctx context.Context, snapshots []*pb.Snapshot, head
 	if err != nil {
 		return err
 	}
+	slices.SortFunc(snapshots, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Version, b.Version) })
 	for some := range slices.Chunk(snapshots, snapshotsAtOnce) {
-		if err := forSome(ctx, comparedAtOnce, versionsOf(some), j.compare); err != nil {
-			return err
+		for _, snapshot := range some {
+			if snapshot.Removed {
+				continue
+			}
+			if err := j.compare(ctx, snapshot.Version); err != nil {
+				return j.explainSkipped(ctx, snapshot.Name, snapshot.Version, err)
+			}
 		}
+		slices.SortFunc(some, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Name, b.Name) })
 		if _, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Snapshots{Snapshots: &pb.ImportSnapshots{Snapshots: some}}}); err != nil {
 			return err
 		}
@@ -102,22 +108,10 @@ func (j *job) bringSnapshots(ctx context.Context, snapshots []*pb.Snapshot, head
 	return nil
 }
 
-// compare lists a version on both sides. It covers all that a citation's digest does, and each file's version, time and type.
-func (j *job) compare(ctx context.Context, version uint64) error {
-	var digests [2]string
-	err := forEach(ctx, []int{0, 1}, func(ctx context.Context, i int) error {
-		sum := sha256.New()
-		defer func() { digests[i] = string(sum.Sum(nil)) }()
-		return []*site{j.source, j.mirror}[i].list(ctx, version, "", true, func(page *pb.ListResponse) error {
-			for _, file := range page.Files {
-				encoded, _ := file.MarshalVT() // It cannot fail, and has no map.
-				sum.Write(encoded)
-			}
-			return nil
-		})
-	})
-	if err == nil && digests[0] != digests[1] {
-		return errs.New(errs.Damaged, "version %d of the mirror differs from the source's; begin again after `varve mirror rm %s`", version, j.Name)
+// explainSkipped is for a version that only a transaction kept as the mirror passed it, and that has been given a name since.
+func (j *job) explainSkipped(ctx context.Context, name string, version uint64, err error) error {
+	if errs.Is(err, errs.NotFound) && errs.Is(j.mirror.checkRetained(ctx, version), errs.NotFound) {
+		return errs.New(errs.Conflict, "%s is of version %d, which the mirror lacks; remove it at the source, or begin again after `varve mirror rm %s`", name, version, j.Name)
 	}
 	return err
 }
@@ -125,7 +119,7 @@ func (j *job) compare(ctx context.Context, version uint64) error {
 // beginBranch makes an empty one, in place of any that an earlier run has left.
 func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint64, _ error) {
 	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{Branch: branch}}})
-	return outcome.GetBranchId(), err
+	return outcome.GetBranchId(), j.explainSkipped(ctx, branch.Ref, branch.Base, err)
 }
 
 // bringBranches returns the IDs that those up to the mirror's head have there.
@@ -164,10 +158,7 @@ func (t *transfer) bringBranch(ctx context.Context, branch *pb.Transaction) (err
 func (j *job) readBranch(ctx context.Context, branch *pb.Transaction, give sink) (digest string, err error) {
 	sum := sha256.New()
 	err = j.feed.branch(ctx, branch, func(part *pb.FeedVersion) error {
-		for _, change := range part.Changes {
-			encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(change) // The mirror refuses what this would.
-			sum.Write(encoded)
-		}
+		addTo(sum, part.Changes)
 		return give(part)
 	})
 	return string(sum.Sum(nil)), err

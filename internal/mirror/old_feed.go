@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -61,7 +62,7 @@ func (f oldFeed) skip(ctx context.Context, head uint64, from string, to uint64, 
 }
 
 func (f oldFeed) branch(ctx context.Context, branch *pb.Transaction, give sink) error {
-	paths, err := f.diff(ctx, branch.Base, branch.Ref)
+	paths, err := f.source.diff(ctx, branch.Base, branch.Ref, math.MaxInt)
 	if err != nil {
 		return err
 	}
@@ -85,19 +86,6 @@ func (f oldFeed) log(ctx context.Context, path string, after, upTo uint64) (entr
 	return entries, nil
 }
 
-func (f oldFeed) diff(ctx context.Context, before uint64, ref string) (map[string]bool, error) {
-	paths := map[string]bool{}
-	for request := (&pb.DiffRequest{Namespace: f.source.name, FromRef: client.VersionRef(before), ToRef: ref, Limit: pageFiles}); ; {
-		page, err := ask[pb.DiffResponse](ctx, f.source, "Diff", request)
-		for _, d := range page.Differences {
-			paths[d.Path] = d.Kind == "deleted"
-		}
-		if request.From = page.Next; err != nil || len(page.Next) == 0 {
-			return paths, err
-		}
-	}
-}
-
 func (f oldFeed) readWindow(ctx context.Context, after, upTo uint64) (window []*oldCommit, _ error) {
 	entries, err := f.log(ctx, "", after, min(upTo, after+windowVersions))
 	if err != nil {
@@ -107,7 +95,7 @@ func (f oldFeed) readWindow(ctx context.Context, after, upTo uint64) (window []*
 		window, changes = append(window, &oldCommit{entry: entries[i]}), changes+entries[i].Changes
 	}
 	err = forEach(ctx, window, func(ctx context.Context, c *oldCommit) (err error) {
-		c.paths, err = f.diff(ctx, c.entry.Version-1, client.VersionRef(c.entry.Version))
+		c.paths, err = f.source.diff(ctx, c.entry.Version-1, client.VersionRef(c.entry.Version), math.MaxInt)
 		return err
 	})
 	if err == nil && slices.ContainsFunc(window, lacksPaths) {
@@ -183,7 +171,7 @@ func (f oldFeed) describe(ctx context.Context, parts []*pb.FeedVersion, branch s
 				questions = append(questions, question{refOf(parts[n], branch), change})
 			}
 		}
-		err := forEach(ctx, questions, func(ctx context.Context, q question) error { return f.stat(ctx, q.ref, q.change) })
+		err := forEach(ctx, questions, func(ctx context.Context, q question) error { return f.source.stat(ctx, q.ref, q.change) })
 		if err == nil {
 			_, err = f.source.describe(ctx) // All of that was the same namespace's.
 		}
@@ -194,23 +182,6 @@ func (f oldFeed) describe(ctx context.Context, parts []*pb.FeedVersion, branch s
 			return err
 		}
 		parts = parts[n:]
-	}
-	return nil
-}
-
-func (f oldFeed) stat(ctx context.Context, ref string, change *pb.FeedChange) error {
-	if change.Deleted {
-		return nil
-	}
-	stat, err := ask[pb.StatResponse](ctx, f.source, "Stat", &pb.StatRequest{Namespace: f.source.name, Ref: ref, Path: change.File.Path})
-	if err != nil {
-		return err
-	}
-	file, got := change.File, stat.File
-	file.Size, file.Version, file.ModifiedUnixMs = got.GetSize(), got.GetVersion(), got.GetModifiedUnixMs()
-	file.ContentType, file.Metadata, file.S3Headers = got.GetContentType(), got.GetMetadata(), got.GetS3Headers()
-	for _, b := range stat.Blocks {
-		file.Blocks = append(file.Blocks, &pb.Block{Sha256: b.Sha256, Size: b.Size})
 	}
 	return nil
 }

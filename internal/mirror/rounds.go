@@ -73,12 +73,12 @@ func (p *pass) round(ctx context.Context) error {
 		p.oldest = oldest
 		p.steps.Add(1)
 	}
-	t, err := p.resume(ctx, mirror)
+	t, err := p.resume(ctx, source, mirror)
 	if err == nil && t.head < p.oldest {
 		err = p.skipExpired(ctx, t, source)
 	}
 	if err == nil && t.head < p.target {
-		after, from := t.head, t.staged.GetNext()
+		after, from := t.head, t.stagedUpTo(t.head+1)
 		err = t.run(ctx, func(ctx context.Context, give sink) error { return p.feed.commits(ctx, after, from, p.target, give) })
 	}
 	if err != nil {
@@ -88,9 +88,9 @@ func (p *pass) round(ctx context.Context) error {
 }
 
 // resume takes up the version that was being staged, unless its transaction has ended.
-func (p *pass) resume(ctx context.Context, mirror *pb.Namespace) (*transfer, error) {
+func (p *pass) resume(ctx context.Context, source, mirror *pb.Namespace) (*transfer, error) {
 	t, state := &transfer{job: p.job, head: mirror.Head}, mirror.Mirror
-	if state.Staged == nil {
+	if state.Staged == nil || hasLost(source, state.Staged.Entry.GetVersion()) {
 		return t, nil
 	}
 	open, err := p.mirror.listTransactions(ctx, false)
@@ -120,10 +120,7 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 		if err := p.keep(ctx, named.take(t.head), t.head); err != nil {
 			return err
 		}
-		after, from := t.head, ""
-		if t.staged.GetEntry().GetVersion() == version {
-			from = t.staged.Next
-		}
+		after, from := t.head, t.stagedUpTo(version)
 		if err := t.run(ctx, func(ctx context.Context, give sink) error { return p.feed.skip(ctx, after, from, version, give) }); err != nil {
 			return err
 		}

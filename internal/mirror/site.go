@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -93,4 +94,50 @@ func (s *site) listSnapshots(ctx context.Context, removed bool) (all []*pb.Snaps
 func (s *site) listTransactions(ctx context.Context, branches bool) ([]*pb.Transaction, error) {
 	list, err := ask[pb.ListTransactionsResponse](ctx, s, "ListTransactions", &pb.ListTransactionsRequest{Namespace: s.name, Branches: branches})
 	return list.Transactions, err
+}
+
+var errManyPaths = errors.New("too many paths differ")
+
+// diff returns the paths that differ, unless they are more than `most`, and whether each was deleted.
+func (s *site) diff(ctx context.Context, before uint64, ref string, most int) (map[string]bool, error) {
+	paths := map[string]bool{}
+	for request := (&pb.DiffRequest{Namespace: s.name, FromRef: client.VersionRef(before), ToRef: ref, Limit: pageFiles}); ; {
+		page, err := ask[pb.DiffResponse](ctx, s, "Diff", request)
+		for _, d := range page.Differences {
+			paths[d.Path] = d.Kind == "deleted"
+		}
+		if len(paths) > most {
+			return nil, errManyPaths
+		}
+		if request.From = page.Next; err != nil || len(page.Next) == 0 {
+			return paths, err
+		}
+	}
+}
+
+// stat completes a change that has only its path.
+func (s *site) stat(ctx context.Context, ref string, change *pb.FeedChange) error {
+	if change.Deleted {
+		return nil
+	}
+	stat, err := ask[pb.StatResponse](ctx, s, "Stat", &pb.StatRequest{Namespace: s.name, Ref: ref, Path: change.File.Path})
+	if err != nil {
+		return err
+	}
+	file, got := change.File, stat.File
+	file.Size, file.Version, file.ModifiedUnixMs = got.GetSize(), got.GetVersion(), got.GetModifiedUnixMs()
+	file.ContentType, file.Metadata, file.S3Headers = got.GetContentType(), got.GetMetadata(), got.GetS3Headers()
+	for _, b := range stat.Blocks {
+		file.Blocks = append(file.Blocks, &pb.Block{Sha256: b.Sha256, Size: b.Size})
+	}
+	return nil
+}
+
+// pathsInRequest counts the first items whose paths one request may name.
+func pathsInRequest[T any](items []T, pathOf func(T) string) (n int) {
+	const maxPaths, maxBytes, framingBytes = 1000, 60 << 10, 16
+	for bytes := 0; n < min(len(items), maxPaths) && bytes < maxBytes; n++ {
+		bytes += len(pathOf(items[n])) + framingBytes
+	}
+	return n
 }

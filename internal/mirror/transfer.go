@@ -28,7 +28,7 @@ type transfer struct {
 // run imports all that `read` gives. Reading, sending blocks and importing go on side by side.
 func (t *transfer) run(ctx context.Context, read func(context.Context, sink) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	queue, blocks := make(chan *shipment, batchesAhead), newShipper(t.job, t.branch)
+	queue, blocks := make(chan *shipment, batchesAhead), newShipper(ctx, t.job, t.branch)
 	// A failure to read or to send ends the run only in its turn, so that all before it is kept.
 	var readErr error
 	group.Go(func() error {
@@ -122,4 +122,12 @@ func (t *transfer) commit(ctx context.Context) error {
 func (t *transfer) reach(head uint64) {
 	t.head, t.transaction, t.staged = head, "", nil
 	t.steps.Add(1)
+}
+
+// stagedUpTo returns the path at which a version goes on.
+func (t *transfer) stagedUpTo(version uint64) string {
+	if t.staged.GetEntry().GetVersion() != version {
+		return ""
+	}
+	return t.staged.Next
 }

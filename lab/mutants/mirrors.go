@@ -29,7 +29,7 @@ func mirrorClauses() []clause {
 		inMirror("mirror-frees-its-snapshots-names", "TestARemovedMirrorsNameGoesOnlyToAnotherOfTheSameSource",
 			"metadata/cluster/mirrors.go", "case freed.Mirror.GetHadSnapshots():", "case false:"),
 		inMirror("mirror-on-the-rows-word", "TestABlockThatRotsBeforeItsImportIsSentAgain", life, "case command.Unconfirmed != nil:", "case false:"),
-		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/named.go", "digests[0] != digests[1]", "false"),
+		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),
 		inFile("mirror-a-torn-branch", "TestABranchThatChangesWhileItIsReadComesAsItWasAtOneMoment", "mirror/named.go", "first != second", `first+second == ""`),
 	}
 }

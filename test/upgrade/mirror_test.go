@@ -24,10 +24,12 @@ func (s *site) stockToMirror(name string) namespace {
 	}
 	n.commit(many...)
 	n.do("CreateSnapshot", object{"name": "wide"})
+	n.commit(put("many/7", "other"), deletion("many/8"))
+	n.do("CreateSnapshot", object{"name": "wide-again"})
 	n.commit(with(deletion("many/"), "recursive", true))
 	n.commit(object{"path": "moved", "copy": object{"from": "blocks", "move": true}})
 	n.commit(noted)
-	n.commit(object{"path": "", "recursive": true, "restore": object{"from_ref": "v8"}})
+	n.commit(object{"path": "", "recursive": true, "restore": object{"from_ref": "v9"}})
 	return n
 }
 
@@ -102,7 +104,7 @@ func TestANamespaceOfAnEarlierReleaseIsMirroredWithItsHistoryAndCitations(t *tes
 			}
 			expiring.do("UpdateNamespace", object{"settings": object{"keep_versions": 3}})
 			harness.Eventually(t, "the versions to expire", func() error {
-				if oldest := old.call("GetNamespace", object{"name": "expiring"})["oldest"]; oldest != "7" {
+				if oldest := old.call("GetNamespace", object{"name": "expiring"})["oldest"]; oldest != "8" {
 					return fmt.Errorf("the oldest is %v", oldest)
 				}
 				return nil

@@ -184,3 +184,21 @@ func TestARecoveredMirrorKeepsApartFromItsRecoveredSource(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryOfAnUnfinishedMirrorMakesNoVersion(t *testing.T) {
+	source, numbers := gappedRig(t)
+	b := newMirrorRig(t)
+	for i, version := range source.feed(&varvepb.FeedRequest{}) {
+		staging := b.open()
+		b.part(staging, version, "", "")
+		if b.wantVersion(b.publish(staging), numbers[i]); i == 1 || i == 5 {
+			b.index = era.Start(era.Of(b.index)+1) - 1
+			b.wantVersion(b.applyOn(i, &pb.Command{Op: &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{}}}), numbers[i])
+		}
+		b.wantRecount(t)
+	}
+	all := &pb.Query{Op: &pb.Query_Feed{Feed: &varvepb.FeedRequest{}}}
+	if got := b.ask(all).Feed; !proto.Equal(got, source.ask(all).Feed) {
+		t.Errorf("the mirror's feed is %v", got)
+	}
+}

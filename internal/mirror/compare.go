@@ -1,0 +1,100 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// To look a path up costs about as much as to list so many files: among others, and by a Stat of its own.
+const lookUpCost, statCost = 4, 100
+
+// agreed is the last version that was found equal on both sides.
+type agreed struct {
+	version uint64
+	// files counts those of the last version that was listed in full.
+	files int
+}
+
+// compare checks a version by other reads than the feed. It covers all that a citation's digest does, and each file's type.
+// If little differs from a version that has been checked, it looks only at that, so many snapshots cost no more than their changes.
+func (j *job) compare(ctx context.Context, version uint64) error {
+	equal, err := false, errManyPaths
+	if j.agreed.files > 0 {
+		equal, err = j.sumBoth(ctx, func(ctx context.Context, s *site, sum hash.Hash) error { return j.sumChanges(ctx, s, version, sum) })
+	}
+	if errors.Is(err, errManyPaths) || errs.Is(err, errs.NotFound) {
+		equal, err = j.sumBoth(ctx, func(ctx context.Context, s *site, sum hash.Hash) error { return j.sumFiles(ctx, s, version, sum) })
+	}
+	if err != nil || !equal {
+		j.agreed = agreed{}
+		return cmp.Or(err, error(errs.New(errs.Damaged, "version %d of the mirror differs from the source's; begin again after `varve mirror rm %s`", version, j.Name)))
+	}
+	j.agreed.version = version
+	return nil
+}
+
+func (j *job) sumBoth(ctx context.Context, read func(context.Context, *site, hash.Hash) error) (equal bool, _ error) {
+	sums := map[*site]hash.Hash{j.source: sha256.New(), j.mirror: sha256.New()}
+	err := forEach(ctx, []*site{j.source, j.mirror}, func(ctx context.Context, s *site) error { return read(ctx, s, sums[s]) })
+	return slices.Equal(sums[j.source].Sum(nil), sums[j.mirror].Sum(nil)), err
+}
+
+func addTo[M proto.Message](sum hash.Hash, messages []M) {
+	for _, m := range messages {
+		encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m) // Its gateway has encoded it.
+		sum.Write(encoded)
+	}
+}
+
+func (j *job) sumFiles(ctx context.Context, s *site, version uint64, sum hash.Hash) error {
+	files := 0
+	err := s.list(ctx, version, "", true, func(page *pb.ListResponse) error {
+		files += len(page.Files)
+		addTo(sum, page.Files)
+		return nil
+	})
+	if s == j.mirror {
+		j.agreed.files = files
+	}
+	return err
+}
+
+// sumChanges sums up the paths that differ from the agreed version, and the files there.
+func (j *job) sumChanges(ctx context.Context, s *site, version uint64, sum hash.Hash) error {
+	ref, cost := client.VersionRef(version), lookUpCost
+	if j.old {
+		cost = statCost
+	}
+	paths, err := s.diff(ctx, j.agreed.version, ref, j.agreed.files/cost)
+	if err != nil {
+		return err
+	}
+	sorted := slices.Sorted(maps.Keys(paths))
+	changes := make([]*pb.FeedChange, len(sorted))
+	for i, path := range sorted {
+		changes[i] = &pb.FeedChange{File: &pb.File{Path: path}, Deleted: paths[path]}
+	}
+	if j.old {
+		err = forEach(ctx, changes, func(ctx context.Context, change *pb.FeedChange) error { return s.stat(ctx, ref, change) })
+	}
+	addTo(sum, changes)
+	for len(sorted) > 0 && err == nil && !j.old {
+		n := pathsInRequest(sorted, func(path string) string { return path })
+		var page *pb.ListResponse
+		page, err = ask[pb.ListResponse](ctx, s, "List", &pb.ListRequest{Namespace: s.name, Ref: ref, Paths: sorted[:n]})
+		addTo(sum, page.Files) // Their etags stand for their blocks.
+		sorted = sorted[n:]
+	}
+	return err
+}
