@@ -19,7 +19,7 @@ type transfer struct {
 	head uint64
 	// transaction takes the parts. staged is the last of them, until its version is made.
 	transaction string
-	staged      *pb.FeedVersion
+	staged      *pb.StagedVersion
 	// branch is the name of the one that is being brought, which is also its transaction.
 	branch   string
 	branchID uint64
@@ -94,7 +94,7 @@ func (t *transfer) importPart(ctx context.Context, part *pb.FeedVersion) (err er
 	if _, err := t.apply(ctx, &pb.ImportRequest{Step: step}); err != nil || t.branch != "" {
 		return err
 	}
-	if t.staged = part; part.Next == "" {
+	if t.staged = (&pb.StagedVersion{Entry: part.Entry, Next: part.Next}); part.Next == "" {
 		return t.commit(ctx)
 	}
 	t.steps.Add(1)

@@ -35,7 +35,7 @@ func eraClauses() []clause {
 		inFile("trust-a-survivors-rows", "TestARecoveryHasTheStoresCheckedAndKeepsTheLostShardsForAWeek",
 			"metadata/namespace/era.go", "\ts.doubtStores()\n", ""),
 		inFile("give-a-lost-version-again", "TestRefsStepOverTheGapsOfRecoveries",
-			"metadata/namespace/era.go", "\th.Head = gap.Recovery.ResumedVersion - 1\n", ""),
+			"metadata/namespace/era.go", "ResumedVersion: s.index + h.EraOffset", "ResumedVersion: h.Head + 1"),
 		inFile("promise-an-era-twice", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",
 			"metadata/cluster/root_era.go", "next <= c.Era()", "next < c.Era()"),
 		inFile("take-a-fenced-roots-map", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",

@@ -28,7 +28,7 @@ func mirrorClauses() []clause {
 			"metadata/cluster/mirrors.go", "create.Origin < freed.Origin", "false"),
 		inMirror("mirror-frees-its-snapshots-names", "TestARemovedMirrorsNameGoesOnlyToAnotherOfTheSameSource",
 			"metadata/cluster/mirrors.go", "case freed.Mirror.GetHadSnapshots():", "case false:"),
-		inMirror("mirror-on-the-rows-word", "TestABlockThatRotsBeforeItsImportIsSentAgain", life, "case command.Unconfirmed != nil:", "case false:"),
+		inMirror("mirror-on-the-rows-word", "TestABlockThatRotsBeforeItsImportIsSentAgain", "gateway/commit/imports.go", "len(named.Blocks) == 0", "len(named.Blocks) >= 0"),
 		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),
 		inFile("mirror-a-torn-branch", "TestABranchThatChangesWhileItIsReadComesAsItWasAtOneMoment", "mirror/named.go", "first != second", `first+second == ""`),
 	}

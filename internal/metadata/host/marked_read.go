@@ -134,6 +134,9 @@ func encodeAndSum(answer *pb.Answer) (encoded []byte, sum uint64) {
 func mayHaveUnorderedMaps(answer *pb.Answer) bool {
 	inFile := func(file *varvepb.File) bool { return len(file.GetMetadata()) > 1 || len(file.GetS3Headers()) > 1 }
 	inLocated := func(found *pb.Located) bool { return inFile(found.GetFile()) }
+	inVersion := func(v *varvepb.FeedVersion) bool {
+		return slices.ContainsFunc(v.Changes, func(c *varvepb.FeedChange) bool { return inFile(c.File) })
+	}
 	return inLocated(answer.Located) || slices.ContainsFunc(answer.Many, inLocated) || slices.ContainsFunc(answer.Listing.GetFiles(), inFile) ||
-		answer.Inspection != nil || answer.Objects != nil || len(answer.References.GetJobs()) > 0
+		answer.Inspection != nil || answer.Objects != nil || len(answer.References.GetJobs()) > 0 || slices.ContainsFunc(answer.Feed.GetVersions(), inVersion)
 }

@@ -46,7 +46,6 @@ func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 	if h.Mirror != nil {
 		return s.resumeMirror(gap)
 	}
-	h.Head = gap.Recovery.ResumedVersion - 1
 	message := fmt.Sprintf("recovered from version %d", gap.Recovery.LastVersion)
 	s.addVersion(&pb.Version{UnixMs: s.unixMs, Message: message, ChangesBefore: h.Changes}, false)
 	return succeeded(h.Head)

@@ -93,7 +93,7 @@ func (s step) importPart(imported *varvepb.ImportPart) *pb.Result {
 		s.intendImported(lease, change.Change.Path, intent)
 	}
 	if m := s.header.Mirror; !t.Branch {
-		m.Transaction, m.Staged = t.Ref, &varvepb.FeedVersion{Entry: part.Entry, After: part.After, Next: part.Next, Gaps: part.Gaps}
+		m.Transaction, m.Staged = t.Ref, &varvepb.StagedVersion{Entry: part.Entry, Next: part.Next, Gaps: part.Gaps}
 	}
 	return succeeded(s.header.Head)
 }
