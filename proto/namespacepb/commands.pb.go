@@ -1971,6 +1971,8 @@ type Change struct {
 	Blocks []*blockpb.Block `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The log sets this itself, for a change that a spill keeps: what follows the lease in the key of its row.
 	Id []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// A put's, as in a File. A gateway moves it here from the put's map, which each replica would have to build and sort.
+	Metadata []string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty"`
 	// Set by the S3 door, whose paths may also be folder markers, and for a native put with s3_headers.
 	Object *Object `protobuf:"bytes,13,opt,name=object,proto3" json:"object,omitempty"`
 	Reuse  Reuse   `protobuf:"varint,14,opt,name=reuse,proto3,enum=varve.namespace.Reuse" json:"reuse,omitempty"`
@@ -2031,6 +2033,13 @@ func (x *Change) GetBlocks() []*blockpb.Block {
 func (x *Change) GetId() []byte {
 	if x != nil {
 		return x.Id
+	}
+	return nil
+}
+
+func (x *Change) GetMetadata() []string {
+	if x != nil {
+		return x.Metadata
 	}
 	return nil
 }
@@ -6424,11 +6433,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aRelieve\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"=\n" +
 	"\aChecked\x122\n" +
-	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xaa\x02\n" +
+	"\x06stores\x18\x01 \x03(\v2\x1a.varve.namespace.InventoryR\x06stores\"\xc6\x02\n" +
 	"\x06Change\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12*\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x12.varve.block.BlockR\x06blocks\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\x12/\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x1a\n" +
+	"\bmetadata\x18\x04 \x03(\tR\bmetadata\x12/\n" +
 	"\x06object\x18\r \x01(\v2\x17.varve.namespace.ObjectR\x06object\x12,\n" +
 	"\x05reuse\x18\x0e \x01(\x0e2\x16.varve.namespace.ReuseR\x05reuse\x12\x17\n" +
 	"\aif_etag\x18\x0f \x01(\tR\x06ifEtag\x12\x1c\n" +

@@ -149,6 +149,8 @@ func (a *Arena) loggedChange(m *pb.Change, data []byte) error {
 			f.err = a.change(ensure(&a.changes, &m.Change), f.bytes)
 		case 2<<3 | counted:
 			f.err = block(a.blocks.Add(&m.Blocks), f.bytes)
+		case 4<<3 | counted:
+			m.Metadata = a.Strings.Append(m.Metadata, f.text())
 		default:
 			f.err = m.UnmarshalVT(f.whole)
 		}

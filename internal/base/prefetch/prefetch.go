@@ -4,7 +4,10 @@
 // for each line in turn, and lines that are asked for together arrive together (journal 200).
 package prefetch
 
-import "unsafe"
+import (
+	"reflect"
+	"unsafe"
+)
 
 const (
 	lineBytes = 64
@@ -23,6 +26,9 @@ func Slice[T any](s []T) {
 	var one *T
 	lines(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(*one))
 }
+
+// Map asks for the head of one, which says where its entries lie.
+func Map[K comparable, V any](m map[K]V) { lines(reflect.ValueOf(m).Pointer(), lineBytes) }
 
 // Callers asks for the frames that the calling goroutine will return through.
 func Callers() {

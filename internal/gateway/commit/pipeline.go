@@ -129,13 +129,14 @@ type Publish struct {
 
 	// A small publish needs no memory but this.
 	room struct {
-		request request
-		options varvepb.CommitOptions
-		piece   pb.Commit
-		member  member
-		list    [usualChanges]*pb.Change
-		changes [usualChanges]pb.Change
-		added   int
+		request       request
+		options       varvepb.CommitOptions
+		piece         pb.Commit
+		member        member
+		list          [usualChanges]*pb.Change
+		changes       [usualChanges]pb.Change
+		metadata      [2 * usualChanges]string
+		added, listed int
 	}
 }
 
@@ -173,7 +174,7 @@ func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) 
 	return p, nil
 }
 
-// Add adds a change. For a put it reads the content to its end; for any other change content is nil.
+// Add takes a change over, and may alter it. For a put it reads the content to its end; for any other change content is nil.
 func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
 	added := p.newChange()
 	added.Change, added.IfEtag = change, change.GetIfEtag()
@@ -191,6 +192,8 @@ func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
 		}
 		put.S3Headers = nil
 	}
+	namespace.ListMetadata(added, p.room.metadata[p.room.listed:p.room.listed])
+	p.room.listed = min(p.room.listed+len(added.Metadata), len(p.room.metadata))
 	return p.AddLogged(added, content)
 }
 

@@ -19,6 +19,9 @@ func fetch(replicas []*replica) {
 		if r != nil {
 			r.footprint.Fetch()
 			prefetch.Object(r.seen)
+			prefetch.Map(r.followers)
+			prefetch.Slice(r.backing.promises)
+			prefetch.Slice(r.checks.own[max(0, len(r.checks.own)-1):])
 		}
 	}
 }

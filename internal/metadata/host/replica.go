@@ -35,7 +35,6 @@ type replica struct {
 	// removing is set once the ticks have found it sealed.
 	removing bool
 	pieces   pieceSize
-	sums     summer
 	oldTimes namespace.OldTimes
 	// These belong to the applier.
 	listed   listed
@@ -67,7 +66,7 @@ func (r *replica) Apply(batch *tables.Batch, index uint64, entry []byte) any {
 	if r.machine.AppliedPiece() {
 		r.pieces.took(began)
 	}
-	return consensus.Checked{Result: result, Sum: r.sums.ofResult(result), StateSum: r.sums.ofTrouble(r.machine.Trouble())}
+	return consensus.Checked{Result: result, Sum: sumOfResult(result), StateSum: sumOfTrouble(r.machine.Trouble())}
 }
 
 func (r *replica) Finish(batch *tables.Batch) { r.machine.Finish(batch) }

@@ -2,11 +2,13 @@ package host
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -25,11 +27,9 @@ const (
 	maxControlQueryBytes = 16 << 10
 )
 
-// summer hashes what a replica's applier comes to. The generated encoding is canonical for all that holds no map.
-type summer struct{ buffer []byte }
-
-// ofResult leaves out a header's counts. Nobody acts on those, and while they differed no lease could be had.
-func (s *summer) ofResult(result *pb.Result) uint64 {
+// sumOfResult hashes what a replica's applier comes to. The generated encoding is canonical for all that holds no map.
+// It leaves out a header's counts. Nobody acts on those, and while they differed no lease could be had.
+func sumOfResult(result *pb.Result) uint64 {
 	if result.GetHeader() != nil || result.GetReserved().GetHeader() != nil {
 		result = result.CloneVT()
 		for _, each := range []*pb.Result{result, result.Reserved} {
@@ -41,7 +41,10 @@ func (s *summer) ofResult(result *pb.Result) uint64 {
 	if mayHoldMap(result) {
 		return route.SumOf(result)
 	}
-	encoded := s.room(result.SizeVT())
+	const leastPooledBytes = 256
+	size := result.SizeVT()
+	encoded := recycle.Get(max(size, leastPooledBytes))[:size]
+	defer recycle.Put(encoded)
 	_, _ = result.MarshalToSizedBufferVT(encoded) // As in route.Encode, it cannot fail.
 	return xxh3.Hash(encoded)
 }
@@ -50,20 +53,13 @@ func mayHoldMap(result *pb.Result) bool {
 	return result != nil && (result.Lease.GetTransaction() != nil || mayHoldMap(result.Reserved) || slices.ContainsFunc(result.Results, mayHoldMap))
 }
 
-// ofTrouble is compared too, since a leader whose rows show no trouble would never count its packs.
-func (s *summer) ofTrouble(trouble *pb.Header) uint64 {
-	encoded := s.room(trouble.SizeVT())
-	_, _ = trouble.MarshalToSizedBufferVT(encoded) // Likewise.
-	return xxh3.Hash(encoded)
-}
-
-func (s *summer) room(bytes int) []byte {
-	const keptBytes = 16 << 10
-	if bytes > keptBytes {
-		return make([]byte, bytes)
+// sumOfTrouble is compared too, since a leader whose rows show no trouble would never count its packs.
+func sumOfTrouble(trouble [3]uint64) uint64 {
+	var encoded [8 * len(trouble)]byte
+	for i, number := range trouble {
+		binary.LittleEndian.PutUint64(encoded[8*i:], number)
 	}
-	s.buffer = slices.Grow(s.buffer[:0], bytes)
-	return s.buffer[:bytes]
+	return xxh3.Hash(encoded[:])
 }
 
 // move puts a motion to the other voters. heard is called once for each, with nil if it has

@@ -68,12 +68,37 @@ func checkPut(put *varvepb.Put) error {
 	}
 	room := maxMetadataBytes
 	for name, value := range put.Metadata {
-		room -= len(name) + len(value)
-		if room < 0 || name == "" || !utf8.ValidString(name) || !utf8.ValidString(value) {
-			return errs.New(errs.Invalid, "a file's metadata is at most %d bytes of UTF-8, and has no empty name", maxMetadataBytes)
+		if room -= len(name) + len(value); room < 0 || !isPair(name, value) {
+			return errMetadata()
 		}
 	}
 	return nil
+}
+
+// isMetadata is that check for a list, whose names must also be in order.
+func isMetadata(list []string) bool {
+	room := maxMetadataBytes
+	for i := 0; i+1 < len(list); i += 2 {
+		if room -= len(list[i]) + len(list[i+1]); room < 0 || !isPair(list[i], list[i+1]) || i > 0 && list[i] <= list[i-2] {
+			return false
+		}
+	}
+	return len(list)%2 == 0
+}
+
+func isPair(name, value string) bool {
+	return name != "" && utf8.ValidString(name) && utf8.ValidString(value)
+}
+
+func errMetadata() error {
+	return errs.New(errs.Invalid, "a file's metadata is at most %d bytes of UTF-8, and has no empty name", maxMetadataBytes)
+}
+
+// ListMetadata moves a put's metadata from its map to the change's list, which is appended to room.
+func ListMetadata(c *pb.Change, room []string) {
+	if put := c.Change.GetPut(); len(put.GetMetadata()) > 0 {
+		c.Metadata, put.Metadata = appendMetadata(room, put.Metadata), nil
+	}
 }
 
 // sourceRef returns where a change reads, if not from the tree that it changes.

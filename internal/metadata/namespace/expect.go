@@ -15,6 +15,9 @@ func (m *Machine) expectHeader(entry []byte) {
 	prefetch.Bytes(entry[:min(len(entry), mostBytes)])
 	prefetch.Object(m.header)
 	prefetch.Object(m.leases.totals)
+	prefetch.Object(m.lastSpent)
+	prefetch.Map(m.leases.open)
+	prefetch.Map(m.leases.changed)
 	prefetch.Slice(m.outcomes.spans[max(0, len(m.outcomes.spans)-2):])
 }
 
@@ -23,6 +26,8 @@ func (m *Machine) expectSettings() {
 	h := m.header
 	prefetch.Object(h.Settings)
 	prefetch.Object(h.Open)
+	prefetch.Slice(m.leases.byDue.runs[:min(len(m.leases.byDue.runs), 1)])
+	prefetch.Map(m.leases.counted)
 	for _, key := range [...][]byte{h.DisposedTo, h.ForgottenTo, h.UntracedTo} {
 		prefetch.Bytes(key)
 	}
@@ -38,6 +43,9 @@ func (s step) expectRows(batch *pb.Batch) {
 	for _, command := range batch.GetCommands() {
 		s.eachKeyRead(command.GetCommit(), s.rows.Expect)
 		s.outcomes.expect(command.Request)
+	}
+	if runs := s.leases.byDue.runs; len(runs) > 0 {
+		prefetch.Slice(runs[0][:min(len(runs[0]), fewRows)])
 	}
 	if settings := s.header.Settings; settings != nil {
 		prefetch.Object(settings.BlockSize)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -123,9 +122,9 @@ func describeChange(c *pb.Change) []byte {
 	switch put, from := change.GetPut(), change.GetCopy(); {
 	case put != nil:
 		add("put", put.ContentType)
-		for _, name := range slices.Sorted(maps.Keys(put.Metadata)) {
-			if name != names.TimeKey {
-				add("metadata", name, put.Metadata[name])
+		for pair := range slices.Chunk(appendMetadata(slices.Clip(c.Metadata), put.Metadata), 2) {
+			if pair[0] != names.TimeKey {
+				out = appendFields(appendFields(out, "metadata"), pair...)
 			}
 		}
 		if c.Object.GetNative() { // See doorHeadersOf for the others'.

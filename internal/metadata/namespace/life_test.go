@@ -255,7 +255,7 @@ func (l *life) random(n int) []byte {
 func (l *life) putting(file int) *pb.Change {
 	change := put(lifePath(file))
 	if l.labelled {
-		change.Change.GetPut().Metadata = map[string]string{"label": fmt.Sprint(l.Uint64())}
+		change.Metadata = []string{"label", fmt.Sprint(l.Uint64())}
 	}
 	change.Blocks = []*blockpb.Block{{Sha256: l.random(32), Size: uint32(min(16384, 1+2048*math.Exp(0.7*l.NormFloat64())))}}
 	return change

@@ -33,6 +33,8 @@ type Machine struct {
 	stores   stores
 	pins     pins
 	outcomes outcomes
+	// lastSpent is the lease that the next pack is likeliest to have. It is only fetched ahead.
+	lastSpent *pb.Lease
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
 	garbage   Garbage
@@ -150,8 +152,8 @@ func (m *Machine) Progress() Progress {
 }
 
 // Trouble returns what repair is started by, as of the last entry.
-func (m *Machine) Trouble() *pb.Header {
-	return &pb.Header{TroubleIndex: m.header.TroubleIndex, MendedIndex: m.header.MendedIndex, FaultyPacks: m.header.FaultyPacks}
+func (m *Machine) Trouble() [3]uint64 {
+	return [...]uint64{m.header.TroubleIndex, m.header.MendedIndex, m.header.FaultyPacks}
 }
 
 // step is the application of one entry. It is small enough to be passed in registers.

@@ -38,6 +38,8 @@ func CheckKey(key string) error {
 func CheckLogged(c *pb.Change) error {
 	change := c.GetChange()
 	switch {
+	case len(c.GetMetadata()) > 0 && (change.GetPut() == nil || len(change.GetPut().Metadata) > 0 || !isMetadata(c.Metadata)):
+		return errMetadata()
 	case c.GetReuse() != pb.Reuse_REUSE_HINT && change.GetPut() == nil:
 		return errs.New(errs.Invalid, "only a put reuses blocks")
 	case c.GetObject() == nil || !isMarker(change.GetPath()) || change.Recursive:

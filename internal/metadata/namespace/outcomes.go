@@ -95,6 +95,7 @@ func (o *outcomes) expect(id *varvepb.RequestId) {
 		if index := &o.spans[at]; index.span == id.BirthMs/birthSpanMs && len(index.slots) > 0 {
 			key := keyOfRequest(id)
 			prefetch.Object(&index.slots[int(tagOf(o.seed, &key))&(len(index.slots)-1)])
+			prefetch.Slice(index.entries[max(0, len(index.entries)-1):])
 		}
 	}
 }

@@ -134,7 +134,9 @@ func (p *plan) add(c *pb.Change, from string) error {
 	if put := change.GetPut(); put != nil {
 		file := p.arena.Files.New()
 		file.Blocks, file.ContentType, file.Object = c.Blocks, put.ContentType, c.Object
-		file.Metadata = appendMetadata(p.arena.Strings.Take(2 * len(put.Metadata))[:0], put.Metadata)
+		if file.Metadata = c.Metadata; len(put.Metadata) > 0 {
+			file.Metadata = appendMetadata(nil, put.Metadata)
+		}
 		for _, b := range c.Blocks {
 			file.Size += uint64(b.Size)
 		}

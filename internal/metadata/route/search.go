@@ -116,8 +116,11 @@ func (s *search) run(ctx context.Context, result interface{ UnmarshalVT([]byte) 
 		return time.Since(start) < allowed || time.Since(start) < granted && s.atWork() != 0
 	}
 	defer s.dropLate()
-	heard, _ := s.leaders.Load(s.request.Group)
-	hint, _ := heard.(consensus.ReplicaID)
+	heard := s.asked
+	if !s.first.made {
+		heard = s.Leader(s.request.Group)
+	}
+	hint := heard
 	var cause error
 	for attempt, pause := 1, firstPause; s.first.made || len(s.replicas) > 0 && ctx.Err() == nil && inTime(); attempt++ {
 		var to consensus.ReplicaID
@@ -205,7 +208,7 @@ func (s *search) ask(ctx context.Context, timeout time.Duration) (*metapb.Reply,
 }
 
 // remember keeps the leader for the next search. A reply that names none came from the leader, as a rule.
-func (s *search) remember(before any, leader consensus.ReplicaID) {
+func (s *search) remember(before, leader consensus.ReplicaID) {
 	if leader == 0 {
 		leader = s.asked
 	}
