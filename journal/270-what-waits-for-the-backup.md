@@ -45,5 +45,6 @@ A backup that was given up may name erased files, so a recovery from it needs `-
 
 - Replicas disagreed in the random histories. A commit's result lies in memory that is used again, and the mark on one stayed for the next. A marked result is now a copy.
 - Dropping a replica of the root put the root on the backup's list, which had done no harm until the list needed a namespace's record.
+- The mutant `order-an-erasure-before-the-backup` survived about half of its runs. Its test now lets the first lease end, gives an order time, and counts the shards before the stores restart. That catches it 8 times in 9; why not always is unknown.
 
 `model/era.pml` now also has the stores' refusal of an ended era's leases (entry 230). It holds in 350,331 states, and old voters acknowledge a put after the recovery without that clause, or without any of the fence's three.

@@ -145,6 +145,10 @@ func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing
 	must(t, err)
 	s.cite(via, "mark")
 	must(t, c.DeleteSnapshot(t.Context(), "tiles", "mark"))
+	s.await("the first file's lease has ended, without which no order would name it", func() bool {
+		ns, err := c.GetNamespace(t.Context(), "tiles")
+		return err == nil && ns.StagedBytes == 0
+	})
 	for _, store := range stores {
 		store.FS.(*refusingFS).refuses.Store(true)
 	}
@@ -154,10 +158,15 @@ func TestWhileTheBackupStallsCommitsGoOnAndNoShardThatItNamesIsErased(t *testing
 		audit, err := c.Audit(t.Context(), "tiles")
 		return err == nil && audit.Packs == 1
 	})
+	before, err := c.Status(t.Context())
+	must(t, err)
 	s.await("an order would have been obeyed", func() bool {
 		status, err := c.Status(t.Context())
-		return err == nil && status.Backlog.BackupLagSeconds >= 3
+		return err == nil && status.Backlog.BackupLagSeconds >= before.Backlog.BackupLagSeconds+2
 	})
+	if audit, err := c.Audit(t.Context(), "tiles"); err != nil || audit.GarbageShards < 3 {
+		t.Fatalf("the first file's shards have gone: %+v (%v)", audit, err)
+	}
 
 	// A store that starts asks about all its shards, so they could go by a verdict as well as by an order.
 	for i, store := range stores {
