@@ -8,12 +8,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -168,20 +170,21 @@ func TestASlowStoreWinsWhenItsOnlySubstituteDies(t *testing.T) {
 }
 
 func TestStoresThatLoseARaceStandInForDeadOnes(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 12)
-	var order arrivals
-	release := r.holdDisks(func(node uint32, op errorfs.Op) bool { return isShardSync(op) && order.rank(node) >= 0 })
-	p := r.newSample(stripe(), small)
-	done := r.writeLater(p)
-	killed := order.await(t, 12)[:3] // every send lags, so all three substitutes are taken
-	for _, node := range killed {
-		r.kill(node)
-		eventually(t, "the gateway knows", func() bool { return r.net.Suspect(node) })
-	}
-	release()
-	must(t, <-done)
-	r.wantWhole(p, killed...)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOn(t, transporttest.InMemory(t, 14), 12)
+		var order arrivals
+		release := r.holdDisks(func(node uint32, op errorfs.Op) bool { return isShardSync(op) && order.rank(node) >= 0 })
+		p := r.newSample(stripe(), small)
+		done := r.writeLater(p)
+		killed := order.await(t, 12)[:3] // every send lags, so all three substitutes are taken
+		for _, node := range killed {
+			r.kill(node)
+			eventually(t, "the gateway knows", func() bool { return r.net.Suspect(node) })
+		}
+		release()
+		must(t, <-done)
+		r.wantWhole(p, killed...)
+	})
 }
 
 func TestFullStoresGetSubstitutesUntilNoneIsLeft(t *testing.T) {
