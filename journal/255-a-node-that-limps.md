@@ -38,6 +38,8 @@ Real processes with the default timers, on 16 cores, data in memory. Single runs
 The last two miss the 150 ms. That leader has a quarter of the load, so only a hand-over within 0.4 s would do, and a stall of that length is common on a sound machine.
 A paused follower adds about 12 ms for as long as it limps, since each commit then waits for it a little, and then for the notaries.
 
+A store whose syncs take 300 ms is marked and named. Its two runs had a p99 of 220 and 1,450 ms, but on a machine so crowded that they tell little.
+
 Periods of 200 ms in place of 250, and waking the reconciler and the record's keeper at the mark, together took the bad seconds of a paused leader from four to two.
 
 ## Where it must not fire

@@ -67,6 +67,7 @@ func (p *reporter) report() *fleetpb.Report {
 		RepairedShardsPerSecond: rate(base.repair.RepairedShards, now.repair.RepairedShards),
 		RepairedBytesPerSecond:  rate(base.repair.RepairedBytes, now.repair.RepairedBytes),
 		OverdueSeconds:          uint64(p.running.upkeep.Figures().Overdue.Seconds()),
+		LackingNotaries:         p.running.witness.LackingNotaries(),
 		SlowSeconds:             uint32(p.running.monitor.Lasted().Seconds()),
 		RefusalsPerSecond:       map[string]float64{},
 		WritesPerSecond:         map[uint32]float64{},

@@ -334,9 +334,11 @@ type Report struct {
 	BackupsBehind    []uint64 `protobuf:"fixed64,141,rep,packed,name=backups_behind,json=backupsBehind,proto3" json:"backups_behind,omitempty"`
 	WithoutBackup    uint32   `protobuf:"varint,142,opt,name=without_backup,json=withoutBackup,proto3" json:"without_backup,omitempty"`
 	// For how long it has been found slow, if it is marked so.
-	SlowSeconds   uint32 `protobuf:"varint,220,opt,name=slow_seconds,json=slowSeconds,proto3" json:"slow_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowSeconds uint32 `protobuf:"varint,220,opt,name=slow_seconds,json=slowSeconds,proto3" json:"slow_seconds,omitempty"`
+	// Groups that it leads, and has failed to reach better notaries for.
+	LackingNotaries []uint64 `protobuf:"fixed64,221,rep,packed,name=lacking_notaries,json=lackingNotaries,proto3" json:"lacking_notaries,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -507,6 +509,13 @@ func (x *Report) GetSlowSeconds() uint32 {
 		return x.SlowSeconds
 	}
 	return 0
+}
+
+func (x *Report) GetLackingNotaries() []uint64 {
+	if x != nil {
+		return x.LackingNotaries
+	}
+	return nil
 }
 
 // Pace times a round trip, and tells a node how slow a peer is.
@@ -945,7 +954,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"patienceMs\x12)\n" +
 	"\x05below\x18\x04 \x03(\v2\x13.varve.fleet.BranchR\x05below\"8\n" +
 	"\aReports\x12-\n" +
-	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\xe2\b\n" +
+	"\areports\x18\x01 \x03(\v2\x13.varve.fleet.ReportR\areports\"\x8e\t\n" +
 	"\x06Report\x12\x13\n" +
 	"\x04node\x18\xe6\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12!\n" +
@@ -969,7 +978,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x12backup_lag_seconds\x18\x8c\x01 \x01(\x04R\x10backupLagSeconds\x12&\n" +
 	"\x0ebackups_behind\x18\x8d\x01 \x03(\x06R\rbackupsBehind\x12&\n" +
 	"\x0ewithout_backup\x18\x8e\x01 \x01(\rR\rwithoutBackup\x12\"\n" +
-	"\fslow_seconds\x18\xdc\x01 \x01(\rR\vslowSeconds\x1aD\n" +
+	"\fslow_seconds\x18\xdc\x01 \x01(\rR\vslowSeconds\x12*\n" +
+	"\x10lacking_notaries\x18\xdd\x01 \x03(\x06R\x0flackingNotaries\x1aD\n" +
 	"\x16RequestsPerSecondEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1aD\n" +

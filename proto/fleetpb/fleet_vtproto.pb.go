@@ -189,6 +189,11 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpContainer, rhs)
 		r.BackupsBehind = tmpContainer
 	}
+	if rhs := m.LackingNotaries; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LackingNotaries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -662,6 +667,17 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.LackingNotaries) > 0 {
+		for iNdEx := len(m.LackingNotaries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LackingNotaries[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LackingNotaries)*8))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.SlowSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowSeconds))
@@ -1400,6 +1416,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.SlowSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowSeconds))
+	}
+	if len(m.LackingNotaries) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LackingNotaries)*8)) + len(m.LackingNotaries)*8
 	}
 	if m.Node != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Node))
@@ -2851,6 +2870,58 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 221:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LackingNotaries = append(m.LackingNotaries, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LackingNotaries) == 0 {
+					m.LackingNotaries = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LackingNotaries = append(m.LackingNotaries, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LackingNotaries", wireType)
 			}
 		case 230:
 			if wireType != 0 {

@@ -63,6 +63,16 @@ func (reports nodeReports) leaders() map[uint64]*fleetpb.Replica {
 	return leaders
 }
 
+func (reports nodeReports) lackingNotaries() map[uint64]bool {
+	lacking := map[uint64]bool{}
+	for _, said := range reports {
+		for _, group := range said.GetLackingNotaries() {
+			lacking[group] = true
+		}
+	}
+	return lacking
+}
+
 // lackingRoom returns the namespaces that add no files, since their leader is short of room, or voters that it cannot do without.
 func (reports nodeReports) lackingRoom(m *cluster.Map) map[uint64]bool {
 	short, roomy, lacking := map[transport.Peer]bool{}, map[transport.Peer]bool{}, map[uint64]bool{}

@@ -67,7 +67,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	if lasting := f.silences.note(reports(), time.Now()); rootErr == nil {
 		r.addIfAny(healthWarn, "NODE_SILENT", "nodes have long given this gateway no answer, but count as up, since others hear them", lasting)
 	}
-	r.addGroups()
+	r.addGroups(reports())
 	r.addHomes()
 	r.addWaits(waits())
 	r.addReports(reports())
@@ -173,8 +173,9 @@ func (r report) addNodes() {
 	r.addIfAny(healthWarn, "STORE_FULL", "stores have no room for a full block", full)
 }
 
-func (r report) addGroups() {
+func (r report) addGroups(reports nodeReports) {
 	var short, stopped []string
+	lacking := reports.lackingNotaries()
 	hosts := countFunc(r.m.Nodes(), func(node *clusterpb.Node) bool { return node.Meta && !r.away(node) && !node.Draining })
 	for _, g := range groups(r.m) {
 		present := countFunc(g.replicas, func(replica uint64) bool {
@@ -190,11 +191,11 @@ func (r report) addGroups() {
 		r.WeakestGroup = weaker(r.WeakestGroup, int32(present-len(g.replicas)/2-1), g.name)
 		if 2*present <= len(g.replicas) {
 			stopped = append(stopped, g.name)
-		} else if size := r.m.WantedVoters(g.id); present < len(g.replicas) || full > 0 || present-leaving < size && size <= hosts {
+		} else if size := r.m.WantedVoters(g.id); present < len(g.replicas) || full > 0 || lacking[g.id] || present-leaving < size && size <= hosts {
 			short = append(short, g.name)
 		}
 	}
-	r.addIfAny(healthWarn, "GROUP_DEGRADED", "groups are short of a replica", short)
+	r.addIfAny(healthWarn, "GROUP_DEGRADED", "groups are short of a replica or a notary", short)
 	r.addIfAny(healthError, "GROUP_NO_MAJORITY", "groups have lost their majority, and refuse writes and fresh reads", stopped)
 }
 

@@ -23,9 +23,14 @@ func TestAGroupIsDegradedOnceAVoterWithoutASuccessorIsDismissed(t *testing.T) {
 		}
 		ns.ReplicaSet.Replicas[0].Stage = cluster.Leaving
 		r := report{StatusResponse: &varvepb.StatusResponse{}, m: cluster.NewMap(delta)}
-		r.addGroups()
+		r.addGroups(nil)
 		if got := countFunc(r.Problems, func(p *varvepb.Problem) bool { return p.Code == "GROUP_DEGRADED" }); got != want {
 			t.Errorf("with one of %d voters leaving, status says %v", voters, r.Problems)
+		}
+		r.Problems = nil
+		r.addGroups(nodeReports{{Report: &fleetpb.Report{LackingNotaries: []uint64{ns.Id}}}})
+		if countFunc(r.Problems, func(p *varvepb.Problem) bool { return p.Code == "GROUP_DEGRADED" }) != 1 {
+			t.Errorf("while it cannot reach its new notaries, status says %v", r.Problems)
 		}
 	}
 }

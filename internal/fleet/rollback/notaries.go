@@ -57,10 +57,12 @@ func (w *Witness) nameNotaries(ctx context.Context, host *consensus.Host) {
 			status, _ := host.Status(group)
 			set, due := next.betterFor(status)
 			if !due || status.Leader != status.Self {
+				w.lacking.Delete(group)
 				continue
 			}
 			namings.Go(func() error {
-				if err := host.NameNotaries(ctx, group, set); err != nil {
+				err := host.NameNotaries(ctx, group, set)
+				if w.noteNaming(group, err); err != nil {
 					w.Log.Debug("cannot name a group's notaries yet", "group", group, "error", err)
 					time.AfterFunc(nameAgainAfter, func() { w.Leads(group) })
 				}
@@ -75,6 +77,23 @@ func (w *Witness) nameNotaries(ctx context.Context, host *consensus.Host) {
 		case <-w.leads:
 		}
 	}
+}
+
+func (w *Witness) noteNaming(group uint64, err error) {
+	if errs.Is(err, errs.Unavailable) {
+		w.lacking.Store(group, true)
+	} else {
+		w.lacking.Delete(group)
+	}
+}
+
+// LackingNotaries returns the groups that this node leads, and has failed to reach better notaries for. They may not bear a loss that they should.
+func (w *Witness) LackingNotaries() (groups []uint64) {
+	for group := range w.lacking.Range {
+		groups = append(groups, group.(uint64))
+	}
+	slices.Sort(groups)
+	return groups
 }
 
 func (w *Witness) poolAfter(pool *notaryPool) *notaryPool {

@@ -99,6 +99,8 @@ type Witness struct {
 	unnamed map[uint64]bool
 	// jammed are the notaries that have told this node that they cannot save their notes.
 	jammed []transport.Peer
+
+	lacking sync.Map // the groups whose last naming has failed for want of answers
 }
 
 // Open reads the ledger, and answers other nodes from then on. It fails with a membership.RolledBack if the disk is
