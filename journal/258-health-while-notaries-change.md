@@ -17,3 +17,9 @@ but a lossy link failed three attempts. The link was mended at 32.39 s, the powe
 
 Any new field changes a seed's run. So we checked with a build that sent the same finding in an old field: the run was the same up to the mending, the cluster was whole at 33.41 s, and both namespaces carried on.
 A first attempt that is still out, for up to 3.5 s, is not shown.
+
+## The opposite mistake
+
+`StatusNamesNoWaitWhileARestartedVoterPassesOverADeadOne` failed once, on a crowded machine: `status` gave `GROUP_WAITING`, and offered `varve node rm` for a node that was running.
+A restarted voter had recovered below its floor, and the holder of the newer log had yet to campaign. After half a second without a leader the voter named that holder, as it should if none is ever elected.
+Such a wait now counts as early for 8 s, while the holder answers.

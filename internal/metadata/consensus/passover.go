@@ -41,7 +41,12 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 // its silence, then that of any dead notary, and a pause between probes after each.
 func (r *replica) tooEarlyToTell(missing []ReplicaID) bool {
 	usualTicks := uint64(silenceTicks)
-	if len(r.members().Notaries) > 0 && r.majorityAnswers() {
+	if r.served {
+		// Below its floor it waits for the holder of a newer log to be elected, which takes a few seconds at most if that answers.
+		if r.silentTicks >= 4*silenceTicks {
+			return false
+		}
+	} else if len(r.members().Notaries) > 0 && r.majorityAnswers() {
 		usualTicks = 4 * silenceTicks
 	}
 	return !slices.ContainsFunc(missing, func(id ReplicaID) bool { return r.host.loop.ticks >= r.inquiry.heardAt[id]+usualTicks })

@@ -113,7 +113,7 @@ func (r *replica) takeStanding(old *replica) {
 }
 
 func (r *replica) publishStanding(waitingFor []ReplicaID) {
-	early := r.inRecovery() && len(waitingFor) > 0 && r.tooEarlyToTell(waitingFor)
+	early := r.inquiry != nil && len(waitingFor) > 0 && r.tooEarlyToTell(waitingFor)
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.barred.Store(r.inRecovery())

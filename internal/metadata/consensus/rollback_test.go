@@ -30,7 +30,12 @@ type letter struct {
 
 // newStage founds group 1, and returns once the founders have the same log.
 func newStage(t *testing.T, nodes int, config Config, founders ...int) *stage {
-	s := &stage{cluster: newCluster(t, nodes, config)}
+	return stageOn(newCluster(t, nodes, config), founders...)
+}
+
+func stageOn(c *cluster, founders ...int) *stage {
+	nodes := len(c.nodes) - 1
+	s := &stage{cluster: c}
 	s.deliverAll()
 	for n := 1; n <= nodes; n++ {
 		s.intercept(n)

@@ -29,3 +29,17 @@ func TestABusyGroupThatMissesItsLeaderWakesThatNodesIdleGroups(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaitForALivingVoterToBeElectedIsEarlyOnlyAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := stageOn(newClusterOn(t, transporttest.InMemory(t, 3), 3, Config{}), 1, 2, 3)
+		forgetEntries(s, true)
+		s.deliver(onlyProbesReachNode1)
+		s.eventually("recovery ends", func() bool { return !s.status(2, 1).Recovering })
+		if s.awaitWaitingFor(2, 1, id(1)); !s.status(2, 1).Early {
+			t.Fatal("it tells of a wait before there has been time for an election")
+		}
+		s.eventually("it tells of the wait", func() bool { return !s.status(2, 1).Early })
+		s.awaitWaitingFor(2, 1, id(1))
+	})
+}
