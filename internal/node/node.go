@@ -295,14 +295,14 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	}
 	parts.Addresses = membership.NewAddresses(parts.Maps)
 	parts.Screen = func(peer transport.Peer, address string) error { return n.witness.Screen(peer, address) }
+	suspect := func(peer uint32) {
+		if host := n.host.Load(); host != nil {
+			host.Suspect(peer)
+		}
+	}
 	parts.Net = transport.New(transport.Config{
 		ClusterID: identity.ClusterId, Self: cluster.Peer(identity.Node), Address: parts.Addresses.Lookup, Dial: n.Dial, Log: n.Log,
-		Screen: parts.Screen,
-		Broken: func(peer uint32) {
-			if host := n.host.Load(); host != nil {
-				host.Suspect(peer)
-			}
-		},
+		Screen: parts.Screen, Broken: suspect, Silent: suspect,
 	})
 	// The Net closes before the meta role, so that no handler runs on what has been closed.
 	defer n.onClose(func() error { parts.Net.Close(); return nil })

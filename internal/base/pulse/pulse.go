@@ -12,6 +12,17 @@ import (
 	"time"
 )
 
+// idlePeriod is the shortest period that a loop should have while it finds nothing to do.
+const idlePeriod = 250 * time.Millisecond
+
+// Period returns a loop's usual one, which is lengthened while the loop is idle.
+func Period(usual time.Duration, idle bool) time.Duration {
+	if idle {
+		return max(usual, idlePeriod)
+	}
+	return usual
+}
+
 // origin is for the process, since that is what sleeps and wakes.
 var origin atomic.Pointer[time.Time]
 
@@ -35,15 +46,27 @@ func next(elapsed, period time.Duration) time.Duration {
 // Ticker is like time.Ticker, and ticks when Next says.
 type Ticker struct {
 	C <-chan time.Time
-	// Stop ends the ticks.
-	Stop func()
+
+	stop   func()
+	period time.Duration
 }
 
+// SetPeriod replaces C, unless that is the period already.
+func (t *Ticker) SetPeriod(period time.Duration) {
+	if period != t.period {
+		t.stop()
+		*t = *NewTicker(period)
+	}
+}
+
+// Stop ends the ticks.
+func (t *Ticker) Stop() { t.stop() }
+
 // NewTicker returns one that is running.
-func NewTicker(period time.Duration) Ticker {
+func NewTicker(period time.Duration) *Ticker {
 	if origin.Load() == nil {
 		plain := time.NewTicker(period)
-		return Ticker{plain.C, plain.Stop}
+		return &Ticker{plain.C, plain.Stop, period}
 	}
 	ticks := make(chan time.Time, 1)
 	var mu sync.Mutex
@@ -63,10 +86,10 @@ func NewTicker(period time.Duration) Ticker {
 		default:
 		}
 	})
-	return Ticker{ticks, func() {
+	return &Ticker{ticks, func() {
 		mu.Lock()
 		defer mu.Unlock()
 		stopped = true
 		timer.Stop()
-	}}
+	}, period}
 }

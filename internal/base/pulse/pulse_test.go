@@ -32,6 +32,9 @@ func TestTickersThatStartApartTickTogetherUntilTheyAreStopped(t *testing.T) {
 				t.Fatalf("they tick after %v and %v, want %v", a, b, round)
 			}
 		}
+		if quick.SetPeriod(500 * ms); !(<-quick.C).Equal(<-slow.C) {
+			t.Error("with one period they tick apart")
+		}
 		quick.Stop()
 		slow.Stop()
 		if time.Sleep(time.Second); len(quick.C)+len(slow.C) > 0 {

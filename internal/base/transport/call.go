@@ -144,8 +144,11 @@ func (l *link) abandon(c call, why error) {
 
 // suspectIfSilent blames the node if a wait has timed out with nothing heard from it since the count was taken.
 func (l *link) suspectIfSilent(heard uint64, why error) {
-	if errors.Is(why, context.DeadlineExceeded) && l.remote.heard.Load() == heard {
-		l.remote.suspect.Store(true)
+	if !errors.Is(why, context.DeadlineExceeded) || l.remote.heard.Load() != heard {
+		return
+	}
+	if was := l.remote.suspect.Swap(true); !was && l.net.config.Silent != nil {
+		l.net.config.Silent(l.to.Node)
 	}
 }
 

@@ -110,6 +110,8 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Broken, if set, hears that a link to a node broke or that a dial failed. It must not block.
 	Broken func(node uint32)
+	// Silent, if set, hears that a call has timed out with nothing heard from the node. It must not block either.
+	Silent func(node uint32)
 	Log    *slog.Logger
 }
 

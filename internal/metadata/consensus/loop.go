@@ -97,12 +97,15 @@ func (l *loop) run() {
 	ticker := pulse.NewTicker(h.config.Tick)
 	defer ticker.Stop()
 	var spare []task
-	for h.ctx.Err() == nil {
+	for ticksEach := 1; h.ctx.Err() == nil; ticker.SetPeriod(time.Duration(ticksEach) * h.config.Tick) {
 		tick := false
 		select {
 		case <-h.inbox.wake:
 		case <-ticker.C:
 			tick = true
+			for slept := ticksEach - 1; slept > 0 && len(l.awake) == 0; slept-- {
+				l.tick()
+			}
 		case <-h.ctx.Done():
 		}
 		work, suspects := h.inbox.take(spare, false)
@@ -130,8 +133,18 @@ func (l *loop) run() {
 			l.logBytes = h.log.Bytes()
 			signal(h.reclaim)
 		}
+		ticksEach = l.ticksToSleep()
 	}
 	l.end()
+}
+
+// ticksToSleep lets a node whose groups are all idle take its ticks a few at a time. Whatever wakes a group wakes the loop at once.
+func (l *loop) ticksToSleep() int {
+	const whileIdle = 5
+	if len(l.awake)+len(l.unsavedCommits)+len(l.unsent) > 0 || l.appends.outstanding+l.noRoom.outstanding > 0 {
+		return 1
+	}
+	return whileIdle
 }
 
 func (l *loop) mark(r *replica) {

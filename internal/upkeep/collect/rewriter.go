@@ -123,12 +123,13 @@ func (r *rewriter) run(ctx context.Context) {
 				r.poll(ctx)
 			}
 		case <-ticker.C:
-			r.poll(ctx)
+			idle := r.poll(ctx)
+			ticker.SetPeriod(pulse.Period(pollInterval, idle))
 		}
 	}
 }
 
-func (r *rewriter) poll(ctx context.Context) {
+func (r *rewriter) poll(ctx context.Context) (idle bool) {
 	led, now := r.Server.Untidy(), time.Now()
 	r.keepBeat(led, now)
 	for _, l := range led {
@@ -154,6 +155,7 @@ func (r *rewriter) poll(ctx context.Context) {
 		}
 	}
 	r.due.set(oldest)
+	return len(led) == 0
 }
 
 // keepBeat has a beat come whenever about a batch of copies has fallen due on this node, and before any is late.

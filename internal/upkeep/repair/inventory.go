@@ -123,9 +123,10 @@ func askStore(ctx context.Context, net *transport.Net, inventory *pb.Inventory) 
 // inTurns gives each of some namespaces a turn, again and again, in a share of the time.
 func inTurns(ctx context.Context, some func() []host.Led, share float64, interval time.Duration, turn func(group uint64, p namespace.Progress) (worked bool)) {
 	budget := allowance{perSecond: share, saveFor: scanBurst}
-	for busy := false; ctx.Err() == nil && (busy || pause(ctx, pulse.Next(interval))); {
-		busy = false
-		for _, led := range some() {
+	for busy, idle := false, false; ctx.Err() == nil && (busy || pause(ctx, pulse.Next(pulse.Period(interval, idle)))); {
+		all := some()
+		busy, idle = false, len(all) == 0
+		for _, led := range all {
 			if began := time.Now(); turn(led.Group, led.Progress) {
 				// A store that was silent has cost time, but no work.
 				budget.spend(began, min(time.Since(began), pollInterval).Seconds())

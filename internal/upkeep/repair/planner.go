@@ -87,6 +87,7 @@ func (p *planner) run(ctx context.Context) {
 			finish()
 		case <-poll.C:
 			p.poll()
+			poll.SetPeriod(pulse.Period(pollInterval, len(p.searches)+len(p.batches) == 0))
 		case <-scan.C:
 		}
 		if wait := p.scanning.wait(time.Now()); wait > 0 {
