@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/compaction"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
@@ -190,6 +191,7 @@ func pebbleOptions(d *disk) *pebble.Options {
 			},
 		},
 	}
+	o.Experimental.CompactionScheduler = compaction.NewScheduler()
 	// Small files in the level below let a compaction rewrite little more than the part that it is about.
 	o.TargetFileSizes[0], o.TargetFileSizes[1] = 8<<20, 8<<20
 	for level := range o.Levels {

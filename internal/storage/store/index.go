@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/compaction"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
@@ -203,6 +204,7 @@ func (x *index) options() *pebble.Options {
 			BackgroundError: x.backgroundError,
 		},
 	}
+	o.Experimental.CompactionScheduler = compaction.NewScheduler()
 	// Each flush has rows all over the index, so each compaction rewrites all of it, and every file has many tombstones. Most
 	// lookups end in the recent runs, and do not feel a deeper level 0.
 	o.L0CompactionThreshold, o.Experimental.TombstoneDenseCompactionThreshold = 16, 0.7
