@@ -1,0 +1,30 @@
+# 242. Taking the heap's page faults ahead of it
+
+## The problem
+
+On a machine whose memory had long been in use, single turns of Raft's loop and single batches took 10 to 30 ms, several times a second, on one node at a time.
+A commit waits for all three replicas and up to nine stores, so one node's stall is nearly everyone's.
+
+A node's heap grows for minutes, by huge pages. Whoever allocates first in one waits while it is cleared, while the kernel compacts its memory to find one, and while a virtual machine's host supplies 512 small pages.
+By the profile those faults were about 2.5% of the CPU in a run's first seconds, or by estimate 2 ms each.
+
+## Options
+
+| | |
+| --- | --- |
+| Touch the whole heap at the start | Not built. A thousand idle nodes would take all the memory. |
+| Small pages | They cost 7 to 9% of the CPU ([82](82-a-cheaper-commit.md)). |
+| **One goroutine has the kernel fill what the heap will reach in the next second, up to 48 MiB** | Chosen. It sits in a system call, so neither Go's processors nor a collection wait for it. |
+
+## What it gained
+
+**No gain in the tail has been shown.**
+
+| run | without | with |
+| --- | --- | --- |
+| 32 cores, memory touched beforehand, 40,300 a second; three runs each: p99 of publishes, ms | 38, 34, 35 | 37, 41, 37 |
+| the same: p99 inside the gateway | 32, 31, 31 | 32, 34, 32 |
+| the same: the largest node, MiB | 1,174, 1,142, 1,238 | 1,293, 1,310, 1,173 |
+
+Two runs of each three also switched other settings. A run on the crowded machine, switched every 4 s, was overloaded and showed nothing, and what is touched ahead outlasts such a turn.
+In its profile the goroutine had 3% of the CPU, which would else have been spent on a commit's way.
