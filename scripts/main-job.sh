@@ -32,4 +32,3 @@ jq -r --arg peak "$peak" 'walk(if type == "number" then . * 100 | round / 100 el
 	"generator, a commit: \(.generator_per_commit)",
 	"\(.commits_per_s) commits/s, holds \(.holds), wrong \(.wrong), elections \(.elections), upkeep overdue \(.upkeep_overdue_s) s, " +
 		"\(.server_cpu_s * 1e6 / ([.commits_per_s * .duration_s, 1] | max) | round) us a commit, largest node \($peak) MiB"' "$work/report.json"
-cp $work/report.json $TRIAL_DIR/

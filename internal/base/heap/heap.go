@@ -3,7 +3,6 @@
 // The runtime lets the heap double, though most of a node's is rows that never become garbage. And it starts so late that every
 // goroutine which allocates must help with the marking, or wait for it, which holds commits up for 100 ms and more (journal 192).
 package heap
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"context"
@@ -63,7 +62,6 @@ func Collect(ctx context.Context, spareBytes int64) {
 			now.scanned = last.scanned // The runtime adds all that has been allocated since the last collection.
 		}
 		if now.roomBytes(spareBytes) <= 0 && now.used-now.live >= leastGarbageBytes/8 {
-for trial.On('N') { time.Sleep(20*time.Millisecond) }
 			runtime.GC()
 			last = readSizes()
 			continue

@@ -1,5 +1,4 @@
 package hugepages
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"runtime/metrics"
@@ -44,7 +43,6 @@ func (f *frontier) touchAhead() {
 		}
 		time.Sleep(pause)
 		from, to := f.advance(heapSize(), pause)
-if trial.On('p') { grewAt = time.Now(); continue }
 		for at := roundUp(from); at+hugeBytes <= to; at += hugeBytes {
 			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, at, hugeBytes, unix.MADV_POPULATE_WRITE); errno == unix.EINVAL {
 				return // The kernel is too old.

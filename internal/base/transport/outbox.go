@@ -1,13 +1,10 @@
 package transport
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"errors"
 	"io"
 	"net"
 	"sync"
-"strconv"
-"time"
 	"sync/atomic"
 
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
@@ -36,7 +33,6 @@ type outbox struct {
 	waiting atomic.Bool // for the end of the beat
 	wrote   atomic.Bool // since the sweep last asked
 	wake    chan struct{}
-first header
 
 	// writing is held from taking chunks until they are written, and guards the next two.
 	writing sync.Mutex
@@ -81,8 +77,6 @@ func (o *outbox) put(h header, m Message, when haste) (due bool, err error) {
 	if o.closed {
 		return false, errLinkEnded
 	}
-if len(o.chunks) == 0 { o.first = h }
-empty := len(o.chunks) == 0
 	chunk := o.room(size)
 	if chunk == nil {
 		return false, errQueueFull
@@ -93,7 +87,6 @@ empty := len(o.chunks) == 0
 	}
 	*chunk = (*chunk)[:start+size]
 	o.queuedID = max(o.queuedID, h.id)
-if w := time.Duration(trial.ParkUntil.Load()-time.Now().UnixNano()); when == onBeat && h.typ == frameCall && h.kind&^15 == KindStore && w > 0 && w < 7*time.Millisecond { if empty { time.AfterFunc(w+2500*time.Microsecond, o.flush) }; return false, nil }
 	// More than a chunk is worth a write of its own.
 	if o.queuedBytes > chunkBytes {
 		when = atOnce
@@ -166,7 +159,6 @@ func (o *outbox) takeAndUnlock(batch [][]byte) [][]byte {
 	defer o.mu.Unlock()
 	if len(o.chunks) > 0 {
 		o.beat.written.Add(1)
-if t := trial.Now(); t.Nanosecond()>>7&7 == 0 { trial.Note("w"+strconv.Itoa(int(o.first.kind))+"."+strconv.Itoa(int(o.first.typ)), t) }
 		o.wrote.Store(true)
 	}
 	batch = append(batch, o.chunks...)

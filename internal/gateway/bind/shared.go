@@ -1,5 +1,4 @@
 package bind
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -58,7 +57,6 @@ type sharedQueries struct {
 
 // Locate finds a file, and says whether the ref names a branch. Without a file it finds only the ref's version, in a Located that others share.
 func (n *Namespaces) Locate(ctx context.Context, ns *clusterpb.Namespace, ref string, file *pb.Locate) (found *pb.Located, branch bool, err error) {
-defer trial.Some("f.locate", trial.Now())
 	if len(file.GetPath()) > names.MaxPathBytes+1 {
 		return nil, false, names.CheckPath(file.Path) // It must not make the others' query too large.
 	}

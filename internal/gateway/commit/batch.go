@@ -1,5 +1,4 @@
 package commit
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -85,7 +84,6 @@ type member struct {
 // commit returns when the member's batch has ended, which it does in seconds. The client cannot call it off, since
 // others depend on its lease and its buffer.
 func (b *batcher) commit(m *member, id *varvepb.RequestId) {
-defer trial.Some("a.member", trial.Now())
 	if len(m.grounds.references) > 0 && b.justMissed() {
 		return
 	}
@@ -105,7 +103,7 @@ defer trial.Some("a.member", trial.Now())
 func (b *batcher) justMissed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.storing == 0 && b.lastSize >= steadyBatch && b.beatLength()/b.beat == 2 && time.Until(b.nextBeat()) > b.beat
+	return b.storing == 0 && b.lastSize >= steadyBatch && b.beatLength() == 2*b.beat && time.Until(b.nextBeat()) > b.beat
 }
 
 // encodeAsOp returns a commit as the field of a Command. Its publish does that while the changes are in the processor's cache.
@@ -180,8 +178,7 @@ func (b *batcher) beatLength() time.Duration {
 	switch worth := min(b.rounds.quickest(), time.Duration(b.inside.Load())*beatPerPublish); {
 	case worth > mostBeats*b.beat:
 		return mostBeats * b.beat
-case worth > b.beat || trial.On('6'):
-if trial.On('T') { return 5*b.beat/2 }
+	case worth > b.beat:
 		return 2 * b.beat
 	}
 	return b.beat
@@ -264,7 +261,6 @@ func (b *batcher) send(batch []*member) {
 		unwritten = e.pack(unwritten)
 	}
 	_ = b.pl.packs.WriteAll(context.Background(), unwritten) // Each pack has its own error.
-trial.Note("b.stores", began)
 	for _, u := range unwritten {
 		recycle.Put(u.Data)
 	}
@@ -274,10 +270,7 @@ trial.Note("b.stores", began)
 	noteRound := func() { answered.Do(func() { b.noteRound(time.Since(began)) }) }
 	next := b.nextBatchWithin()
 	b.pl.net.Together(func() {
-if w := b.untilNextBatch(); trial.On('K') && w > 0 {
-trial.ParkUntil.Store(time.Now().Add(w).UnixNano())
-time.AfterFunc(w-b.beat, func() { b.pl.net.Together(func() { b.pl.namespaces.SendQueries(next+b.beat) }) })
-} else { 		b.pl.namespaces.SendQueries(next) }
+		b.pl.namespaces.SendQueries(next)
 		for _, e := range entries {
 			e.propose(b.pl, noteRound)
 		}

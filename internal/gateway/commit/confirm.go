@@ -1,5 +1,4 @@
 package commit
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"context"
@@ -138,7 +137,6 @@ func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unrea
 
 // confirmFew confirms nothing if the references are many. It also returns their first page.
 func (p *Publish) confirmFew(asked *pb.ListReferences) (page *pb.References, many bool, err error) {
-defer trial.Note("e.verify", trial.Now())
 	if page, p.unconfirmed, many, err = p.pl.asker.Few(p.ctx, p.ns, asked); err == nil && !many {
 		p.grounds.add(asked)
 	}

@@ -1,5 +1,4 @@
 package commit
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -115,10 +114,8 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 		batch.Commands = append(batch.Commands, &m.command)
 		on.join(m.grounds)
 	}
-t0 := trial.Now()
 	answered := pl.leases.Attach(e.ns, command)
 	pl.meta.Start(e.ns, command, pl.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt route.Doubt, err error) {
-trial.Some("c.round", t0)
 		answered(result)
 		ended()
 		e.reply(result, doubt, err)

@@ -1,5 +1,4 @@
 package commit
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"context"
@@ -39,7 +38,6 @@ func isRestore(c *pb.Change) bool { return c.Change.GetRestore() != nil }
 // verifyAgain readies the next attempt at a small commit that has been overtaken. If that is too, the log makes the writers of its
 // sources wait for the one after. Else each try would be as likely to fail as the last, and most likely in a cluster that is slow.
 func (p *Publish) verifyAgain(piece *pb.Commit, r *request, sources *pb.SourceRanges) (err error) {
-defer trial.Note("e.again", trial.Now())
 	unread := false
 	if p.triesLeft--; p.pl.packs.RangesRead(p.ns.Id, sources.GetPacks(), sources.GetRanges()) {
 		p.asked.copiesHead = &sources.Head

@@ -40,7 +40,6 @@
 //   - The gateway erases nothing, and keeps nothing that must last. What a failed publish has stored is garbage once its
 //     lease ends.
 package commit
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -254,7 +253,6 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	w := admit.Write{Began: time.Now(), Namespace: p.ns, ID: options.GetRequestId()}
 	turn := p.ticket.Await()
 	outcome, err := p.commit(options, &w)
-if p.asked.copiesHead != nil { trial.Note("e.copy", w.Began) }
 	if turn.End(err); err != nil && errs.From(err, "").InProgress {
 		p.readings = nil // They are left for the next attempt.
 	}

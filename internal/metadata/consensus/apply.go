@@ -1,5 +1,4 @@
 package consensus
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"slices"
@@ -154,7 +153,6 @@ func (o *outcome) endAfter(n int) {
 }
 
 func (r *replica) apply(work []*raftpb.Message) {
-defer trial.Slow("s.apply", trial.Now())
 	r.applying.Lock()
 	defer r.applying.Unlock()
 	o := &outcome{entries: slices.Clip(work[0].GetEntries()), responses: slices.Clip(work[0].GetResponses())}

@@ -1,5 +1,4 @@
 package consensus
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"sync"
@@ -130,7 +129,6 @@ func (l *loop) run() {
 		}
 		l.answerAll()
 		h.appliers.wake()
-trial.Slow("s.turn", l.now)
 		if tick || h.log.Bytes() != l.logBytes {
 			l.logBytes = h.log.Bytes()
 			signal(h.reclaim)

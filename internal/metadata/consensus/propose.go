@@ -1,5 +1,4 @@
 package consensus
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"slices"
@@ -66,7 +65,6 @@ func (r *replica) release(bytes int) {
 }
 
 type proposal struct {
-t0 time.Time
 	replica     *replica
 	kind        raftpb.EntryType
 	data        []byte
@@ -81,7 +79,6 @@ t0 time.Time
 }
 
 func (p *proposal) finish(result any, err error) {
-trial.Some("d4.answered", p.t0)
 	p.replica.release(len(p.data))
 	p.done(result, err)
 }
@@ -113,7 +110,6 @@ func (h *Host) submit(group uint64, p *proposal) {
 		p.done(nil, err)
 		return
 	}
-if p.sender != 0 { p.t0 = time.Now() }
 	p.replica, p.deadline = r, time.Now().Add(answerWait)
 	if !h.inbox.postOnBeat(p, p.sender, h.inFlight.requests.Load() == 1) {
 		p.finish(nil, h.stopped())
@@ -121,7 +117,6 @@ if p.sender != 0 { p.t0 = time.Now() }
 }
 
 func (p *proposal) run() {
-trial.Some("d1.beat", p.t0)
 	r := p.replica
 	if err := r.stopped(); err != nil {
 		p.finish(nil, err)
@@ -217,7 +212,6 @@ func (r *replica) settle(entries []*raftpb.Entry, results []any) {
 		r.proposed = dropFirst(r.proposed)
 		if p.index <= last.GetIndex() && entries[p.index-first].GetTerm() == p.term {
 			p.result = results[p.index-first]
-trial.Some("d3.applied", p.t0)
 			r.answerOrHold(p)
 		} else {
 			p.finish(nil, r.notLeader())

@@ -1,5 +1,4 @@
 package consensus
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"errors"
@@ -280,7 +279,6 @@ func (r *replica) drain() {
 			case raftpb.MsgStorageAppend: // It follows all the messages to peers.
 				r.persist(m, slices.Insert(m.GetResponses(), 0, candidacy...))
 			case raftpb.MsgStorageApply:
-if len(r.proposed) > 0 && r.proposed[0].index == m.Entries[0].GetIndex() { trial.Some("d2.committed", r.proposed[0].t0) }
 				r.applies.begin(r.host.loop.ticks)
 				r.host.appliers.add(r, m)
 			case raftpb.MsgSnap:

@@ -1,5 +1,4 @@
 package tables
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -109,7 +108,6 @@ func (db *DB) fill(due []renewal, ended func(r renewal, filled bool)) error {
 }
 
 func (db *DB) addKeys(to *filter, iter *pebble.Iterator) error {
-defer trial.Slow("s.fill", trial.Now())
 	added := additions{to: [...]*filter{to, nil}}
 	defer added.flush()
 	for rows, valid := 1, iter.First(); valid; rows, valid = rows+1, iter.Next() {

@@ -1,5 +1,4 @@
 package tables
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -32,7 +31,6 @@ type groupFlush struct {
 
 // save writes back the records that last changed up to a generation, and adds all later changes to the redo log.
 func (w *writer) save(upTo generation) error {
-defer trial.Slow("s.flush", trial.Now())
 	if w.now() >= lastGeneration {
 		w.db.disk.fail(fmt.Errorf("%w: they have used up their generations", ErrDamaged))
 	}

@@ -1,5 +1,4 @@
 package tables
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -87,7 +86,6 @@ type resident struct {
 // evict frees an eighth of memory, by dropping records that Pebble has too. It begins with the tables that spare the fewest seeks
 // for their size, and in a table with the oldest. If changes that have not been written back are in the way, it has them written.
 func (w *writer) evict() {
-defer trial.Slow("s.evict", trial.Now())
 	m := &w.db.memory
 	_ = w.alone(func() error { // Tables that have failed need no room.
 		var unwrittenBytes int64

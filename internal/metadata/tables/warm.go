@@ -1,5 +1,4 @@
 package tables
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"bytes"
@@ -180,7 +179,6 @@ func (g *group) findPartial() (partial []int, err error) {
 
 // load copies a table's rows from Pebble, between flushes. It gives up if memory drops any meanwhile.
 func (g *group) load(table int) error {
-defer trial.Slow("s.load", trial.Now())
 	g.mu.Lock()
 	g.loading = true
 	g.mu.Unlock()

@@ -1,5 +1,4 @@
 package tables
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"cmp"
@@ -123,7 +122,6 @@ func (w *writer) flush(ctx context.Context) error {
 // awaitRoom holds commits back while flushing is far behind, as on a full disk. Eviction may have to wait for two flushes,
 // so once memory is far over its limit, commits may be only one generation ahead.
 func (w *writer) awaitRoom() error {
-defer trial.Slow("s.awaitRoom", trial.Now())
 	for w.unsavedBytes.Load() >= maxUnsavedGenerations*w.generationBytes || w.full() && w.db.memory.farExceeded() {
 		if w.hasty.Load() {
 			return errClosed()

@@ -1,5 +1,4 @@
 package packs
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"context"
@@ -24,7 +23,6 @@ type rangeQuestion struct {
 // RangesRead has a few small ranges read by just the stores that a download would ask, and reports whether all were sound. Each pack has
 // a start and an end among the ranges. False proves nothing, since other shards may make up for those: it calls for ConfirmReadable.
 func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uint32) bool {
-defer trial.Note("e.ranges", trial.Now())
 	if len(packs) == 0 || len(ranges) != 2*len(packs) {
 		return false
 	}

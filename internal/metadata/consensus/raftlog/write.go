@@ -1,5 +1,4 @@
 package raftlog
-import "github.com/tidewater-imaging/varve/internal/base/trial"
 
 import (
 	"errors"
@@ -82,7 +81,6 @@ func (l *Log) unlessFailed(step func() error) error {
 }
 
 func (l *Log) serve(requests []request) error {
-defer trial.Slow("s.log", trial.Now())
 	if requests[0].alone != nil {
 		return requests[0].alone()
 	}
