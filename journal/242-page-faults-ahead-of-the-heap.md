@@ -18,7 +18,14 @@ By the profile those faults were about 2.5% of the CPU in a run's first seconds,
 
 ## What it gained
 
-**No gain in the tail has been shown.**
+A program that keeps 64 KiB more each millisecond ran three times each way, side by side, on the crowded machine. Of its 2,800 allocations:
+
+| | without | with |
+| --- | --- | --- |
+| took over 1 ms | 62, 37, 47 | 1, 0, 0 |
+| the p99 | 6.5, 5.9, 6.0 ms | 32, 36, 32 µs |
+
+It is kept for that. **A gain in the main job's tail has not been shown**, since the quiet machine's memory had been touched beforehand.
 
 | run | without | with |
 | --- | --- | --- |
