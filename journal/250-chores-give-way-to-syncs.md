@@ -56,10 +56,28 @@ Their effects on the tail were not timed apart. **A snapshot pays**: it waits fo
 So the tail follows the disk that one happens to get, and these changes are a margin of a sixth, and not the cure for a p99 of 221.
 
 Then the count showed that 1,900 of the stripes' syncs came from one commit in a hundred. A publish of four full blocks is no member of a batch, and so went to nine stores at a time of its own.
-A small one now sends its stripes with the next batch.
+A small one now sends its stripes with the next batch. That was not timed by itself.
+
+## Five minutes do not hold
+
+One run of 300 s, with all the data and all these changes, had a third machine. It made 20,027 commits a second, **with a median of 2.3 s and a p99 of 15 s**. Its first ten seconds had a median p99 of 44 ms.
+From then on, most fifths of a second had a sync of 37 ms or more, though the median sync took 4. The disk wrote 518 MB/s, and had taken 1.2 GB/s for ten seconds just before.
+
+| MB/s | |
+| --- | --- |
+| clients' stripes | 138 |
+| copies, and the stripes that replace them | 106; 30 |
+| shards that were moved to give room back, with 17 GB free at the end | 70 |
+| Raft's log; the backup | 27; 10 |
+| the tables, the stores' indexes and the file system's own, by difference | 137 |
+
+The likely reading is that the machine's host takes a burst into its memory, and then no more than its own disk does. Entry [213](213-one-disk.md) met 381 to 533 MB/s too. That was not proved; 28,600 discards, of 2.3 ms each, may have a part.
+So the roofline above is that of a second, and **a long run is bound by its 26 KB a commit**. Syncs were by then under 3,200 a second. No pacing helps there. What would: fewer copies that are written again as stripes,
+and smaller rows or compressed tables, which cost CPU that the runs in memory lack.
 
 ## Wrong guesses
 
+- We took the runs of 28 s for the answer, and tried five minutes last.
 - The file system's journal was the first suspect. There is none.
 - Direct writes were expected to spare the inode. They do not.
 - Priorities for the disk were not tried. The kernel's scheduler holds nothing back while the device takes 256 requests.
