@@ -98,3 +98,11 @@ func (j *job) sumChanges(ctx context.Context, s *site, version uint64, sum hash.
 	}
 	return err
 }
+
+// sumBranch asks as of an earlier release, so that any two sum a branch up alike.
+func sumBranch(ctx context.Context, s *site, branch *pb.Transaction, sum hash.Hash) error {
+	return oldFeed{source: s}.branch(ctx, branch, func(part *pb.FeedVersion) error {
+		addTo(sum, part.Changes)
+		return nil
+	})
+}

@@ -1,4 +1,4 @@
-// Package mirror brings a namespace from one cluster to another, with its numbers, times, snapshots and branches (docs/mirrors.md).
+// Package mirror brings a namespace from one cluster to another, with its numbers, times, snapshots and branches (docs/operating.md).
 //
 // It is a client of both and keeps nothing. How far it has come is in the mirror's own log, which applies a version only to
 // the one before it. So it can stop at any moment, and can run twice at once.
@@ -9,6 +9,7 @@ package mirror
 
 import (
 	"context"
+	"hash"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -200,18 +201,31 @@ func (j *job) checkFinished(ctx context.Context, source *pb.Namespace) error {
 	if !slices.ContainsFunc(directory.Namespaces, func(ns *pb.Namespace) bool { return ns.Id == j.mirror.id && ns.Mirror.GetSourceId() == source.Id }) {
 		return errs.New(errs.Conflict, "namespace %s exists already, and is no mirror of that source", j.Name)
 	}
-	snapshots, err := j.source.listSnapshots(ctx, false)
-	if err == nil {
-		snapshots, err = j.lacking(ctx, snapshots)
-	}
-	if err == nil {
-		err = j.mirror.checkRetained(ctx, source.Head)
-	}
-	if len(snapshots) > 0 || errs.Is(err, errs.NotFound) {
-		return errs.New(errs.Conflict, "the mirror %[1]s is finished, and cannot take what the source has got since; `varve mirror create NEW --source %[2]s` makes another",
-			j.Name, j.Source)
+	level, err := j.isLevel(ctx, source)
+	if err == nil && !level || errs.Is(err, errs.NotFound) {
+		return errs.New(errs.Conflict, "the mirror %[1]s is finished, and cannot take the versions, snapshots or branches of the source that it lacks; "+
+			"`varve mirror create NEW --source %[2]s` makes another", j.Name, j.Source)
 	}
 	return err
+}
+
+// isLevel may say not_found for false.
+func (j *job) isLevel(ctx context.Context, source *pb.Namespace) (bool, error) {
+	named, err := j.source.listNamed(ctx, source)
+	if err != nil {
+		return false, err
+	}
+	lacking, err := j.lacking(ctx, named.snapshots)
+	if err != nil || len(versionsOf(lacking)) > 0 {
+		return false, err
+	}
+	for _, branch := range named.branches {
+		equal, err := j.sumBoth(ctx, func(ctx context.Context, s *site, sum hash.Hash) error { return sumBranch(ctx, s, branch, sum) })
+		if err != nil || !equal {
+			return false, err
+		}
+	}
+	return true, j.mirror.checkRetained(ctx, source.Head)
 }
 
 func (j *job) report(source, mirror *pb.Namespace) Report {
@@ -221,6 +235,15 @@ func (j *job) report(source, mirror *pb.Namespace) Report {
 	}
 	if r.SourceHead > r.Head {
 		r.Notes = append(r.Notes, "the source is still being written, and its later versions were not brought")
+	} else if source.Snapshots > mirror.Snapshots || source.Branches > mirror.Branches {
+		r.Notes = append(r.Notes, "the source is still being written, and its latest snapshots or branches were not brought")
+	}
+	if source.Mirror != nil {
+		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions and snapshots of its own source")
+	}
+	if j.old {
+		r.Notes = append(r.Notes, "the source's release does not tell the names of removed snapshots, S3's ETags and folder markers, or what a branch has moved, "+
+			"deleted as a folder or written on a condition; see \"From earlier releases\" in docs/operating.md before you give the source up")
 	}
 	if source.Public && !mirror.Public {
 		r.Notes = append(r.Notes, "the source is public, and this is not; `varve ns set "+j.Name+" --public` opens it")

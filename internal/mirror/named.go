@@ -155,6 +155,18 @@ func (t *transfer) bringBranch(ctx context.Context, branch *pb.Transaction) (err
 	})
 }
 
+// checkBranch fails if the name is no longer that of a branch which was listed. Another's files would not fit its base.
+func (s *site) checkBranch(ctx context.Context, listed *pb.Transaction) error {
+	open, err := s.listTransactions(ctx, true)
+	same := func(b *pb.Transaction) bool {
+		return b.Ref == listed.Ref && b.Base == listed.Base && b.BeganUnixMs == listed.BeganUnixMs
+	}
+	if err == nil && !slices.ContainsFunc(open, same) {
+		return s.blamed(errs.New(errs.NotFound, "the branch %s has ended while it was read", listed.Ref))
+	}
+	return err
+}
+
 func (j *job) readBranch(ctx context.Context, branch *pb.Transaction, give sink) (digest string, err error) {
 	sum := sha256.New()
 	err = j.feed.branch(ctx, branch, func(part *pb.FeedVersion) error {

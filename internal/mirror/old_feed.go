@@ -63,10 +63,13 @@ func (f oldFeed) skip(ctx context.Context, head uint64, from string, to uint64, 
 
 func (f oldFeed) branch(ctx context.Context, branch *pb.Transaction, give sink) error {
 	paths, err := f.source.diff(ctx, branch.Base, branch.Ref, math.MaxInt)
+	if err == nil {
+		err = f.describe(ctx, partsOf(&pb.FeedVersion{After: branch.Base}, paths), branch.Ref, give)
+	}
 	if err != nil {
 		return err
 	}
-	return f.describe(ctx, partsOf(&pb.FeedVersion{After: branch.Base}, paths), branch.Ref, give)
+	return f.source.checkBranch(ctx, branch)
 }
 
 // log returns the commits to a path, or all, that follow one version up to another. They are oldest first.

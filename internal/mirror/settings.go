@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -17,6 +18,9 @@ const stagedBytes = 256 << 40
 // create makes the mirror. Under auto, schemes that are no stronger than the usual were most likely fitted to the source's
 // cluster, so this one's default is tried first.
 func (j *job) create(ctx context.Context, source *pb.Namespace) error {
+	if err := j.checkNamesFit(ctx, source); err != nil {
+		return err
+	}
 	ctx, options, s := j.mirror.bind(ctx), j.Create, source.Settings
 	options.MaxStagedBytes = stagedBytes
 	if options.Protection != "" || options.Copies != 0 || options.Stripe != (client.Stripe{}) {
@@ -34,6 +38,28 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 		options.Stripe = client.Stripe{Data: s.GetStripe().GetData(), Parity: s.GetStripe().GetParity()}
 	}
 	return j.To.CreateMirror(ctx, j.Name, source, options)
+}
+
+// checkNamesFit refuses a name that is too long beside a snapshot's or a branch's, which could then be neither removed nor reached through S3.
+func (j *job) checkNamesFit(ctx context.Context, source *pb.Namespace) error {
+	if len(j.Name) <= len(j.Source) {
+		return nil
+	}
+	named, err := j.source.listNamed(ctx, source)
+	check := func(name string) {
+		if names.CheckSnapshot(j.Source, name) == nil && names.CheckSnapshot(j.Name, name) != nil {
+			err = errs.New(errs.Invalid, "%s--%s is too long for an S3 bucket; give the mirror a shorter name", j.Name, name)
+		}
+	}
+	for _, snapshot := range named.snapshots {
+		if !snapshot.Removed {
+			check(snapshot.Name)
+		}
+	}
+	for _, branch := range named.branches {
+		check(branch.Ref)
+	}
+	return err
 }
 
 // limitsOf returns the settings that a mirror gets only as it is finished. A quota that its own admin has given stays, if the source has none.

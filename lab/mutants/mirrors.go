@@ -29,6 +29,12 @@ func mirrorClauses() []clause {
 		inMirror("mirror-frees-its-snapshots-names", "TestARemovedMirrorsNameGoesOnlyToAnotherOfTheSameSource",
 			"metadata/cluster/mirrors.go", "case freed.Mirror.GetHadSnapshots():", "case false:"),
 		inMirror("mirror-on-the-rows-word", "TestABlockThatRotsBeforeItsImportIsSentAgain", "gateway/commit/imports.go", "len(named.Blocks) == 0", "len(named.Blocks) >= 0"),
+		inMirror("mirror-forgets-a-branchs-moves", "TestAMirroredBranchMeetsTheConflictsThatItsSourcesWould",
+			"metadata/namespace/mirror_branches.go", "rules.GetMoved()", "false"),
+		inFile("mirror-is-found-finished-before-its-backup", "TestWhatShowsAMirrorFinishedOrADaysSnapshotWaitsForTheBackup",
+			"metadata/namespace/snapshots.go", "q.header.EraOffset != 0", "false"),
+		inFile("mirror-leaves-its-lost-numbers", "TestAnUnfinishedMirrorThatWasRecoveredLeavesItsNameNoNumberThatItMayHaveShown",
+			"metadata/cluster/mirrors.go", "deleted.Era != 0", "false"),
 		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),
 		inFile("mirror-a-torn-branch", "TestABranchThatChangesWhileItIsReadComesAsItWasAtOneMoment", "mirror/named.go", "first != second", `first+second == ""`),
 	}

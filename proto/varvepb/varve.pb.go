@@ -7086,7 +7086,8 @@ type FeedRequest struct {
 	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	// The last version to give; 0 means the newest. A page may end before it.
 	UpTo uint64 `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
-	// Gives only this version, snapshot or branch, with all that has changed since `after`. Without it, versions that have expired are not_found.
+	// Gives only this version, snapshot or branch, with all that has changed since `after`, which for a branch is its base.
+	// Without it, versions that have expired are not_found.
 	SkipTo        string `protobuf:"bytes,5,opt,name=skip_to,json=skipTo,proto3" json:"skip_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7297,7 +7298,9 @@ type FeedChange struct {
 	File    *File `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Deleted bool  `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// What the S3 door keeps with the file, in an encoding of its own. It stands in for s3_headers.
-	S3Object      []byte `protobuf:"bytes,3,opt,name=s3_object,json=s3Object,proto3" json:"s3_object,omitempty"`
+	S3Object []byte `protobuf:"bytes,3,opt,name=s3_object,json=s3Object,proto3" json:"s3_object,omitempty"`
+	// Only in a branch.
+	Merge         *MergeRules `protobuf:"bytes,4,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7353,6 +7356,95 @@ func (x *FeedChange) GetS3Object() []byte {
 	return nil
 }
 
+func (x *FeedChange) GetMerge() *MergeRules {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+// MergeRules are what a branch knows of a path, beside its file.
+type MergeRules struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It was written on a condition, which "ours" does not override.
+	Conditional bool `protobuf:"varint,1,opt,name=conditional,proto3" json:"conditional,omitempty"`
+	// Its file was moved there, and "theirs" does not leave it out.
+	Moved bool `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
+	// It was written again after a conflict at this head.
+	AnsweredAt uint64 `protobuf:"varint,3,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
+	// It is a folder that was emptied or restored, or the metadata of a Zarr array that may have been replaced. Others' writes there conflict.
+	Claimed bool `protobuf:"varint,4,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	// It is only claimed, and neither written nor deleted.
+	Unwritten     bool `protobuf:"varint,5,opt,name=unwritten,proto3" json:"unwritten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRules) Reset() {
+	*x = MergeRules{}
+	mi := &file_varvepb_varve_proto_msgTypes[99]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRules) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRules) ProtoMessage() {}
+
+func (x *MergeRules) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[99]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
+func (*MergeRules) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+}
+
+func (x *MergeRules) GetConditional() bool {
+	if x != nil {
+		return x.Conditional
+	}
+	return false
+}
+
+func (x *MergeRules) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
+func (x *MergeRules) GetAnsweredAt() uint64 {
+	if x != nil {
+		return x.AnsweredAt
+	}
+	return 0
+}
+
+func (x *MergeRules) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
+func (x *MergeRules) GetUnwritten() bool {
+	if x != nil {
+		return x.Unwritten
+	}
+	return false
+}
+
 // Mirror is the state of a namespace that is being filled from another.
 type Mirror struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -7368,7 +7460,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7380,7 +7472,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7393,7 +7485,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -7436,7 +7528,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7448,7 +7540,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7461,7 +7553,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -7506,7 +7598,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7518,7 +7610,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7531,7 +7623,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -7669,7 +7761,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7681,7 +7773,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7694,7 +7786,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -7715,7 +7807,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7727,7 +7819,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7740,7 +7832,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -7763,7 +7855,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7775,7 +7867,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7788,7 +7880,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -7822,7 +7914,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7834,7 +7926,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7847,7 +7939,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -7871,7 +7963,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7883,7 +7975,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7896,7 +7988,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -7928,7 +8020,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7940,7 +8032,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7953,7 +8045,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 type FinishUpgradeRequest struct {
@@ -7964,7 +8056,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7976,7 +8068,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7989,7 +8081,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 type Upgrade struct {
@@ -8007,7 +8099,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8019,7 +8111,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8032,7 +8124,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -8075,7 +8167,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8087,7 +8179,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8100,7 +8192,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -8756,12 +8848,21 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12.\n" +
 	"\achanges\x18\x05 \x03(\v2\x14.varve.v1.FeedChangeR\achanges\x12&\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"g\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\x93\x01\n" +
 	"\n" +
 	"FeedChange\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12\x1b\n" +
-	"\ts3_object\x18\x03 \x01(\fR\bs3Object\"\x90\x01\n" +
+	"\ts3_object\x18\x03 \x01(\fR\bs3Object\x12*\n" +
+	"\x05merge\x18\x04 \x01(\v2\x14.varve.v1.MergeRulesR\x05merge\"\x9d\x01\n" +
+	"\n" +
+	"MergeRules\x12 \n" +
+	"\vconditional\x18\x01 \x01(\bR\vconditional\x12\x14\n" +
+	"\x05moved\x18\x02 \x01(\bR\x05moved\x12\x1f\n" +
+	"\vanswered_at\x18\x03 \x01(\x04R\n" +
+	"answeredAt\x12\x18\n" +
+	"\aclaimed\x18\x04 \x01(\bR\aclaimed\x12\x1c\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x90\x01\n" +
 	"\x06Mirror\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\x06R\bsourceId\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
@@ -8875,7 +8976,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 118)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(*Failure)(nil),                  // 1: varve.v1.Failure
@@ -8977,24 +9078,25 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*FeedResponse)(nil),             // 97: varve.v1.FeedResponse
 	(*FeedVersion)(nil),              // 98: varve.v1.FeedVersion
 	(*FeedChange)(nil),               // 99: varve.v1.FeedChange
-	(*Mirror)(nil),                   // 100: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 101: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 102: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 103: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 104: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 105: varve.v1.ImportPart
-	(*ImportSnapshots)(nil),          // 106: varve.v1.ImportSnapshots
-	(*ImportFinish)(nil),             // 107: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 108: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 109: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 110: varve.v1.Upgrade
-	(*NodeBuild)(nil),                // 111: varve.v1.NodeBuild
-	nil,                              // 112: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 113: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 114: varve.v1.Put.MetadataEntry
-	nil,                              // 115: varve.v1.Put.S3HeadersEntry
-	nil,                              // 116: varve.v1.File.MetadataEntry
-	nil,                              // 117: varve.v1.File.S3HeadersEntry
+	(*MergeRules)(nil),               // 100: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 101: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 102: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 103: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 104: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 105: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 106: varve.v1.ImportPart
+	(*ImportSnapshots)(nil),          // 107: varve.v1.ImportSnapshots
+	(*ImportFinish)(nil),             // 108: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 109: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 110: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 111: varve.v1.Upgrade
+	(*NodeBuild)(nil),                // 112: varve.v1.NodeBuild
+	nil,                              // 113: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 114: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 115: varve.v1.Put.MetadataEntry
+	nil,                              // 116: varve.v1.Put.S3HeadersEntry
+	nil,                              // 117: varve.v1.File.MetadataEntry
+	nil,                              // 118: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	2,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -9010,13 +9112,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	29,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	27,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	22,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	112, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	113, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	23,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	23,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	24,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	25,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	26,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	113, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	114, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	29,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	36,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
 	38,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
@@ -9024,7 +9126,7 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	45,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
 	46,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
 	38,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	100, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	101, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
 	46,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
 	47,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
 	46,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
@@ -9035,8 +9137,8 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	59,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	60,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	56,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	114, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	115, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	115, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	116, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
 	4,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
 	55,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
 	61,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
@@ -9046,9 +9148,9 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
 	67,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
 	68,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	116, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	117, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
 	68,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	117, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	118, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
 	67,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
 	73,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
 	67,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
@@ -9068,108 +9170,109 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	99,  // 68: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
 	38,  // 69: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
 	67,  // 70: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	101, // 71: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	81,  // 72: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	38,  // 73: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	4,   // 74: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	103, // 75: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	104, // 76: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	105, // 77: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	106, // 78: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	107, // 79: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	98,  // 80: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	93,  // 81: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	98,  // 82: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	78,  // 83: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	46,  // 84: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	111, // 85: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	6,   // 86: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20,  // 87: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30,  // 88: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32,  // 89: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33,  // 90: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35,  // 91: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	43,  // 92: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	108, // 93: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	109, // 94: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	39,  // 95: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	41,  // 96: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	13,  // 97: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14,  // 98: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15,  // 99: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16,  // 100: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18,  // 101: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	48,  // 102: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	49,  // 103: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	50,  // 104: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	52,  // 105: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	53,  // 106: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	62,  // 107: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	64,  // 108: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	65,  // 109: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	69,  // 110: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	71,  // 111: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	79,  // 112: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	82,  // 113: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	85,  // 114: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	94,  // 115: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,   // 116: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	87,  // 117: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	88,  // 118: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	89,  // 119: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	89,  // 120: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	91,  // 121: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	74,  // 122: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	75,  // 123: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	76,  // 124: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	96,  // 125: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	102, // 126: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	7,   // 127: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21,  // 128: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31,  // 129: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29,  // 130: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34,  // 131: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	37,  // 132: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	44,  // 133: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	110, // 134: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	110, // 135: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	40,  // 136: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	42,  // 137: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	12,  // 138: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12,  // 139: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12,  // 140: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17,  // 141: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19,  // 142: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	47,  // 143: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	47,  // 144: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	51,  // 145: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	47,  // 146: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	54,  // 147: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,   // 148: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,   // 149: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	66,  // 150: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	70,  // 151: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	72,  // 152: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	80,  // 153: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	83,  // 154: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	86,  // 155: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	95,  // 156: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,   // 157: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,   // 158: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,   // 159: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	90,  // 160: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	93,  // 161: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	92,  // 162: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,   // 163: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,   // 164: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	77,  // 165: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	97,  // 166: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	5,   // 167: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	127, // [127:168] is the sub-list for method output_type
-	86,  // [86:127] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	100, // 71: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	102, // 72: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	81,  // 73: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	38,  // 74: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	4,   // 75: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	104, // 76: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	105, // 77: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	106, // 78: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	107, // 79: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	108, // 80: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	98,  // 81: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	93,  // 82: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	98,  // 83: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	78,  // 84: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	46,  // 85: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	112, // 86: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	6,   // 87: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	20,  // 88: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	30,  // 89: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	32,  // 90: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	33,  // 91: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	35,  // 92: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	43,  // 93: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	109, // 94: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	110, // 95: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	39,  // 96: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	41,  // 97: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	13,  // 98: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	14,  // 99: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	15,  // 100: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	16,  // 101: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	18,  // 102: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	48,  // 103: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	49,  // 104: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	50,  // 105: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	52,  // 106: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	53,  // 107: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	62,  // 108: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	64,  // 109: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	65,  // 110: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	69,  // 111: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	71,  // 112: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	79,  // 113: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	82,  // 114: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	85,  // 115: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	94,  // 116: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	8,   // 117: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	87,  // 118: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	88,  // 119: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	89,  // 120: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	89,  // 121: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	91,  // 122: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	74,  // 123: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	75,  // 124: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	76,  // 125: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	96,  // 126: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	103, // 127: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	7,   // 128: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	21,  // 129: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	31,  // 130: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	29,  // 131: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	34,  // 132: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	37,  // 133: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	44,  // 134: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	111, // 135: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	111, // 136: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	40,  // 137: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	42,  // 138: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	12,  // 139: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	12,  // 140: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	12,  // 141: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	17,  // 142: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	19,  // 143: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	47,  // 144: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	47,  // 145: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	51,  // 146: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	47,  // 147: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	54,  // 148: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	5,   // 149: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	5,   // 150: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	66,  // 151: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	70,  // 152: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	72,  // 153: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	80,  // 154: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	83,  // 155: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	86,  // 156: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	95,  // 157: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	9,   // 158: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	5,   // 159: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	5,   // 160: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	90,  // 161: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	93,  // 162: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	92,  // 163: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	5,   // 164: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	5,   // 165: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	77,  // 166: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	97,  // 167: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	5,   // 168: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	128, // [128:169] is the sub-list for method output_type
+	87,  // [87:128] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -9199,7 +9302,7 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Known)(nil),
 	}
 	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[101].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[102].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -9213,7 +9316,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   117,
+			NumMessages:   118,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

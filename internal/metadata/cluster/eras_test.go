@@ -140,3 +140,14 @@ func TestARecoveredRootTakesTheVotersThatTheLostOneHadMoved(t *testing.T) {
 		t.Fatalf("the voters are %v, want %v", got, after)
 	}
 }
+
+func TestAnUnfinishedMirrorThatWasRecoveredLeavesItsNameNoNumberThatItMayHaveShown(t *testing.T) {
+	r, mirror := newRoot(t), create(recoveredID, "tiles", 3)
+	r.grow(6, "abc")
+	mirror.GetCreateNamespace().MirrorOf = 77
+	r.expect("", mirror)
+	r.expect("", r.endEra())
+	r.expect("", buryAt(recoveredID, 42))
+	r.expect("", reuse(recoveredID+1, "tiles"))
+	r.wantOrigin("tiles", era.Start(1))
+}

@@ -42,6 +42,9 @@ func freeMirroredName(batch *tables.Batch, deleted *clusterpb.Namespace) {
 	default:
 		freed.Mirror = &clusterpb.UnfinishedMirror{SourceId: deleted.MirrorOf, HadSnapshots: deleted.Tombstone.NameRetired || freed.Mirror.GetHadSnapshots()}
 		deleted.Tombstone.NameRetired = false
+		if deleted.Era != 0 { // Its recovery made no version, so it may have shown some beyond its last.
+			freed.Origin = era.Start(max(deleted.Era, era.Of(max(freed.Origin, deleted.Origin))+1))
+		}
 	}
 	batch.Put(freedKey(deleted.Name), freed)
 }

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -59,7 +60,8 @@ func shownBy(awaited *pb.Awaited, rows *tables.Reader, h *pb.Header, changes []*
 	rows.Uncounted(func() {
 		for _, text := range refs {
 			snapshot := &pb.Snapshot{}
-			if ref, err := names.ParseRef(text); err == nil && ref.Snapshot != "" && rows.Get(textKey(tableSnapshots, ref.Snapshot), snapshot) {
+			name, _, _ := strings.Cut(text, "~")
+			if (names.IsName(name) || names.IsDayName(name)) && rows.Get(textKey(tableSnapshots, name), snapshot) {
 				awaited = showing(awaited, h, snapshot)
 			}
 		}

@@ -55,9 +55,15 @@ func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 // feedSkipping gives all that has changed up to a ref as if one commit had done it. Each file has its own version and time.
 func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) error {
 	t, err := q.tree(ref)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if t.at < after {
+	case q.answer.Branch && t.at != after:
+		return errs.New(errs.Conflict, "the branch %s begins at version %d, and not at %d", ref, t.at, after)
+	case q.answer.Branch:
+		page.addBranch(page.begin(t, after, from), t.layers[0])
+		return nil
+	case t.at < after:
 		return errs.New(errs.Invalid, "a feed cannot go back from version %d to %d", after, t.at)
 	}
 	part := page.begin(t, after, from)
@@ -134,7 +140,7 @@ func (p *feedPage) endsBefore(part *varvepb.FeedVersion, path string) bool {
 }
 
 // add takes nil for a deletion, of which byLast says whether the part's own version made it.
-func (p *feedPage) add(part *varvepb.FeedVersion, path string, file *pb.File, byLast bool) {
+func (p *feedPage) add(part *varvepb.FeedVersion, path string, file *pb.File, byLast bool) *varvepb.FeedChange {
 	change := &varvepb.FeedChange{File: &varvepb.File{Path: path}, Deleted: file == nil}
 	if file != nil {
 		describeInto(change.File, path, file).Metadata = metadataMap(file.Metadata)
@@ -146,4 +152,5 @@ func (p *feedPage) add(part *varvepb.FeedVersion, path string, file *pb.File, by
 		change.File.Version = part.Entry.GetVersion()
 	}
 	part.Changes, p.changes, p.bytes = append(part.Changes, change), p.changes+1, p.bytes+change.SizeVT()
+	return change
 }

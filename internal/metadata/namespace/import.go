@@ -71,31 +71,47 @@ func (s step) importPart(imported *varvepb.ImportPart) *pb.Result {
 		return failed(err)
 	}
 	t := lease.Transaction
-	changes, err := importedChanges(part, s.header.Settings)
-	if !t.Branch {
-		err = cmp.Or(err, checkNumbers(part), s.checkTurn(t, part))
-	} else if lease.Id != imported.BranchId {
-		err = errOutOfStep(s.header)
+	if t.Branch && lease.Id != imported.BranchId {
+		return failed(errOutOfStep(s.header))
+	} else if t.Branch {
+		return s.importBranchPart(lease, part)
 	}
-	if err != nil {
+	if err := cmp.Or(checkNumbers(part), s.checkTurn(t, part)); err != nil {
 		return failed(err)
+	}
+	changes, refused := s.enterImported(lease, part)
+	if refused != nil {
+		return refused
+	}
+	for i, change := range changes {
+		intent := importedIntent(change, part.Changes[i].File)
+		intent.ImportedVersion = cmp.Or(part.Changes[i].File.Version, firstVersionOf(part))
+		s.intendImported(lease, change.Change.Path, intent)
+	}
+	s.header.Mirror.Transaction, s.header.Mirror.Staged = t.Ref, &varvepb.StagedVersion{Entry: part.Entry, Next: part.Next, Gaps: part.Gaps}
+	return succeeded(s.header.Head)
+}
+
+// firstVersionOf returns the earliest that can have made one of a part's changes.
+func firstVersionOf(part *varvepb.FeedVersion) uint64 {
+	if len(part.Gaps) > 0 && part.Gaps[0].LastVersion == part.After {
+		return part.Gaps[0].ResumedVersion
+	}
+	return part.After + 1
+}
+
+// enterImported takes a part's blocks through the gate.
+func (s step) enterImported(lease *pb.Lease, part *varvepb.FeedVersion) (_ []*pb.Change, refused *pb.Result) {
+	changes, err := importedChanges(part, s.header.Settings)
+	if err != nil {
+		return nil, failed(err)
 	}
 	commit := &pb.Commit{Changes: changes}
 	if refused := s.gateCommit(commit, lease.Id); refused != nil {
-		return refused
+		return nil, refused
 	}
 	s.enterCommit(commit)
-	for i, change := range changes {
-		intent := importedIntent(change, part.Changes[i].File)
-		if !t.Branch {
-			intent.ImportedVersion = cmp.Or(part.Changes[i].File.Version, part.After+1)
-		}
-		s.intendImported(lease, change.Change.Path, intent)
-	}
-	if m := s.header.Mirror; !t.Branch {
-		m.Transaction, m.Staged = t.Ref, &varvepb.StagedVersion{Entry: part.Entry, Next: part.Next, Gaps: part.Gaps}
-	}
-	return succeeded(s.header.Head)
+	return changes, nil
 }
 
 // checkTurn is nil for the first part of a version that follows the head, in a new transaction, or for the next part of the staged one.

@@ -202,3 +202,34 @@ func TestARecoveryOfAnUnfinishedMirrorMakesNoVersion(t *testing.T) {
 		t.Errorf("the mirror's feed is %v", got)
 	}
 }
+
+func TestWhatShowsAMirrorFinishedOrADaysSnapshotWaitsForTheBackup(t *testing.T) {
+	b := newMirrorRig(t)
+	b.whole(twoVersions(t)...)
+	snapshots := &varvepb.ImportSnapshots{Snapshots: []*varvepb.Snapshot{{Name: "2027-06-01", Version: 1}}}
+	b.step(&varvepb.ImportRequest{Step: &varvepb.ImportRequest_Snapshots{Snapshots: snapshots}})
+	imported := b.machine.header.Applied
+	if got := b.locate("2027-06-01", "a").Awaited; got.GetMade() != imported {
+		t.Errorf("a read of the snapshot waits for %v, want %d", got, imported)
+	}
+	b.apply(&pb.Command{Op: &pb.Command_NoteBackup{NoteBackup: &pb.NoteBackup{BackedUp: imported}}})
+	finished := b.finishAt(2).Awaited.GetMade()
+	if got := b.ask(&pb.Query{Op: &pb.Query_ListSnapshots{ListSnapshots: &pb.ListSnapshots{Removed: true}}}).Awaited; finished == 0 || got.GetMade() != finished {
+		t.Errorf("a repeat waits for %v, want %d", got, finished)
+	}
+}
+
+func TestADeletionOfNoKnownVersionIsNotListedWithinAGap(t *testing.T) {
+	source, b := newMirrorRig(t), newMirrorRig(t)
+	source.whole(twoVersions(t)...)
+	source.finishAt(2)
+	source.commit(del("b"))
+	b.whole(twoVersions(t)...)
+	next, staging := &varvepb.FeedRequest{After: 2}, b.open()
+	version := source.feed(next)[0].CloneVT()
+	version.Changes[0].File.Version = 0
+	b.part(staging, version, "", "")
+	if b.publish(staging); !proto.Equal(b.feed(next)[0], source.feed(next)[0]) {
+		t.Errorf("the mirror's feed has %v", b.feed(next))
+	}
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A mirror is a namespace that is filled from another's feed (docs/mirrors.md). It has its own leases and packs, so every rule
+// A mirror is a namespace that is filled from another's feed (docs/operating.md). It has its own leases and packs, so every rule
 // about bytes holds as anywhere. This file has its life, and import.go its versions.
 
 const (
@@ -86,24 +86,6 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return s.finishMirror(step.Finish, command.NextVersion)
 	}
 	return failed(errs.New(errs.Invalid, "the import has no step, or a source of over %d bytes", maxSourceBytes))
-}
-
-// importBranch begins a branch anew. The one that it replaces may be all that keeps its base.
-func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
-	base, err := resolve(s.rows, s.header, names.VersionRef(branch.Base))
-	if err == nil {
-		err = CheckOptions(&varvepb.CommitOptions{Author: branch.Author})
-	}
-	if err != nil {
-		return failed(err)
-	}
-	if old := s.leases.open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
-		s.pin(base, true)
-		defer s.unpin(base, true)
-		s.discard(old, nil)
-	}
-	defer s.backdate(branch.BeganUnixMs)()
-	return s.beginBranch(&pb.Begin{Branch: branch.Ref, Ref: names.VersionRef(base), Author: branch.Author})
 }
 
 // backdate gives what the entry does a time of the source's, until restore is called.

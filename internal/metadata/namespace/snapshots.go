@@ -90,6 +90,10 @@ func (s step) removeSnapshot(name string) *pb.Result {
 
 func (q query) listSnapshots(asked *pb.ListSnapshots) *varvepb.ListSnapshotsResponse {
 	page := &varvepb.ListSnapshotsResponse{}
+	// This is how a repeat finds that a mirror is whole. So it waits for the finish to be backed up, as the first answer did.
+	if asked.GetRemoved() && q.header.EraOffset != 0 {
+		q.answer.Awaited = showing(nil, q.header, &pb.Snapshot{ChangedIndex: q.header.SnapshotsIndex})
+	}
 	cursor := q.rows.ScanPrefix(tableKey(tableSnapshots))
 	defer cursor.Close()
 	cursor.Seek(textKey(tableSnapshots, asked.GetFrom()))

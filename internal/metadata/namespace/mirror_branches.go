@@ -1,0 +1,114 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A branch is more than its files. Its merge also goes by what it has moved, written on a condition or claimed (conflicts.go).
+// So its feed has its intents and claims, and not its difference from its base.
+
+// addBranch has one change for a path that has an intent, a claim or both.
+func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
+	scan := func(table byte) *tables.Cursor {
+		return p.rows.Scan(numberTextKey(table, own.lease, part.From), numberKey(table, own.lease+1))
+	}
+	intents, claims := scan(tableIntents), scan(tableClaims)
+	defer intents.Close()
+	defer claims.Close()
+	for intents.Valid() || claims.Valid() {
+		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
+		claimed := claims.Valid() && (path == "" || pathOf(claims, numberedBytes, 0) <= path)
+		if claimed {
+			path = pathOf(claims, numberedBytes, 0)
+			claims.Next()
+		}
+		written := intents.Valid() && pathOf(intents, numberedBytes, 0) == path
+		if written {
+			intents.Read(intent)
+			intents.Next()
+		}
+		switch {
+		case p.endsBefore(part, path):
+			return
+		case written && own.has(intent):
+			p.add(part, path, own.file(intent), false).Merge = &varvepb.MergeRules{
+				Conditional: intent.Conditional, Moved: intent.Moved, AnsweredAt: intent.Base, Claimed: claimed,
+			}
+		case claimed:
+			change := p.add(part, path, nil, false)
+			change.Deleted, change.Merge = false, &varvepb.MergeRules{Claimed: true, Unwritten: true}
+		}
+	}
+}
+
+// importBranch begins a branch anew. The one that it replaces may be all that keeps its base.
+func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
+	base, err := resolve(s.rows, s.header, names.VersionRef(branch.Base))
+	if err == nil {
+		err = CheckOptions(&varvepb.CommitOptions{Author: branch.Author})
+	}
+	if err != nil {
+		return failed(err)
+	}
+	if old := s.leases.open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
+		s.pin(base, true)
+		defer s.unpin(base, true)
+		s.discard(old, nil)
+	}
+	defer s.backdate(branch.BeganUnixMs)()
+	return s.beginBranch(&pb.Begin{Branch: branch.Ref, Ref: names.VersionRef(base), Author: branch.Author})
+}
+
+// splitClaims returns a branch's part with only the paths that it writes, and those that it claims.
+func splitClaims(part *varvepb.FeedVersion) (written *varvepb.FeedVersion, claims []string, err error) {
+	for _, change := range part.Changes {
+		if path := change.GetFile().GetPath(); change.GetMerge().GetClaimed() {
+			claims, err = append(claims, path), cmp.Or(err, checkClaimed(path))
+		}
+	}
+	if len(claims) > MaxPieceChanges {
+		err = errs.New(errs.Invalid, "one entry holds at most %d changes", MaxPieceChanges)
+	}
+	changes := slices.DeleteFunc(slices.Clone(part.Changes), func(c *varvepb.FeedChange) bool { return c.GetMerge().GetUnwritten() })
+	return &varvepb.FeedVersion{From: part.From, Next: part.Next, Changes: changes}, claims, err
+}
+
+func checkClaimed(path string) error {
+	if names.IsZarrMetadata(path) {
+		return names.CheckPath(path)
+	}
+	return names.CheckFolder(path)
+}
+
+// importBranchPart may be given a part twice.
+func (s step) importBranchPart(lease *pb.Lease, whole *varvepb.FeedVersion) *pb.Result {
+	part, claims, err := splitClaims(whole)
+	if err != nil {
+		return failed(err)
+	}
+	changes, refused := s.enterImported(lease, part)
+	if refused != nil {
+		return refused
+	}
+	for i, change := range changes {
+		intent, rules := importedIntent(change, part.Changes[i].File), part.Changes[i].Merge
+		intent.Conditional, intent.Moved = rules.GetConditional(), rules.GetMoved()
+		// Among expired versions a deletion may be listed too early, and so would seem answered.
+		if answered := rules.GetAnsweredAt(); answered >= s.header.Oldest {
+			intent.Base = min(answered, s.header.Head)
+		}
+		s.intendImported(lease, change.Change.Path, intent)
+	}
+	for _, path := range claims {
+		s.batch.Put(numberTextKey(tableClaims, lease.Id, path), &pb.Mark{})
+		lease.Transaction.Restores = true // It may have been, and then "ours" puts back files that the stores must be asked about.
+	}
+	return succeeded(s.header.Head)
+}

@@ -1,0 +1,5 @@
+# 280. Testing mirrors
+
+## Left open
+
+See [the known issues](../docs/known-issues.md#mirrors).
