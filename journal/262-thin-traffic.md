@@ -37,7 +37,7 @@ Single runs. The 32 cores lay on a crowded host, which kept them waiting for a q
 | b0b65678, 1,000 processes | 32 | 26.8 | | 7,280 | |
 
 The last column rose since the idle cost that it leaves out fell by 6 cores, and the total by less: a node that is awake anyway pays little for its timers. The run with the long beat fell behind.
-The last build of [journal 260](260-an-idle-node.md) was run only beside other heavy work. It got 9 cores and made 1,274 commits a second, which tells nothing.
+The last build of [journal 260](260-an-idle-node.md) was run only beside other heavy work. It got 9 cores and made 1,274 commits a second, which tells nothing. A second try was stopped for lack of memory.
 No run held a p99 of 50 ms, and none had a failed operation, a wrong answer or an election. The 1,000 formed in 33 s, and in 53 s on 16 cores.
 
 ## What was changed
