@@ -69,7 +69,8 @@ func (s step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
 // spend counts bytes that have passed the gate against their lease.
 func (s step) spend(id, bytes uint64) {
 	lease := s.leases.open[id]
-	lease.PublishedBytes, s.lastSpent = lease.PublishedBytes+bytes, lease
+	lease.PublishedBytes += bytes
+	s.lastSpent = lease
 	s.leases.renew(lease, s.header.LoggedMs)
 }
 
