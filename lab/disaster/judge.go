@@ -31,7 +31,7 @@ func (r *run) judge(ctx context.Context, l *load) error {
 	for _, recovery := range a.Recoveries {
 		r.counts[fmt.Sprint("recoveries of namespaces, complete: ", recovery.Complete)]++
 	}
-	if len(a.lost) > 0 && !slices.ContainsFunc(a.Recoveries, func(r client.Recovery) bool { return !r.Complete }) {
+	if slices.ContainsFunc(a.lost, l.wasProtected) && !slices.ContainsFunc(a.Recoveries, func(r client.Recovery) bool { return !r.Complete }) {
 		return fmt.Errorf("%s has lost files, though no recovery went back: %v", l.namespace, a.lost)
 	}
 	for _, c := range l.commits {
@@ -52,6 +52,15 @@ func (r *run) judge(ctx context.Context, l *load) error {
 		}
 	}
 	return checkOrder(l.commits)
+}
+
+// wasProtected reports whether a file was committed before or after each time in which all its copies could be taken.
+func (l *load) wasProtected(file client.LostFile) bool {
+	return !slices.ContainsFunc(l.exposed, func(s span) bool {
+		return !slices.ContainsFunc(l.commits, func(c commit) bool {
+			return c.version >= file.FromVersion && c.ended.Before(s.from) || c.version <= file.FromVersion && c.began.After(s.until)
+		})
+	})
 }
 
 func accountOf(ctx context.Context, reader *client.Client, name string) (a account, err error) {

@@ -21,7 +21,11 @@ type load struct {
 	strikes map[uint64]time.Time
 	// keeperLost says that a forced recovery has owned up to doing without a store that may have had a newer backup.
 	keeperLost atomic.Bool
+	// exposed has each time from an image to a strike that, with the return to that image, took as many disks as a file has copies.
+	exposed []span
 }
+
+type span struct{ from, until time.Time }
 
 // commit is one that was acknowledged. Its message is its own, and each of its files holds that and its path.
 type commit struct {

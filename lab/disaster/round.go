@@ -78,7 +78,9 @@ func (r *run) round(ctx context.Context) error {
 		err = errors.Join(err, r.part(survivors, rig.Link{}))
 	}
 	restart := []func(string) error{r.crash, r.site.Start}
+	var imaged time.Time
 	if r.Harsh && (fate.name != "wiped" || !r.hidesALoss(victims, survivors)) { // The survivor's watchers may not be able to tell so recent an image.
+		imaged = time.Now()
 		err = errors.Join(err, each(survivors, r.site.Image))
 		restart = slices.Insert(restart, 1, r.site.Restore)
 		time.Sleep(r.upTo(time.Second / 2))
@@ -91,6 +93,11 @@ func (r *run) round(ctx context.Context) error {
 		time.Sleep(r.upTo(2 * r.DownAfter))
 	}
 	if r.restarted = r.dice.IntN(3) == 0; r.restarted {
+		if !imaged.IsZero() && fate.name == "wiped" && len(victims)+len(survivors) >= copies {
+			for _, l := range r.loads {
+				l.exposed = append(l.exposed, span{imaged, time.Now()})
+			}
+		}
 		err = errors.Join(err, each(survivors, restart...))
 	}
 	if err != nil {

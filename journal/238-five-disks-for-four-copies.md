@@ -1,0 +1,10 @@
+# A simulated disaster that took five disks from files of four copies
+
+Seed 2000114014 failed on 28d76fb1: three files were lost, though their namespace had needed no recovery.
+
+The round took an image of the root's two survivors at 3.161 s. At 3.647 s it wiped the other three voters, and put the two back on their images.
+The files were committed at 3.204, 3.614 and 3.618 s, with four copies among those five of the seven nodes. So every copy was taken, which is beyond any protection.
+Varve listed just those files as lost. The scene had counted the wiped disks against the copies, and not the old ones.
+
+To leave such rounds out would end the only test of a root that is recovered from old images. So the judge now excuses a lost file only if its commit may have fallen between such an image and its strike.
+It must still be listed, and read as `damaged`. Every other file is judged as before.
