@@ -8,16 +8,14 @@ import (
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/heap"
-	"github.com/tidewater-imaging/varve/internal/base/machine"
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
 	// ballastBytes are never touched, so they take no memory. They make a small heap's collections rare.
 	ballastBytes = 96 << 20
-	// Garbage may take one part in garbageShare of the memory that the node may have, or one in unusedShare of what the machine
-	// has to spare. Each collection holds commits up (journal 248).
-	garbageShare, unusedShare = 12, 32
+	// Garbage may take one part in garbageShare of the memory that the node may have.
+	garbageShare = 12
 	// The store's index may take one part in indexShare as much memory as the tables, which follow the machine.
 	indexShare = 32
 	// leastProcessors lets the kernel interrupt background work for a request. Go would let it run for 10 ms.
@@ -43,10 +41,6 @@ func (n *node) tuneRuntime() {
 		debug.SetMemoryLimit(n.memoryLimitBytes() + ballastBytes)
 	}
 	if os.Getenv("GOGC") == "" {
-		collecting.Do(func() { go heap.Collect(context.Background(), n.garbageBytes) })
+		collecting.Do(func() { go heap.Collect(context.Background(), n.memoryLimitBytes()/garbageShare) })
 	}
-}
-
-func (n *node) garbageBytes() int64 {
-	return max(n.memoryLimitBytes()/garbageShare, machine.AvailableBytes()/unusedShare)
 }

@@ -46,9 +46,9 @@ func (s sizes) roomBytes(spareBytes int64) int64 {
 }
 
 // Collect does so whenever it is due, until the context ends. The runtime's own rules stay in force, for garbage that comes faster.
-// Garbage may take what spare returns, if as much lives. That is asked again after each collection.
-func Collect(ctx context.Context, spare func() (bytes int64)) {
-	timer, last, spareBytes := time.NewTimer(maxPause), readSizes(), spare()
+// Garbage may take spareBytes, if as much lives.
+func Collect(ctx context.Context, spareBytes int64) {
+	timer, last := time.NewTimer(maxPause), readSizes()
 	defer timer.Stop()
 	defer debug.SetGCPercent(debug.SetGCPercent(gcPercent))
 	for pause := maxPause; ; timer.Reset(pause) {
@@ -63,7 +63,7 @@ func Collect(ctx context.Context, spare func() (bytes int64)) {
 		}
 		if now.roomBytes(spareBytes) <= 0 && now.used-now.live >= leastGarbageBytes/8 {
 			runtime.GC()
-			last, spareBytes = readSizes(), spare()
+			last = readSizes()
 			continue
 		}
 		fills := float64(pause) * float64(now.roomBytes(spareBytes)) / float64(max(now.used-last.used, 1))

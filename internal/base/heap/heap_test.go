@@ -25,7 +25,7 @@ func TestGarbageIsCollectedBeforeTheRuntimeWould(t *testing.T) {
 	runtime.GC()
 	ctx, cancel := context.WithCancel(t.Context())
 	var collecting sync.WaitGroup
-	collecting.Go(func() { Collect(ctx, func() int64 { return spareBytes }) })
+	collecting.Go(func() { Collect(ctx, spareBytes) })
 	defer collecting.Wait()
 	defer cancel()
 	for readSizes().goal < 2500*mib { // It has not begun yet.
