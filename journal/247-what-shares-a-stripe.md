@@ -29,4 +29,4 @@ In the model, with copies that keep their blocks alive:
 | none | 10.8% | 5.5 |
 
 A gateway does not know what a put overwrites, unless its condition says that the path is absent. It now lays the blocks of those puts last, where a namespace's batch takes several packs. That makes no pack more.
-A pack of their own would have sorted the smaller batches too, for a row and three shards in nearly every entry.
+Its gain was not measured on a cluster. A pack of their own would have sorted the smaller batches too, for a row and three shards in nearly every entry.
