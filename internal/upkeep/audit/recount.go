@@ -186,11 +186,12 @@ func (p *pass) checkSums() {
 	}
 }
 
-// retainedVersions leaves out those that recoveries have stepped over.
+// retainedVersions leaves out those that recoveries have stepped over. Only the gap at a mirror's end may still lie ahead.
 func retainedVersions(h *pb.Header) uint64 {
 	count := h.Head + 1 - max(h.Oldest, h.Origin+1)
 	for _, gap := range h.Gaps {
-		if r := gap.GetRecovery(); r.GetLastVersion() >= h.Oldest && r.GetLastVersion() < h.Head {
+		r := gap.GetRecovery()
+		if ahead := r.GetMirrored() && r.GetLastVersion() == h.Head; r.GetLastVersion() >= h.Oldest && !ahead {
 			count -= r.GetResumedVersion() - r.GetLastVersion() - 1
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // richStory has a row in every table that has to do with blocks.
@@ -137,6 +138,9 @@ func TestDoctoredHistoryIsCaught(t *testing.T) {
 		{"as its oldest pin", header(func(h *pb.Header) { h.OldestPin++ })},
 		{"is forgotten", insert(append(keyOf(tableVersions, 1), historyMark...), &pb.History{})},
 		{"retained versions", drop(tableVersions)},
+		{"retained versions", header(func(h *pb.Header) {
+			h.Gaps = []*pb.Gap{{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: h.Head + 9}}}
+		})},
 		{"no pin needs it", drop(tablePins)},
 		{"counted in the pin: 3", edit(tablePins, func(p *pb.Pin) { p.Count++ })},
 		{"bases counted in the pin: 0", edit(tablePins, func(p *pb.Pin) { p.Bases = 0 })},
