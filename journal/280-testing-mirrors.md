@@ -25,6 +25,7 @@ All seven have expired versions. They fit a file that came and went in those, wh
 | An unfinished mirror's recovery makes no version. After `mirror rm`, its name's next owner could give the lost numbers again. | reading | That begins in a new era. |
 | A deletion of no known version could be listed under a number within a gap, and so be in no feed. | reading | It goes under the first version after the gap. |
 | Under a longer name, a mirror could get a snapshot that `snapshot rm` refused to name. | real processes | That name is refused. |
+| `ns recover` of an unfinished mirror said that the files of version 7 "are now version 8". That is the source's next commit. | real processes | It names no version. |
 | The audit had come to pass any gap that lay ahead of the head, a recovery's too. | reading | Only that at a mirror's end may. |
 
 The audit's other change is as strict as before: it holds only while a namespace is a mirror, and none is finished during a fold. So is the mutant `give-a-lost-version-again`, which is still caught.
@@ -33,7 +34,9 @@ The audit's other change is as strict as before: it holds only while a namespace
 
 | on real processes | result |
 | --- | --- |
-| 5 nodes to 7, with three writers and 40 versions kept. Two runs at once, killed 14 times. 20 nodes killed, paused or cut off from callers, the last during a drain of large shards. | 749 versions and 40,047 files. The logs and all 14 citations are equal, and both audits clean. |
+| 5 nodes to 7, with three writers and 40 versions kept. Two runs at once, killed 14 times. 20 times a node was killed, paused or cut off from callers, at last during a drain of large shards. | 749 versions and 40,047 files. The logs and all 14 citations are equal, and both audits clean. |
+| An unfinished mirror loses all three replicas, among 12 nodes, and comes back from its backup. | It is finished, with an equal citation. |
+| The source is deleted and made again between two runs. | The second is refused. |
 | A mirror from each of c3c69dd, ac70e00, 8a9f8f0 and f68191e. | Every hash matches. |
 | A cluster of f68191e, upgraded in place, given a commit of 300 new paths, and mirrored before and after expiry. | Equal citations, diffs and conflicts. |
 | A rolling upgrade by `kill -9`, beside jobs that cite. A finish with one node old, and with one paused; a node that goes back; an old disk under the old build afterwards. | Both finishes are refused, and the old build ends. 573 snapshots, and no failed call. |

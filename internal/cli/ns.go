@@ -233,7 +233,7 @@ func describeNamespace(p page, ns client.Namespace) {
 	}
 	p.line("retained\tversions %d to %d, %s, %s", ns.Oldest, ns.Head, count(ns.Snapshots, "snapshot"), count(ns.Transactions, "open transaction"))
 	for _, r := range ns.Recoveries {
-		p.line("recovered\tfrom version %d as %d, at %s; lost %s", r.LastVersion, r.ResumedVersion, r.Time.Format(time.RFC3339), formatLoss(r))
+		p.line("recovered\tfrom version %d%s, at %s; lost %s", r.LastVersion, formatResumed(r, " as"), r.Time.Format(time.RFC3339), formatLoss(r))
 	}
 	if ns.Branches > 0 {
 		p.line("branches\t%d", ns.Branches)

@@ -58,7 +58,7 @@ func (a *app) recoverNamespace(ctx context.Context, c *client.Client, name strin
 			p.line("recovered %s%s from its replica on %s", client.Scheme, name, report.Survivor)
 		}
 		if r := report.Recovery; r != nil {
-			p.line("kept: all up to version %d, whose files are now version %d", r.LastVersion, r.ResumedVersion)
+			p.line("kept: all up to version %d%s", r.LastVersion, formatResumed(*r, ", whose files are now version"))
 			p.line("lost: %s", formatLoss(*r))
 			p.line("ended: %s", count(r.EndedTransactions, "open transaction"))
 		}
@@ -129,4 +129,12 @@ func (a *app) recoverRoot(ctx context.Context, c *client.Client, options client.
 			p.line("note: %s", note)
 		}
 	})
+}
+
+// formatResumed is empty for an unfinished mirror's recovery, which makes no version. The next number is then its source's.
+func formatResumed(r client.Recovery, words string) string {
+	if r.ResumedVersion == r.LastVersion+1 {
+		return ""
+	}
+	return fmt.Sprint(words, " ", r.ResumedVersion)
 }
