@@ -32,7 +32,7 @@ func TestACopyWhoseRowCannotBeLookedUpForLackOfAFileDescriptorWaitsForOne(t *tes
 	disk := &disktest.FewFiles{FS: newFaultFS()}
 	r := newRig(t, disk)
 	must(t, r.put(0, small))
-	r.store.appender.tails.ends[Enduring].inTurn(func(end *tail) { must(t, end.advance()) }) // The copy then needs no new segment.
+	r.store.appender.tails.ends[Enduring].inTurn(func(end *tail) { must(t, errors.Join(end.advance(), end.awaitName())) }) // The copy then needs no file for its segment.
 	p, _, err := r.store.lookUp(nameOf(0))
 	must(t, errors.Join(err, r.store.index.flushAndForget())) // Its row is now in a table that has not been opened.
 	disk.Out.Store(true)
