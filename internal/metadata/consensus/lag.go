@@ -44,10 +44,14 @@ func (l *lag) applied(index uint64) {
 	}
 }
 
-func (r *replica) tickLag() {
-	if r.commit > r.seen.Index {
-		r.lag.committed(r.commit, r.host.loop.ticks)
+func (r *replica) markLag(commit uint64) {
+	if commit > r.seen.Index {
+		r.lag.committed(commit, r.host.loop.ticks)
 	}
+}
+
+func (r *replica) tickLag() {
+	r.markLag(r.commit)
 	// A long apply counts against a replica so that a leader as slow may finish too. One that has had as long again is slower.
 	if w := &r.applies; w.outstanding == 0 && r.host.loop.ticks-w.worstAt > w.worst {
 		w.worst = 0

@@ -64,9 +64,27 @@ func TestALeaderDoesNotPileUpWorkForItsFollowersBeforeAnyOfItIsOld(t *testing.T)
 }
 
 func TestAFollowerWhoseLoopMissesTicksReportsAllOfItsLag(t *testing.T) {
-	const missed = 25
 	s := newStage(t, 3, Config{}, 1, 2, 3)
 	n, _ := others(s.leader(1))
+	s.expectAllOfTheLagAfterMissedTicks(n)
+}
+
+// So it does if its loop is held up for the whole of a lull.
+func TestAFollowerThatHearsOfACommitAsItGoesIdleReportsAllOfItsLag(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	n, _ := others(s.leader(1))
+	known := s.status(n, 1).Applied
+	s.deliver(func(l letter) bool {
+		if l.from == n && (l.message.Nudge || l.kind == raftpb.MsgPreVote) {
+			return false // These would keep the leader from its lull.
+		}
+		return l.to != n || l.message.Commit <= known || l.message.Idle || l.kind == raftpb.MsgApp && len(l.message.Entries) > 0
+	})
+	s.expectAllOfTheLagAfterMissedTicks(n)
+}
+
+func (s *stage) expectAllOfTheLagAfterMissedTicks(n int) {
+	const missed = 25
 	release := s.hangApplies(n)
 	defer release()
 	s.commit(1, 1, 0, n)
@@ -84,7 +102,7 @@ func TestAFollowerWhoseLoopMissesTicksReportsAllOfItsLag(t *testing.T) {
 		reported = to.control.messages[len(to.control.messages)-1].LagTicks
 	})
 	if reported < missed {
-		t.Fatalf("it reports a lag of %d ticks after a pause of %d", reported, missed)
+		s.t.Fatalf("it reports a lag of %d ticks after a pause of %d", reported, missed)
 	}
 }
 

@@ -355,6 +355,7 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 	}
 	r.step(r.host.loop.raftMessage(m))
 	if m.Idle && !r.busy() {
+		r.markLag(m.Commit) // No tick will.
 		r.sleep()
 	}
 }
