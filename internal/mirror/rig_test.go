@@ -53,10 +53,19 @@ func newSites(t *testing.T, count int) (sites []site) {
 	for range count {
 		s := startNode(t)
 		sites = append(sites, s)
-		founding.Go(func() error { _, err := s.Init(t.Context(), client.InitOptions{}); return err })
+		founding.Go(s.found)
 	}
 	must(t, founding.Wait())
 	return sites
+}
+
+// found settles an unknown outcome as its error says. A first attempt that is answered too late has founded the cluster all the same.
+func (s site) found() error {
+	_, err := s.Init(s.t.Context(), client.InitOptions{})
+	if client.Code(err) == client.Unknown {
+		_, err = s.Status(s.t.Context())
+	}
+	return err
 }
 
 // newPair returns a source that has the namespace, and a site that has not.

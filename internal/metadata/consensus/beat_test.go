@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 )
 
 func TestABeatsProposalsShareOneMessageToEachPeer(t *testing.T) {
@@ -55,18 +57,20 @@ func TestALostAppendIsFoundThoughAnnouncementsAreNotAnswered(t *testing.T) {
 }
 
 func TestAGroupDoesNotWaitOutATimeOutForALeaderThatHasDied(t *testing.T) {
-	c := newCluster(t, 3, Config{Tick: 200 * time.Millisecond})
-	c.found(1, 1, 2, 3)
-	c.commit(1, 3, 0)
-	old := c.leader(1)
-	c.verify(1, 1, 2, 3)
-	c.commit(1, 1, 0)
-	began := time.Now()
-	c.stop(old)
-	c.leader(1, old)
-	if took := time.Since(began); took >= (electionTicks-1)*c.config.Tick {
-		t.Fatalf("the next leader took %v", took)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOn(t, transporttest.InMemory(t, 3), 3, Config{Tick: 200 * time.Millisecond})
+		c.found(1, 1, 2, 3)
+		c.commit(1, 3, 0)
+		old := c.leader(1)
+		c.verify(1, 1, 2, 3)
+		c.commit(1, 1, 0)
+		began := time.Now()
+		c.stop(old)
+		c.leader(1, old)
+		if took := time.Since(began); took >= (electionTicks-1)*c.config.Tick {
+			t.Fatalf("the next leader took %v", took)
+		}
+	})
 }
 
 func TestAFollowerThatIsBehindWaitsForNoTickBetweenSmallAndLargeEntries(t *testing.T) {

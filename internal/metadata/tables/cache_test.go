@@ -46,16 +46,21 @@ func TestAColdRowIsReadFromPebbleOnce(t *testing.T) {
 }
 
 func TestATableThatFitsBecomesWholeAndThenNothingAsksPebble(t *testing.T) {
-	db := reopened(t, 5000, 10, 0)
-	eventually(t, "the table is loaded", func() bool { return pebbleReads(t, db, 5000, 5100, false) == 0 })
-	b := db.Batch(1)
-	defer b.Close()
-	b.Scan(name(7), name(9)).Close()
-	b.Last(nil, name(9000)).Close()
-	b.ScanPrefix([]byte("z")).Close()
-	if !b.Get(name(4999), row("")) || b.Get([]byte("q"), row("")) || b.reads != 0 {
-		t.Fatalf("%d reads reached Pebble (%v)", b.reads, b.Err())
-	}
+	onSimulatedTime(t, func(t *testing.T) {
+		db := reopened(t, 5000, 10, 0)
+		eventually(t, "the table is loaded", func() bool {
+			synctest.Wait() // A filter may come first, and spares these reads too.
+			return pebbleReads(t, db, 5000, 5100, false) == 0
+		})
+		b := db.Batch(1)
+		defer b.Close()
+		b.Scan(name(7), name(9)).Close()
+		b.Last(nil, name(9000)).Close()
+		b.ScanPrefix([]byte("z")).Close()
+		if !b.Get(name(4999), row("")) || b.Get([]byte("q"), row("")) || b.reads != 0 {
+			t.Fatalf("%d reads reached Pebble (%v)", b.reads, b.Err())
+		}
+	})
 }
 
 func TestFilterSparesPebbleAbsentKeysAndRowsThatDieYoung(t *testing.T) {

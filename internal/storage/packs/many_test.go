@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 )
 
 func wantedOf(samples ...sample) (wanted []Wanted) {
@@ -52,24 +53,25 @@ func TestReadManyGoesAroundEveryKindOfLossAndSaysWhichBlocksAreBeyondIt(t *testi
 }
 
 func TestReadManyOpensFewerFilesThanThereArePacks(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 9)
-	var samples []sample
-	for range 100 {
-		samples = append(samples, r.write(copies(), 100, 200), r.write(stripe(), 1000, 2000, 3000))
-	}
-	var opens atomic.Int64
-	r.hook.Store(new(func(_ uint32, op errorfs.Op) {
-		if op.Kind == errorfs.OpOpen {
-			opens.Add(1)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOn(t, transporttest.InMemory(t, 11), 9)
+		var samples []sample
+		for range 100 {
+			samples = append(samples, r.write(copies(), 100, 200), r.write(stripe(), 1000, 2000, 3000))
 		}
-	}))
-	// A store that is slow to answer is gone around, one block at a time.
-	eventually(t, "one pass needs only the batches", func() bool {
-		opens.Store(0)
-		wanted := wantedOf(samples...)
-		r.ReadMany(t.Context(), wanted)
-		return opens.Load() < 50 && !slices.ContainsFunc(wanted, func(w Wanted) bool { return w.Err != nil })
+		var opens atomic.Int64
+		r.hook.Store(new(func(_ uint32, op errorfs.Op) {
+			if op.Kind == errorfs.OpOpen {
+				opens.Add(1)
+			}
+		}))
+		// A store that is slow to answer is gone around, one block at a time.
+		eventually(t, "one pass needs only the batches", func() bool {
+			opens.Store(0)
+			wanted := wantedOf(samples...)
+			r.ReadMany(t.Context(), wanted)
+			return opens.Load() < 50 && !slices.ContainsFunc(wanted, func(w Wanted) bool { return w.Err != nil })
+		})
 	})
 }
 

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 )
 
@@ -29,37 +31,39 @@ func TestRebuildGivesEveryShardRightOrNone(t *testing.T) {
 }
 
 func TestRebuildManyGivesRightShardsAndSharesItsReads(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 9)
-	var samples []sample
-	for range 50 {
-		samples = append(samples, r.write(copies(), 100, 200), r.write(stripe(), 1000, 2001, 3000))
-	}
-	rebuild := func(samples []sample) {
-		var wanted []*blockpb.Pack
-		for _, p := range samples {
-			wanted = append(wanted, p.Pack)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOn(t, transporttest.InMemory(t, 11), 9)
+		defer r.blamed()() // Nothing may outlive the test.
+		var samples []sample
+		for range 50 {
+			samples = append(samples, r.write(copies(), 100, 200), r.write(stripe(), 1000, 2001, 3000))
 		}
-		for i, got := range r.RebuildMany(t.Context(), namespace, wanted) {
-			want, err := r.coder.Encode(samples[i].Scheme, samples[i].data)
-			if must(t, err); got.Err != nil || !slices.EqualFunc(got.Shards, want, bytes.Equal) {
-				t.Fatalf("the shards of pack %d are wrong: %v", i, got.Err)
+		rebuild := func(samples []sample) {
+			var wanted []*blockpb.Pack
+			for _, p := range samples {
+				wanted = append(wanted, p.Pack)
+			}
+			for i, got := range r.RebuildMany(t.Context(), namespace, wanted) {
+				want, err := r.coder.Encode(samples[i].Scheme, samples[i].data)
+				if must(t, err); got.Err != nil || !slices.EqualFunc(got.Shards, want, bytes.Equal) {
+					t.Fatalf("the shards of pack %d are wrong: %v", i, got.Err)
+				}
 			}
 		}
-	}
-	var opens atomic.Int64
-	r.hook.Store(new(func(_ uint32, op errorfs.Op) {
-		if op.Kind == errorfs.OpOpen {
-			opens.Add(1)
+		var opens atomic.Int64
+		r.hook.Store(new(func(_ uint32, op errorfs.Op) {
+			if op.Kind == errorfs.OpOpen {
+				opens.Add(1)
+			}
+		}))
+		eventually(t, "one pass needs only the batches", func() bool {
+			opens.Store(0)
+			rebuild(samples)
+			return opens.Load() < 50
+		})
+		for i, p := range samples[:20] {
+			samples[i] = r.falsified(p, only(0)).without(only(1))
 		}
-	}))
-	eventually(t, "one pass needs only the batches", func() bool {
-		opens.Store(0)
 		rebuild(samples)
-		return opens.Load() < 50
 	})
-	for i, p := range samples[:20] {
-		samples[i] = r.falsified(p, only(0)).without(only(1))
-	}
-	rebuild(samples)
 }

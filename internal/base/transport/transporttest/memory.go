@@ -3,11 +3,16 @@ package transporttest
 import (
 	"context"
 	"net"
+	"runtime"
 	"testing"
 )
 
 // InMemory is New without sockets, for a test on simulated time.
+// It empties Pebble's pools around the test, since their channels may not pass into a bubble or out of it.
 func InMemory(t testing.TB, nodes int) *Mesh {
+	emptyPools := func() { runtime.GC(); runtime.GC() }
+	emptyPools()
+	t.Cleanup(emptyPools)
 	return start(t, nodes, func(n *node) net.Listener {
 		open, shut := context.WithCancel(context.Background())
 		listener := &pipes{conns: make(chan net.Conn), closed: open.Done(), shut: shut}
