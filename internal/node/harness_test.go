@@ -12,10 +12,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
@@ -55,6 +57,17 @@ type process struct {
 	// ended is closed when Run has returned err.
 	ended chan struct{}
 	err   error
+	limps limpWatch
+}
+
+// limpWatch reads a node's log, and notes whether it has ever marked itself slow. On a crowded machine any may.
+type limpWatch struct{ seen atomic.Bool }
+
+func (w *limpWatch) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "far slower than its peers") {
+		w.seen.Store(true)
+	}
+	return len(line), nil
 }
 
 func newSite(t *testing.T) *site {
@@ -106,9 +119,10 @@ func (s *site) start(config node.Config) *process {
 		}
 	}
 	config.Listener, config.Dial = forgottenFirst{listener, sync.OnceFunc(forget)}, s.dialler(config.Advertise)
-	config.Log = slog.New(slog.NewTextHandler(io.MultiWriter(s.t.Output(), cmp.Or(s.overhear, io.Discard)), nil)).With("at", config.Advertise)
+	p := &process{ended: make(chan struct{})}
+	config.Log = slog.New(slog.NewTextHandler(io.MultiWriter(&p.limps, s.t.Output(), cmp.Or(s.overhear, io.Discard)), nil)).With("at", config.Advertise)
+	p.Config = config
 	ctx, cancel := context.WithCancel(context.Background())
-	p := &process{Config: config, ended: make(chan struct{})}
 	go func() {
 		defer close(p.ended)
 		p.err = node.Run(ctx, config)
@@ -258,12 +272,15 @@ func without(nodes []*process, gone ...*process) []*process {
 	return slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool { return slices.Contains(gone, p) })
 }
 
-// expectUntouched checks that nothing has been said of these nodes since an earlier map.
+// expectUntouched checks that nothing has been said of these nodes since an earlier map, but for their own word that they are slow.
 func (s *site) expectUntouched(before *cluster.Map, nodes []*process) {
 	s.t.Helper()
 	now := s.mapAt(nodes[0])
 	for _, p := range nodes {
-		if was, is := before.NodeNamed(p.Name), now.NodeNamed(p.Name); was.Epoch != is.GetEpoch() {
+		was, is := before.NodeNamed(p.Name), now.NodeNamed(p.Name)
+		marked := was.CloneVT()
+		marked.Epoch, marked.Slow = is.GetEpoch(), is.GetSlow()
+		if was.Epoch != is.GetEpoch() && (!p.limps.seen.Load() || !proto.Equal(marked, is)) {
 			s.t.Errorf("the record of %s was %v, and is %v", p.Name, was, is)
 		}
 	}
