@@ -113,15 +113,17 @@ func (w *Witness) StillANotary(status consensus.Status, learner consensus.Replic
 	return due
 }
 
-func (w *Witness) takeUnnamed(host *consensus.Host, all bool) []uint64 {
+// takeUnnamed also returns those that have left this node since, so that they cease to count as lacking.
+func (w *Witness) takeUnnamed(host *consensus.Host, all bool) (groups []uint64) {
 	w.mu.Lock()
-	groups := slices.Sorted(maps.Keys(w.unnamed))
+	groups = slices.Collect(maps.Keys(w.unnamed))
 	clear(w.unnamed)
 	w.mu.Unlock()
 	if all {
-		return host.Groups()
+		groups = append(groups, host.Groups()...)
 	}
-	return groups
+	slices.Sort(groups)
+	return slices.Compact(groups)
 }
 
 // findJammed tries the notaries of the groups that this node leads: soon after any were needed, and else now and then.

@@ -82,3 +82,12 @@ func TestFourVotersGiveUpNotariesThatOneFaultWouldStopThemWith(t *testing.T) {
 		t.Errorf("with no fifth node, three notaries give way to %v", set)
 	}
 }
+
+// Else `status` would call it degraded until this node restarted.
+func TestAGroupThatHasLeftAfterAFailedNamingIsLookedAtThoughThePoolHasChanged(t *testing.T) {
+	w := &Witness{unnamed: map[uint64]bool{}}
+	w.Leads(7)
+	if got := w.takeUnnamed(new(consensus.Host), true); !slices.Equal(got, []uint64{7}) {
+		t.Fatalf("it looks at the groups %v", got)
+	}
+}
