@@ -7,7 +7,7 @@ import signal
 from model import NEVER, SPACES, TXN_LIFE, Model, expected
 from wire import DOUBT, NO_ANSWER, REFUSALS, is_pending
 
-PROMISES = [f"P{n}" for n in range(1, 140)]
+PROMISES = [f"P{n}" for n in [*range(1, 144), *range(150, 156), *range(160, 168), *range(175, 181), *range(185, 188), 190]]
 REFUSE_WITHIN, ANSWER_WITHIN, MEMORY = 20, 75, 1536 << 20
 OLD_DISK_BREACHES = {"P1", "P12", "P13", "P15", "P33"}
 POWER_BREACHES = {"P1", "P2", "P3", "P6", "P13", "P16"}

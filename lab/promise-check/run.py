@@ -18,9 +18,9 @@ from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob, Tuner
 from faults import HEAL_WITHIN
 from habits import Crowd, Exporter, FsspecJob, Gardener, Historian, Pedant, Visitor
+from limps import LimpFault
 from load import Client, Job, Phoenix
 from model import BUSY, FOLDERS, MIB, NEVER, SPACES, expected
-from rates import RateFault
 from s3 import S3Job
 from wire import NO_ANSWER, now
 
@@ -201,7 +201,7 @@ class Run:
         reader, size = Client(self, ns), 5 if ns == "stripe" else 3
         any(len((info := reader.insist("GetNamespace"))["replicas"]) == size and info["leader"] in info["replicas"] for _ in tries(30))
         followers = [self.nodes[name] for name in info["replicas"] if name != info["leader"]]
-        fault, self.cut_packets = RateFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
+        fault, self.cut_packets = LimpFault(self, rng, ns, self.nodes[info["leader"]], rng.sample(followers, len(followers))), 0
         self.rec["faults"].append(entry := {"kind": kind, "ns": ns, "group": f"{fault.group}", "t0": now(), "clock": time.strftime("%T"), "t1": NEVER})
         try:
             detail = getattr(fault, kind)()

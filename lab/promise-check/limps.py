@@ -1,0 +1,92 @@
+"""Faults under which a node, or a backup, lags and nothing dies. They follow the rules of faults.py."""
+import contextlib
+import threading
+import time
+from signal import SIGCONT, SIGSTOP
+
+from cluster import together, tries
+from faults import fault
+from load import Client
+from rare import syncs
+from rates import RateFault
+from wire import now
+
+REPLACED_WITHIN = 5
+
+
+@contextlib.contextmanager
+def throttled(node):
+    """Lets a node run for a tenth of the time."""
+    over = threading.Event()
+
+    def throttle():
+        while not over.wait(.02):
+            node.send(SIGSTOP)
+            time.sleep(.18)
+            node.send(SIGCONT)
+    (thread := threading.Thread(target=throttle)).start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+class LimpFault(RateFault):
+    def slow_roles(self, node):
+        return next(n["slow"] for n in self.admin.insist("ListNodes")["nodes"] if n["name"] == node.name)
+
+    @fault
+    def limping_leader(self):
+        """It is asked for fresh answers all through its hand-over."""
+        client, began, led = Client(self.run, self.ns, gateways=self.followers), now(), [0]
+
+        def watch():
+            for _ in tries(20):
+                call, info = client.rpc("GetNamespace")
+                if info and info["leader"] == self.leader.name:
+                    led.append(call["t0"] - began)
+        with throttled(self.leader):
+            together(watch, lambda: self.pester(self.leader, [self.ns], 10), lambda: self.run.carry_on("P36", self.gateways_but([self.leader])))
+        self.run.observe("P185", "a slow leader is replaced, and stays so", led[-1] < REPLACED_WITHIN, [True], led[-1])
+        return f"it was last seen to lead after {led[-1]:.1f} s"
+
+    @fault
+    def limping_store(self):
+        node = self.rng.choice(self.net.rest(self.group))
+        with syncs([node], "delay_exit=700000"):
+            marked = any("store" in self.slow_roles(node) for _ in tries(30, .5))
+            self.run.observe("P187", "a slow store is named", marked, [True], node.name)
+            self.run.carry_on("P187", [node, *self.gateways_but([node], 3)])
+        return f"{node}"
+
+    @fault
+    def limping_gateway(self):
+        """Clients that stay with it are still served."""
+        node = self.rng.choice(self.net.rest(self.group))
+        with throttled(node):
+            marked, _ = together(lambda: any("gateway" in self.slow_roles(node) for _ in tries(30, .5)), lambda: self.pester(node, [self.ns], 6))
+            self.run.observe("P187", "a slow gateway is named", marked, [True], node.name)
+            self.run.carry_on("P187", [node, *self.gateways_but([node], 3)], [self.ns])
+        return f"{node}"
+
+    @fault
+    def cut_from_backups(self):
+        """A group's replicas reach each other, and no other node. They commit, but show no new snapshot until the cut ends."""
+        clients, name = [Client(self.run, self.ns, node, 30) for node in self.group], f"s{next(self.run.serial)}"
+
+        def shows(client):
+            time.sleep(2)
+            read, listed = together(lambda: client.rpc("List", ref=name, prefix="d/")[1], lambda: client.rpc("ListSnapshots")[1])
+            return bool(read or listed and any(snapshot["name"] == name for snapshot in listed["snapshots"]))
+        self.net.cut(self.group)
+        (call, _), _, *shown = together(lambda: clients[0].rpc("CreateSnapshot", name=name),
+                                        lambda: self.run.probe("P161", self.leader, self.ns, lambda c: c.attempt(c.plan())["code"] == "ok", times=10),
+                                        *[lambda client=client: shows(client) for client in clients])
+        self.run.mend()
+        self.run.observe("P162", "a snapshot with no backup is neither acknowledged nor seen", call["code"] == "ok" or any(shown), [False], [call, shown])
+        after = clients[0].until_answered("List", ref=name, prefix="d/")[0][-1]
+        if after["code"] != "ok":
+            self.run.rec.setdefault("shortfalls", []).append(f"P162 was judged on a snapshot that was never made: {call}, {after}")
+        clients[0].until_answered("DeleteSnapshot", name=name)
+        return f"{call['code']}, and afterwards {after['code']}"
