@@ -114,8 +114,13 @@ func (c *checker) checkStatus(s *Survey) {
 			c.breach(replicasAgree, "status says that replicas differ", problem)
 		}
 	}
+	// Layouts are read after the status, so one may name a disk that has joined since.
+	gone := func(h Holder) bool {
+		node := s.Node(h.Node)
+		return node.Incarnation > h.Disk || node.Incarnation == h.Disk && node.WrittenOff
+	}
 	for _, layout := range s.Layouts {
-		if !slices.ContainsFunc(layout.Shards, func(h Holder) bool { return s.Node(h.Node).WrittenOff || s.Node(h.Node).Incarnation > h.Disk }) {
+		if !slices.ContainsFunc(layout.Shards, gone) {
 			continue
 		}
 		if c.count("layouts seen degraded"); !warns {
