@@ -41,8 +41,9 @@ type group struct {
 	// replaced has Pebble's old rows while an import gives it others. Views take turns at cloning it, or a pin's.
 	replaced *pebble.Iterator
 	cloning  sync.Mutex
-	// loading is set while a table is copied from Pebble, until something is dropped from memory.
-	loading bool
+	// loading is set while loadingTable is copied from Pebble, until one of its rows is dropped from memory.
+	loading      bool
+	loadingTable int
 	// idle says that it had no reader between the last two evictions.
 	idle bool
 

@@ -157,7 +157,7 @@ func (e *editor) evictPage(t *table, from position) position {
 	t.visit(number, e.isWritten, func(old entry) {
 		if t.remove(&old); old.record.isRow() {
 			e.forest.setWhole(&t.whole, false)
-			e.loading = false
+			e.loading = e.loading && t != e.forest.tables[e.loadingTable]
 		}
 	})
 	t.cleanPage(number)

@@ -180,7 +180,7 @@ func (g *group) findPartial() (partial []int, err error) {
 // load copies a table's rows from Pebble, between flushes. It gives up if memory drops any meanwhile.
 func (g *group) load(table int) error {
 	g.mu.Lock()
-	g.loading = true
+	g.loading, g.loadingTable = true, table
 	g.mu.Unlock()
 	for rest, began := new(tableSpan(table)), time.Now(); rest != nil; g.db.disk.giveWay() {
 		if err := g.db.writer.alone(func() (err error) {
