@@ -108,17 +108,29 @@ func (a account) check(ctx context.Context, reader *client.Client, c commit) err
 		return errors.New("it is lost, and the recovery said that nothing was")
 	case gap == nil && c.version < a.Oldest:
 		return nil
+	case gap == nil && a.messages[c.version] == "" && a.hasSinceExpired(ctx, reader, c.version):
+		return nil
 	case gap == nil && a.messages[c.version] != c.message:
 		return fmt.Errorf("the log has %q under that number", a.messages[c.version])
 	}
 	for _, path := range c.paths {
 		got, _, err := reader.Read(ctx, client.Address{Namespace: a.Name, Ref: client.VersionRef(c.version), Path: path}, client.ReadOptions{})
+		if gap == nil && client.Code(err) == client.NotFound && a.hasSinceExpired(ctx, reader, c.version) {
+			return nil
+		}
 		reported := gap != nil || slices.ContainsFunc(a.lost, func(f client.LostFile) bool { return f.Path == path && f.FromVersion == c.version })
 		if reported && client.Code(err) != client.Damaged || !reported && !bytes.Equal(got, c.content(path)) {
 			return fmt.Errorf("%s reads as %q (%v), and is reported lost: %v", path, got, fmt.Sprint(err), reported)
 		}
 	}
 	return nil
+}
+
+// hasSinceExpired reports whether a version has gone as the settings allow. Expiry may still be catching up when the account is taken.
+func (a account) hasSinceExpired(ctx context.Context, reader *client.Client, version uint64) bool {
+	now, err := reader.GetNamespace(ctx, a.Name)
+	keep := now.Settings.KeepVersions
+	return err == nil && keep != nil && *keep > 0 && version < now.Oldest && version+*keep <= now.Head
 }
 
 // checkOrder finds a number that was given twice, and an old group that has acknowledged a commit after the new one did.

@@ -36,6 +36,11 @@ func (r *run) crash(node string) error {
 	return r.site.Kill(node)
 }
 
+func (r *run) noteDiskTaken(node string) error {
+	r.disksTaken = append(r.disksTaken, node)
+	return nil
+}
+
 // part sets the links between some nodes and all others. Clients still reach both sides.
 func (r *run) part(side []string, link rig.Link) error {
 	return each(side, func(a string) error {
@@ -51,7 +56,7 @@ func (r *run) fates() []fate {
 		return func(victims []string) error { return r.part(victims, link) }
 	}
 	return []fate{
-		{"wiped", all(r.crash, r.site.Wipe), all(r.site.Start)},
+		{"wiped", all(r.crash, r.noteDiskTaken, r.site.Wipe), all(r.site.Start)},
 		{"down", all(r.crash), all(r.site.Start)},
 		{"cut off", linked(rig.Link{Cut: true}), linked(rig.Link{})},
 		{"paused", all(r.site.Pause), all(r.site.Resume)},
@@ -82,7 +87,7 @@ func (r *run) round(ctx context.Context) error {
 	if r.Harsh && (fate.name != "wiped" || !r.hidesALoss(victims, survivors)) { // The survivor's watchers may not be able to tell so recent an image.
 		imaged = time.Now()
 		err = errors.Join(err, each(survivors, r.site.Image))
-		restart = slices.Insert(restart, 1, r.site.Restore)
+		restart = slices.Insert(restart, 1, r.noteDiskTaken, r.site.Restore)
 		time.Sleep(r.upTo(time.Second / 2))
 	}
 	for _, l := range r.loads {
@@ -224,8 +229,7 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
 	// Only a harsh run can lose a store as well as every replica, since a survivor on an old disk may rejoin without its own.
 	gone, others := silentKeepers(err, victims)
-	beyondReach := strings.Contains(fmt.Sprint(err), "snapshots that a recovery would lose")
-	if beyondReach || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
+	if r.hasCausedDoubt(err) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
 		r.Log.Info("ns recover is forced", "name", name, "refusal", err)
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
 		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
@@ -237,6 +241,14 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	}
 	r.Log.Info("ns recover", "name", name, "result", fmt.Sprintf("%+v", recovered.Recovery), "notes", recovered.Notes, "error", err)
 	return unlessConflict(err)
+}
+
+var emptiedKeepers = regexp.MustCompile(`may have been on (.+), and is gone from there`)
+
+// hasCausedDoubt reports whether a recovery was refused for disks that this run did take. To force any other would hide a needless refusal.
+func (r *run) hasCausedDoubt(refusal error) bool {
+	match := emptiedKeepers.FindStringSubmatch(fmt.Sprint(refusal))
+	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(store string) bool { return !slices.Contains(r.disksTaken, store) })
 }
 
 var unheard = regexp.MustCompile(`no answer from (.+), which may have a newer`)
