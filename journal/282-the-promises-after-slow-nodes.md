@@ -2,6 +2,26 @@
 
 The check ran at 360ffa48, on 16 shared cores, at a load average of 200 to 400. Disks were files in memory.
 
+| seed | faults | calls | result |
+| --- | --- | --- | --- |
+| 28201 | 21 | 123,605 | pass |
+| 28202 | 21 | 131,373 | **fail**: P25 and P75 once, and P36. P55 was offered only 1,299 commits a second, so it is inconclusive |
+| 28203 | 21 | 106,253 | pass |
+| 28204 | 20 | 114,646 | pass, with the known breach of P37 |
+
+Every lie of the self-test was caught. `full_batches` reached only 2,172 commits a second. The README's commands (P100) were left out, and nothing was run again after the later fixes.
+
+## Two breaches
+
+Neither is mended, and the check was not changed to excuse them. Both are known issues.
+
+**A merge missed a conflict (P25, P75).** A snapshot kept version 30 of a namespace that retains eight. `d/a` was created at 42 and deleted at 44. At about 59 a branch began at 30, wrote `d/a`, and was merged as 66.
+The deletion had expired before the branch began, so nothing told of it. [Entry 84](84-conflicts-and-branches.md) chose that, and f68191e has the same rule, but the manual never said so. No file was overwritten.
+
+**A group made no commit for 36 s (P36, and so P122).** All its five voters had syncs of 1.7 s. For 50 s, commits took 5 to 10 s. Then its leader handed over, "since its disk is full or slow, or it has much to apply", to a voter that was as slow.
+The gap followed, and two more hand-overs. Three probes each got nine of their ten commits in time. Reads went on for most of it.
+The rule is `handOverIfSick`, which has not changed since 3dcccea4, and not the new marks. Why the leader seemed so much worse than its followers, and why the successor took so long, was not traced. Nor is it known whether that is new.
+
 ## Four new faults
 
 The four weaknesses of the earlier check had been mended: some nodes stay dead, going on takes eleven commits, P55 is inconclusive under its rate, and a lasting refusal by `ok-to-stop` is a breach.
