@@ -1,6 +1,6 @@
 # A hundred machines
 
-The rehearsal for the target: `tidewater.json` with a sixth of its namespaces, on 101 servers. [scale.md](../docs/scale.md#separate-machines) has the figures. We expected it to be four times the 24 machines, and it was not.
+The rehearsal for the target: `tidewater.json` with a sixth of its namespaces, on 101 servers. [Entry 269](269-scale-before-the-target.md#separate-machines) has the figures. We expected it to be four times the 24 machines, and it was not.
 
 ## What it found
 

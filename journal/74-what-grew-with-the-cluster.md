@@ -1,6 +1,6 @@
 # What still grew with the cluster
 
-**The problem.** With [cells](73-cells.md) in place, 200 node processes were run on one machine, and the code was read for work in proportion to the cluster. [The results](../docs/scale.md#nodes-and-peers).
+**The problem.** With [cells](73-cells.md) in place, 200 node processes were run on one machine, and the code was read for work in proportion to the cluster. [The results](269-scale-before-the-target.md#nodes-and-peers).
 
 | found | done |
 | --- | --- |

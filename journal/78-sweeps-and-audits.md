@@ -9,7 +9,7 @@ no second starts nothing. A store still sweeps once after its own start. Short l
 
 The price is that garbage which both replicas drop for some other reason, such as a full queue, waits for the slow sweep: about nine hours on a store of 675,000 shards, rests included.
 
-**What is left** was counted by kind of request, on twelve nodes at 520 commits a second: 83 lists of garbage and 2.6 questions a second, and no entry for a lease. [scale.md](../docs/scale.md#what-a-failure-costs) has the table.
+**What is left** was counted by kind of request, on twelve nodes at 520 commits a second: 83 lists of garbage and 2.6 questions a second, and no entry for a lease. [Entry 269](269-scale-before-the-target.md#what-a-failure-costs) has the table.
 
 **The audit** asked every store for a page, waited up to 15 s for each dead one, and fetched pages one after another. It now asks the cells that the namespace writes to or has ever used, tries a store that
 is marked down once, reads a page ahead, and gives way each millisecond. Asking only the stores that rows name would have been simpler, but would not find garbage on a store whose last pack has gone.

@@ -1,6 +1,6 @@
 # A full store, and a large namespace
 
-**The question.** What grows when a store holds 675,000 shards, or a namespace 10 million files? [scale.md](../docs/scale.md#a-full-store-and-a-large-namespace) has the commands and
+**The question.** What grows when a store holds 675,000 shards, or a namespace 10 million files? [Entry 269](269-scale-before-the-target.md#a-full-store-and-a-large-namespace) has the commands and
 the results. Memory was within its limit from the start, and so were restarts, but for one run at 6,000 commits a second on half a core. Five other things were not as they should be.
 
 ## A quiet store copied itself
