@@ -19,3 +19,9 @@ Namespace 0 was led by a node that lost 44%, beside a follower that lost 29%. In
 
 A node marks itself *starved* if, in each of two spans, its share was 15 points above the worse of a peer's two. The peer must be one that could stand in: a node of its home, or another gateway.
 Like *outpaced*, it is no fault. Such a node leads only if the others of its home are no better, and a home exchanges such a gateway only for one that is unused and not starved. Stores are not marked, since a write already passes over one that lags.
+
+## What came of it
+
+On the second set of machines nodes marked themselves 191 times in the first six minutes. Several gateways had next to no work in the measured run, and that run kept pace. No run was made there without the rule, so its gain is not measured.
+
+It costs hand-overs: 224 of single groups in those five minutes, or about a dozen changes of a home's leader, with no election. Each change of gateway also has jobs connect anew. Either may be part of the tail that remains.
