@@ -8,3 +8,14 @@ Varve listed just those files as lost. The scene had counted the wiped disks aga
 
 To leave such rounds out would end the only test of a root that is recovered from old images. So the judge now excuses a lost file only if its commit may have fallen between such an image and its strike.
 It must still be listed, and read as `damaged`. Every other file is judged as before.
+
+## Two old disks of three
+
+Seed 2000120020 failed on a9d6ba24: version 439 was given twice. The root's two survivors were also two of that namespace's three voters.
+They committed while the third lagged, and both were then put back on images from half a second before. That is a majority of old disks, which no rule can tell from none.
+The scene already avoided an old disk beside an emptied one. It now takes no image either where most of a namespace's voters would go back.
+
+## The sweep
+
+Of 3,300 new seeds on eleven builds from 1cfd62c4 to a4e30ec4, these two failed, and 712171 (entry 258). At 1d772893 or just after, 127 of 128 mutants were caught.
+`trust-a-survivor-of-an-earlier-era` survived its test, in a single run on a crowded machine. Why was not found.

@@ -199,6 +199,45 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [233](233-the-promises-after-the-new-request-path.md) The promises after the new request path
 - [234](234-seeds-and-mutants-after-the-backup.md) Seeds and mutants after the backup
 - [235](235-time-outs-under-the-race-detector.md) Time-outs under the race detector, and a check of the changed tests
+- [236](236-two-old-disks-of-the-root.md) A test that asked the root to outlive two of its three disks
+- [237](237-a-manual-by-reader.md) A manual by reader
+- [238](238-five-disks-for-four-copies.md) A simulated disaster that took five disks from files of four copies
+- [239](239-a-disk-that-joined-after-the-status.md) A checker that took a new disk for the one that was gone
+- [240](240-the-programs-code-in-huge-pages.md) The program's code in huge pages, and what is left of a commit's CPU
+- [241](241-the-tail-of-copies.md) Where a commit's time goes, and the tail of copies
+- [242](242-page-faults-ahead-of-the-heap.md) Taking the heap's page faults ahead of it
+- [243](243-the-first-minute-after-an-import.md) The first minute after an import
+- [244](244-the-tail-in-the-steady-state.md) What makes the tail once a run has settled
+- [245](245-five-minutes-at-forty-thousand.md) What grows in five minutes at 40,000 commits a second
+- [246](246-a-stores-cache-misses.md) A store's cache misses
+- [247](247-what-shares-a-stripe.md) What shares a stripe
+- [248](248-more-room-for-garbage.md) More room for garbage
+- [250](250-chores-give-way-to-syncs.md) Chores give way to the syncs of commits
+- [251](251-a-beat-for-reads.md) A beat for reads, and a reply without a map
+- [252](252-large-blocks-a-fourth-time.md) Large blocks, a fourth time
+- [253](253-python-and-many-small-files.md) Python's download of very many small files
+- [254](254-the-generators-garbage.md) The generator's garbage
+- [255](255-a-node-that-limps.md) A node that limps
+- [256](256-the-quickest-leads.md) The quickest node of a home leads
+- [257](257-a-silent-loss.md) Resuming after a silent loss
+- [258](258-health-while-notaries-change.md) Health while a group's notaries change
+- [260](260-an-idle-node.md) An idle node
+- [261](261-status-by-way-of-watchers.md) Status by way of watchers
+- [262](262-thin-traffic.md) Thin traffic
+- [265](265-the-busiest-namespaces.md) The busiest namespaces on separate machines
+- [266](266-the-target.md) The target, on 400 stores
+- [267](267-starved-machines.md) Starved machines
+- [268](268-a-window-that-stayed-shut.md) A window that stayed shut
+- [269](269-scale-before-the-target.md) Scale before the target was run
+- [270](270-what-waits-for-the-backup.md) What waits for the backup, and whom a recovery must hear
+- [271](271-wrong-answers-after-a-recovery.md) The generator's wrong answers after a recovery
+- [272](272-rolling-upgrades.md) Rolling upgrades
+- [273](273-moving-a-shard-by-copying.md) Moving a shard by copying it
+- [275](275-mirrors.md) Mirrors: bringing a namespace from another cluster
+- [280](280-testing-mirrors.md) Testing mirrors, upgrades and the latest gains
+- [281](281-hunting-tests-that-fail-now-and-then.md) Hunting tests that fail now and then
+- [282](282-the-promises-after-slow-nodes.md) The promises after the work on slow and idle nodes
+- [283](283-the-figures-a-third-time.md) The figures on 32 cores, a third time
 
 ## Bugs
 

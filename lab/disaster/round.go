@@ -84,7 +84,7 @@ func (r *run) round(ctx context.Context) error {
 	}
 	restart := []func(string) error{r.crash, r.site.Start}
 	var imaged time.Time
-	if r.Harsh && (fate.name != "wiped" || !r.hidesALoss(victims, survivors)) { // The survivor's watchers may not be able to tell so recent an image.
+	if r.Harsh && !r.hidesALoss(nil, survivors) && (fate.name != "wiped" || !r.hidesALoss(victims, survivors)) { // The survivor's watchers may not be able to tell so recent an image.
 		imaged = time.Now()
 		err = errors.Join(err, each(survivors, r.site.Image))
 		restart = slices.Insert(restart, 1, r.noteDiskTaken, r.site.Restore)
@@ -120,14 +120,14 @@ func (r *run) round(ctx context.Context) error {
 	return cmp.Or(fate.undo(victims), r.awaitWhole(ctx))
 }
 
-// hidesALoss reports whether a namespace that needs no recovery would have an old disk beside an emptied one.
-// No rule can tell that from one emptied disk (docs/limits.md).
+// hidesALoss reports whether a namespace that needs no recovery would have an old disk beside an emptied one, or a majority of old ones.
+// No rule can tell that from fewer faults (docs/limits.md).
 func (r *run) hidesALoss(emptied, old []string) bool {
 	return slices.ContainsFunc(r.entries, func(e client.NamespaceEntry) bool {
 		among := func(nodes []string) int {
 			return len(slices.DeleteFunc(slices.Clone(e.Replicas), func(node string) bool { return !slices.Contains(nodes, node) }))
 		}
-		return among(old) > 0 && among(emptied) > 0 && 2*among(emptied) < len(e.Replicas)
+		return 2*among(old) > len(e.Replicas) || among(old) > 0 && among(emptied) > 0 && 2*among(emptied) < len(e.Replicas)
 	})
 }
 
