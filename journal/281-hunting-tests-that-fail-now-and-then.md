@@ -48,3 +48,8 @@ A wrong turn: the new test of lag at first failed 1 run in 60, since its followe
 | `NODE_SLOW` | It was new and unreleased, and no older test lost by its going. |
 | bad input and noise | Two new methods without arguments join the like. Malformed bodies are still refused. |
 | all others | They follow a signature, or add a check. |
+
+## One more
+
+`ABlockThatRotsBeforeItsImport…` then failed once in a run of all tests, and in none of 72 by name. The block was sent once, and the mirror's files were right, so a sound copy must have been left.
+The test had spoilt only the first copy in each segment, at one moment. It now spoils every copy before each request, and asserts the same. Where the other copy came from was not shown.

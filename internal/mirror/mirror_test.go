@@ -339,7 +339,7 @@ func (s site) rot(content string) error {
 			return err
 		}
 		data, err := io.ReadAll(file)
-		if i := bytes.Index(data, []byte(content)); i >= 0 {
+		for i := bytes.LastIndex(data, []byte(content)); i >= 0 && err == nil; i = bytes.LastIndex(data[:i], []byte(content)) {
 			_, err = file.WriteAt([]byte{0}, int64(i))
 		}
 		if err := errors.Join(err, file.Close()); err != nil {
@@ -353,11 +353,17 @@ func TestABlockThatRotsBeforeItsImportIsSentAgain(t *testing.T) {
 	const content = "bytes that rot"
 	from, to := newPair(t)
 	from.commit(put("a", content))
-	rot := sync.OnceValue(func() error { return to.rot(content) })
+	var uploads atomic.Int32
 	report := to.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
+		// A store may write or move the bytes again, so every copy rots before each request that follows the first upload.
+		if method != "publish" && uploads.Load() == 1 {
+			if err := to.rot(content); err != nil {
+				t.Error(err)
+			}
+		}
 		response, err := send()
-		if method == "publish" && rot() != nil {
-			t.Error(rot())
+		if method == "publish" && err == nil && response.StatusCode == http.StatusOK {
+			uploads.Add(1)
 		}
 		return response, err
 	}).bring(from)
