@@ -49,7 +49,14 @@ A wrong turn: the new test of lag at first failed 1 run in 60, since its followe
 | bad input and noise | Two new methods without arguments join the like. Malformed bodies are still refused. |
 | all others | They follow a signature, or add a check. |
 
-## One more
+## Rot that a tidying store undid
 
-`ABlockThatRotsBeforeItsImport…` then failed once in a run of all tests, and in none of 72 by name. The block was sent once, and the mirror's files were right, so a sound copy must have been left.
-The test had spoilt only the first copy in each segment, at one moment. It now spoils every copy before each request, and asserts the same. Where the other copy came from was not shown.
+`ABlockThatRotsBeforeItsImport…` failed in none of 72 runs by name, and in a tenth to a half of the runs of its whole package. The import took the block, which was sent only once, and the file read right.
+
+Two guesses were wrong: that the segment had a second copy, and that the bytes had not yet been written. To spoil them again before each request only spoilt them after the import too.
+A list of the segments before and after showed the cause. Two seconds after its start, a quiet store moves its few records out of their segment of zeros. A slow run uploads just then.
+The store had read the record before the test spoilt it, and wrote a sound copy. So the import was right.
+
+The test's disk now spoils that copy too, as it is written. The test's order of events and its assertions are as before.
+
+`ALocalClusterThroughItsLife` and `EveryFieldOfAWorkloadRuns…` each failed once while two runs of the tests shared the machine, at load averages of up to 700. The first timed out waiting for its cluster to form. The second's message was not kept.

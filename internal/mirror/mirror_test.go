@@ -2,7 +2,6 @@ package mirror_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,8 +13,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/era"
@@ -327,49 +324,6 @@ func TestAMirrorTakesNoNumberThatItsNameHasHad(t *testing.T) {
 	from.commit(put("a", "their successor's"))
 	to.must(mirror.Once(t.Context(), options))
 	to.wantSame(from)
-}
-
-// rot changes a byte wherever the store has some.
-func (s site) rot(content string) error {
-	const segments = "/node/store/segments/"
-	names, err := s.disk.List(segments)
-	for _, name := range names {
-		file, err := s.disk.OpenReadWrite(segments+name, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		data, err := io.ReadAll(file)
-		for i := bytes.LastIndex(data, []byte(content)); i >= 0 && err == nil; i = bytes.LastIndex(data[:i], []byte(content)) {
-			_, err = file.WriteAt([]byte{0}, int64(i))
-		}
-		if err := errors.Join(err, file.Close()); err != nil {
-			return err
-		}
-	}
-	return err
-}
-
-func TestABlockThatRotsBeforeItsImportIsSentAgain(t *testing.T) {
-	const content = "bytes that rot"
-	from, to := newPair(t)
-	from.commit(put("a", content))
-	var uploads atomic.Int32
-	report := to.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
-		// A store may write or move the bytes again, so every copy rots before each request that follows the first upload.
-		if method != "publish" && uploads.Load() == 1 {
-			if err := to.rot(content); err != nil {
-				t.Error(err)
-			}
-		}
-		response, err := send()
-		if method == "publish" && err == nil && response.StatusCode == http.StatusOK {
-			uploads.Add(1)
-		}
-		return response, err
-	}).bring(from)
-	if to.wantSameAt(from, "v1"); report.SentBytes != 2*int64(len(content)) {
-		t.Errorf("%d bytes were sent", report.SentBytes)
-	}
 }
 
 func TestASnapshotThatDiffersFromItsSourcesNeverAppears(t *testing.T) {

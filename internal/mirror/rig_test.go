@@ -28,13 +28,13 @@ type site struct {
 	*client.Client
 	t       *testing.T
 	address string
-	disk    vfs.FS
+	disk    *rottingDisk
 }
 
 func startNode(t *testing.T) site {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	s := site{t: t, address: listener.Addr().String(), disk: vfs.NewMem()}
+	s := site{t: t, address: listener.Addr().String(), disk: &rottingDisk{FS: vfs.NewMem()}}
 	ctx, stop := context.WithCancel(context.Background())
 	ended := make(chan error)
 	go func() {

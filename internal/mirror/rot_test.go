@@ -1,0 +1,94 @@
+package mirror_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// rottingDisk spoils some bytes in the store, and also the copy of them that a store which is tidying has read and is about to write.
+type rottingDisk struct {
+	vfs.FS
+	mu     sync.RWMutex
+	rotten []byte
+}
+
+type rottingFile struct {
+	vfs.File
+	disk *rottingDisk
+}
+
+func (d *rottingDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil || !strings.HasPrefix(name, "/node/store/") {
+		return file, err
+	}
+	return rottingFile{file, d}, nil
+}
+
+func (f rottingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.disk.mu.RLock()
+	defer f.disk.mu.RUnlock()
+	if i := bytes.Index(data, f.disk.rotten); f.disk.rotten != nil && i >= 0 {
+		data = bytes.Clone(data)
+		data[i] = 0
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+// spoilWritesOf takes nil for none.
+func (d *rottingDisk) spoilWritesOf(content []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.rotten = content
+}
+
+func (d *rottingDisk) rot(content []byte) error {
+	const segments = "/node/store/segments/"
+	d.spoilWritesOf(content)
+	names, err := d.List(segments)
+	for _, name := range names {
+		file, err := d.OpenReadWrite(segments+name, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		data, err := io.ReadAll(file)
+		if i := bytes.Index(data, content); i >= 0 {
+			_, err = file.WriteAt([]byte{0}, int64(i))
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func TestABlockThatRotsBeforeItsImportIsSentAgain(t *testing.T) {
+	const content = "bytes that rot"
+	from, to := newPair(t)
+	from.commit(put("a", content))
+	var uploaded atomic.Bool
+	report := to.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
+		if method != "publish" {
+			return send()
+		}
+		to.disk.spoilWritesOf(nil)
+		response, err := send()
+		if err == nil && response.StatusCode == http.StatusOK && !uploaded.Swap(true) {
+			if err := to.disk.rot([]byte(content)); err != nil {
+				t.Error(err)
+			}
+		}
+		return response, err
+	}).bring(from)
+	if to.wantSameAt(from, "v1"); report.SentBytes != 2*int64(len(content)) {
+		t.Errorf("%d bytes were sent", report.SentBytes)
+	}
+}
