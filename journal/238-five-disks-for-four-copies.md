@@ -14,8 +14,9 @@ It must still be listed, and read as `damaged`. Every other file is judged as be
 Seed 2000120020 failed on a9d6ba24: version 439 was given twice. The root's two survivors were also two of that namespace's three voters.
 They committed while the third lagged, and both were then put back on images from half a second before. That is a majority of old disks, which no rule can tell from none.
 The scene already avoided an old disk beside an emptied one. It now takes no image either where most of a namespace's voters would go back.
+An independent review calls that an easier workload: it also leaves out such images as watchers would have found, and the rounds left out are not counted.
 
 ## The sweep
 
 Of 3,300 new seeds on eleven builds from 1cfd62c4 to a4e30ec4, these two failed, and 712171 (entry 258). At 1d772893 or just after, 127 of 128 mutants were caught.
-`trust-a-survivor-of-an-earlier-era` survived its test, in a single run on a crowded machine. Why was not found.
+`trust-a-survivor-of-an-earlier-era` survived its test, in a single run on a crowded machine. By reading, the old notaries may not answer in that test, which would hide the change.
