@@ -23,11 +23,14 @@ type passing struct {
 	noted   noted
 }
 
+func (r *replica) speaks(id ReplicaID) bool {
+	return r.host.loop.ticks < r.inquiry.heardAt[id]+silenceTicks
+}
+
 // mayPassOver reports whether the round is complete without these.
 func (r *replica) mayPassOver(missing []ReplicaID) bool {
 	q := r.inquiry
-	speaks := func(id ReplicaID) bool { return r.host.loop.ticks < q.heardAt[id]+silenceTicks }
-	if slices.ContainsFunc(missing, speaks) || !r.host.config.Directory.Checked() || !r.majorityAnswers() {
+	if slices.ContainsFunc(missing, r.speaks) || !r.host.config.Directory.Checked() || !r.majorityAnswers() {
 		return false
 	}
 	sets := r.setsToAsk()
@@ -40,13 +43,16 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 // tooEarlyToTell reports whether a recovery that lacks these is still on its usual course. To pass over a voter takes
 // its silence, then that of any dead notary, and a pause between probes after each.
 func (r *replica) tooEarlyToTell(missing []ReplicaID) bool {
+	// Below its floor it waits for the holder of a newer log to be elected, which takes a few seconds at most if that answers.
+	if r.served && r.silentTicks >= 4*silenceTicks {
+		return false
+	}
+	// Each round begins with no answers. Until those of the last are back, it cannot pass over the same voters again.
+	if slices.ContainsFunc(missing, func(id ReplicaID) bool { return slices.Contains(r.inquiry.previous.witnesses, id) && r.speaks(id) }) {
+		return true
+	}
 	usualTicks := uint64(silenceTicks)
-	if r.served {
-		// Below its floor it waits for the holder of a newer log to be elected, which takes a few seconds at most if that answers.
-		if r.silentTicks >= 4*silenceTicks {
-			return false
-		}
-	} else if len(r.members().Notaries) > 0 && r.majorityAnswers() {
+	if !r.served && len(r.members().Notaries) > 0 && r.majorityAnswers() {
 		usualTicks = 4 * silenceTicks
 	}
 	return !slices.ContainsFunc(missing, func(id ReplicaID) bool { return r.host.loop.ticks >= r.inquiry.heardAt[id]+usualTicks })

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,5 +42,36 @@ func TestAWaitForALivingVoterToBeElectedIsEarlyOnlyAtFirst(t *testing.T) {
 		}
 		s.eventually("it tells of the wait", func() bool { return !s.status(2, 1).Early })
 		s.awaitWaitingFor(2, 1, id(1))
+	})
+}
+
+func TestAWaitIsEarlyBetweenTheRoundsThatPassOverADeadVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := stageOn(newClusterOn(t, transporttest.InMemory(t, 4), 4, Config{}), 1, 2, 3)
+		o := s.openOffice(4)
+		s.name(o.node)
+		s.awaitNotaries([]int{o.node}, 1, 2, 3)
+		s.commit(1, 1, 0)
+		s.verify(1, 1, 2, 3)
+		s.stop(3)
+		s.stop(2)
+		var firstRound uint64
+		s.deliver(func(l letter) bool {
+			answer := l.message.Answer
+			if answer == nil || l.to != 2 {
+				return l.to != 2
+			}
+			firstRound = cmp.Or(firstRound, answer.Nonce)
+			return answer.Nonce == firstRound
+		})
+		s.restart(2, true)
+		s.eventually("the second round begins", func() (begun bool) {
+			s.inside(2, func(r *replica) { begun = r.inquiry.round > 0 })
+			return begun
+		})
+		if status := s.status(2, 1); len(status.WaitingFor) != 2 || !status.Early {
+			t.Fatalf("node 1 has had no time to answer again, and the status is %+v", status)
+		}
+		s.eventually("it tells of the wait", func() bool { return !s.status(2, 1).Early })
 	})
 }
