@@ -38,7 +38,7 @@ func TestAKeptPreloadGoesOnWhereItBrokeOffAndServesLaterRunsThatAreStillChecked(
 
 	// This run writes nothing, so only the earlier ones' writes can be missed.
 	for i := range w.Groups {
-		w.Groups[i].Rate = 1e-9
+		w.Groups[i].Rate = idleRate
 	}
 	store.forgets, config.Duration = true, time.Millisecond
 	if r := loadInParts(t, config, 1); r.Wrong == 0 {
