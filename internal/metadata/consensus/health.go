@@ -33,6 +33,8 @@ const (
 	// maxDoublings of the election time-out make it 1,280 to 2,560 ticks. It must come to outlast the sync of a vote, and
 	// a disk counts as hung only after a minute.
 	maxDoublings = 7
+	// maxTicksForVotes is two of the slowest syncs at which commits go on.
+	maxTicksForVotes = 20 * electionTicks
 )
 
 type health struct {
@@ -45,6 +47,7 @@ type health struct {
 	storedTerm, storedVote uint64       // the last that were given to the log
 	unsyncedBallots        atomic.Int32 // appends under way that change them
 	leaderlessTerms        int          // begun since a leader was last known
+	ticksForVotes          int          // left for the others to sync their votes in
 }
 
 // report is what a follower last said of its disk, and of its lag.
@@ -179,7 +182,7 @@ func (r *replica) refuseIfFollowersAreFull() {
 
 // electionClockRuns reports whether this tick brings a replica that does not lead nearer to campaigning.
 func (r *replica) electionClockRuns() bool {
-	if r.belowFloor() || r.unsyncedBallots.Load() > 0 || r.trouble() >= sickTicks && r.silentTicks < deferTicks+r.lagDeferral() {
+	if r.waitsForVotes() || r.belowFloor() || r.unsyncedBallots.Load() > 0 || r.trouble() >= sickTicks && r.silentTicks < deferTicks+r.lagDeferral() {
 		// Raft refuses its vote while it believes in a leader, and with its clock stopped it would go on believing.
 		if r.leader != 0 && r.silentTicks >= electionTicks {
 			_ = r.raft.ForgetLeader() // It cannot fail.
@@ -189,6 +192,20 @@ func (r *replica) electionClockRuns() bool {
 	// The first election has the usual time-out. A pre-vote begins no term, so being cut off lengthens nothing.
 	doublings := min(max(r.leaderlessTerms-1, 0), maxDoublings)
 	return r.host.loop.ticks%(1<<doublings) == 0
+}
+
+// waitsForVotes has a chosen successor wait twice as long as its own vote took to sync. The others' may be as slow, and have a sync
+// ahead of them. To stand again meanwhile would cost all those syncs once more. Other candidates may have split the vote (journal 309).
+func (r *replica) waitsForVotes() bool {
+	switch {
+	case r.leader != 0 || r.term != r.offeredTerm:
+		r.ticksForVotes = 0
+	case r.unsyncedBallots.Load() > 0:
+		r.ticksForVotes = min(r.ticksForVotes+2, maxTicksForVotes)
+	case r.ticksForVotes > 0:
+		r.ticksForVotes--
+	}
+	return r.ticksForVotes > 0
 }
 
 func (r *replica) countElections(previousTerm uint64) {

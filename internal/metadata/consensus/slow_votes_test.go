@@ -2,7 +2,10 @@ package consensus
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 )
 
 func TestSyncsOfTwentyElectionTimeOutsStillElectALeader(t *testing.T) {
@@ -28,4 +31,25 @@ func TestSyncsOfTwentyElectionTimeOutsStillElectALeader(t *testing.T) {
 			t.Fatalf("%d terms have had no leader", s.Term-term)
 		}
 	}
+}
+
+func TestAHandOverAmongVotersWhoseSyncsTakeSecondsNeedsOneTerm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sync = 1700 * time.Millisecond
+		c := newClusterOn(t, transporttest.InMemory(t, 5), 5, Config{Tick: defaultTick})
+		c.found(1, 1, 2, 3, 4, 5)
+		c.verify(1, 1, 2, 3, 4, 5)
+		old := c.leader(1)
+		for _, n := range c.nodes[1:] {
+			n.fs.SetHook(slowSyncs("/log/", sync))
+			defer n.fs.SetHook(nil)
+		}
+		must(t, c.propose(old, 1, 0))
+		next, term := old%5+1, c.status(old, 1).Term
+		c.eventually("a new term", func() bool { c.host(old).Transfer(1, id(next)); return c.status(next, 1).Term > term })
+		c.eventually("a new leader", func() bool { return c.status(next, 1).Leader != 0 })
+		if s := c.status(next, 1); s.Leader != id(next) || s.Term != term+1 {
+			t.Errorf("%v leads after %d terms", s.Leader, s.Term-term)
+		}
+	})
 }
