@@ -37,7 +37,8 @@ quick:
 # for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
 # Even the first time internal/node runs alone: its dozens of clusters share one process, and stall beside the compilers (journal 72).
 # Both take 200 seeds of the namespace's model. It has one goroutine, so its 10,000 are run without the race detector.
-# The tests in test/ start real clusters, so they run last and have the machine to themselves, four packages at a time and the longest first.
+# The tests in test/ start real clusters, so they run last and have the machine to themselves, the longest first. Each package bounds its own
+# clusters, and more than two packages at a time swamp the cores and the disk (journal 286).
 # What comes before them all looks at no clock, and so runs side by side. Spin is installed first, since apt runs one at a time.
 # No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
 TEST_TIMEOUT ?= 80m
@@ -47,7 +48,7 @@ test:
 	go test -timeout $(TEST_TIMEOUT) ./internal/node
 	go test -timeout $(TEST_TIMEOUT) $(BUT_NODE)
 	$(MAKE) --no-print-directory --output-sync -j race-node race-others
-	go test -count=1 -timeout $(TEST_TIMEOUT) -p 4 $(LONGEST) ./test/...
+	go test -count=1 -timeout $(TEST_TIMEOUT) -p 2 $(LONGEST) ./test/...
 
 test-tools:
 	scripts/need-etcd.sh
