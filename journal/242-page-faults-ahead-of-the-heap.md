@@ -36,13 +36,14 @@ It is kept for that. **A gain in the main job's tail has not been shown**, since
 Two runs of each three also switched other settings. A run on the crowded machine, switched every 4 s, was overloaded and showed nothing, and what is touched ahead outlasts such a turn.
 In its profile the goroutine had 3% of the CPU, which would else have been spent on a commit's way.
 
-## Taking the heap's faults ahead is removed
+## It was removed, on a wrong guess
 
-A node under 4,000 hostile connections must grow by at most 250 MiB, and exceeded that in a quiet run of all tests. Touching ahead adds up to 48 MiB while the heap grows, and no gain had been shown on the main job.
+A node under 4,000 hostile connections must grow by at most 250 MiB, and exceeded that in a quiet run of all tests. We blamed the 48 MiB that are touched ahead, and removed them in 7eb2d903. **They were not the cause**, which [296](296-a-small-heaps-garbage.md) has.
 
-| build | growth in MiB, eight runs at a time |
-| --- | --- |
-| with it (9e7cfd65 added it) | 171 172 174 176 181 191 200 225 233 237 241 249 253 255 261 263 |
-| without | 175 175 177 192 197 216 254 256 257 258 263 263 263 263 264 265 265 267 267 267 267 268 269 269 |
+| build | growth in MiB, eight runs at a time | over 250 |
+| --- | --- | --- |
+| before it, 3dcccea4 | 210 to 267 | 3 of 16 |
+| with it (9e7cfd65 added it) | 171 to 263 | 4 of 16 |
+| after its removal | 175 to 269 | 18 of 24 |
 
-The published figures of a2c50625 are from a build that had it.
+It stays out, since no gain has been shown on the main job. The published figures of a2c50625 are from a build that had it.

@@ -13,7 +13,7 @@ import (
 
 const (
 	// ballastBytes are never touched, so they take no memory. They make a small heap's collections rare.
-	ballastBytes = 96 << 20
+	ballastBytes = 80 << 20
 	// Garbage may take one part in garbageShare of the memory that the node may have.
 	garbageShare = 12
 	// The store's index may take one part in indexShare as much memory as the tables, which follow the machine.
@@ -41,6 +41,6 @@ func (n *node) tuneRuntime() {
 		debug.SetMemoryLimit(n.memoryLimitBytes() + ballastBytes)
 	}
 	if os.Getenv("GOGC") == "" {
-		collecting.Do(func() { go heap.Collect(context.Background(), n.memoryLimitBytes()/garbageShare) })
+		collecting.Do(func() { go heap.Collect(context.Background(), n.memoryLimitBytes()/garbageShare, ballastBytes) })
 	}
 }
