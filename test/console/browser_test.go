@@ -21,7 +21,15 @@ import (
 
 var screenshots = flag.String("screenshots", "", "save every page in this `folder`, wide and narrow")
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+const (
+	coresPerTest   = 2
+	maxTestsAtOnce = 8
+)
+
+func TestMain(m *testing.M) {
+	harness.LimitParallel(coresPerTest, maxTestsAtOnce)
+	os.Exit(harness.Main(m))
+}
 
 func must(t *testing.T, err error) {
 	t.Helper()

@@ -16,10 +16,13 @@
 package harness
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -53,6 +56,14 @@ func Main(m *testing.M) int {
 		return 1
 	}
 	return m.Run()
+}
+
+// LimitParallel comes before Main. Every test runs a cluster of its own, so Go's default of one test for each core would
+// swamp the machine and its disk. The command line is parsed later, so -parallel still has the last word.
+func LimitParallel(coresPerTest, most int) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(most, 1+runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		panic(err)
+	}
 }
 
 func build(dir string) error {

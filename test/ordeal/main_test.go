@@ -4,8 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"runtime"
-	"strconv"
 	"testing"
 	"time"
 
@@ -28,10 +26,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	// The command line is parsed later, so -parallel still has the last word.
-	if err := flag.Set("test.parallel", strconv.Itoa(min(maxTestsAtOnce, 1+runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
-		panic(err)
-	}
+	harness.LimitParallel(coresPerTest, maxTestsAtOnce)
 	os.Exit(harness.Main(m))
 }
 

@@ -20,7 +20,15 @@ import (
 
 const mib = 1 << 20
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+const (
+	coresPerTest   = 2
+	maxTestsAtOnce = 8
+)
+
+func TestMain(m *testing.M) {
+	harness.LimitParallel(coresPerTest, maxTestsAtOnce)
+	os.Exit(harness.Main(m))
+}
 
 func must(t *testing.T, err error) {
 	t.Helper()

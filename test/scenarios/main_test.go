@@ -2,11 +2,8 @@ package scenarios
 
 import (
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"os"
-	"runtime"
-	"strconv"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -38,10 +35,7 @@ const (
 const keepTrash = "--trash-for=1h"
 
 func TestMain(m *testing.M) {
-	// The command line is parsed later, so -parallel still has the last word.
-	if err := flag.Set("test.parallel", strconv.Itoa(min(maxTestsAtOnce, 1+runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
-		panic(err)
-	}
+	harness.LimitParallel(coresPerTest, maxTestsAtOnce)
 	os.Exit(harness.Main(m))
 }
 

@@ -28,11 +28,17 @@ func (b build) path() string {
 	return filepath.Join("..", "..", ".tools", "old", string(b), "varve")
 }
 
+const (
+	coresPerTest   = 2
+	maxTestsAtOnce = 8
+)
+
 func TestMain(m *testing.M) {
 	if output, err := exec.Command("../../scripts/need-old-builds.sh").CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "build the earlier releases: %v\n%s", err, output)
 		os.Exit(1)
 	}
+	harness.LimitParallel(coresPerTest, maxTestsAtOnce)
 	os.Exit(harness.Main(m))
 }
 
