@@ -20,3 +20,6 @@ An independent review calls that an easier workload: it also leaves out such ima
 
 Of 3,300 new seeds on eleven builds from 1cfd62c4 to a4e30ec4, these two failed, and 712171 (entry 258). At 1d772893 or just after, 127 of 128 mutants were caught.
 `trust-a-survivor-of-an-earlier-era` survived its test, in a single run on a crowded machine. By reading, the old notaries may not answer in that test, which would hide the change.
+
+That reading was wrong: they answered in 12 runs of 12. But the test stopped the second era's voters one by one, and in one of those runs the last two told the notaries of an entry, which is enough to refuse the claim.
+They are now cut off at once. The mutant was then caught in 36 runs of 36, and the true code passed as many.

@@ -196,6 +196,8 @@ func TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost(t *testing.T)
 	// A new root lets no node drop a replica of a namespace that it has yet to hear from.
 	second, running := s.replicasAt(first[2]), slices.DeleteFunc(slices.Clone(s.nodes), func(p *process) bool { return slices.Contains(first[:2], p) })
 	via := without(s.nodes, slices.Concat(first, second)...)[0]
+	// The new voters fall silent at once. Two that outlived the third would tell the notaries, whose word would then suffice.
+	s.partition(func(from, to string) bool { return from != to && from != tester })
 	s.lose(slices.DeleteFunc(slices.Clone(running), func(p *process) bool { return p == via })...)
 	_, err := s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
