@@ -14,7 +14,7 @@ It must still be listed, and read as `damaged`. Every other file is judged as be
 Seed 2000120020 failed on a9d6ba24: version 439 was given twice. The root's two survivors were also two of that namespace's three voters.
 They committed while the third lagged, and both were then put back on images from half a second before. That is a majority of old disks, which no rule can tell from none.
 The scene already avoided an old disk beside an emptied one. It now takes no image either where most of a namespace's voters would go back.
-An independent review calls that an easier workload: it also leaves out such images as watchers would have found, and the rounds left out are not counted.
+An independent review calls that an easier workload: it also leaves out such images as watchers would have found. The report now counts them: 5 rounds of 16 in eight seeds.
 
 ## The sweep
 

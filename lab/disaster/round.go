@@ -84,7 +84,10 @@ func (r *run) round(ctx context.Context) error {
 	}
 	restart := []func(string) error{r.crash, r.site.Start}
 	var imaged time.Time
-	if r.Harsh && !r.hidesALoss(nil, survivors) && (fate.name != "wiped" || !r.hidesALoss(victims, survivors)) { // The survivor's watchers may not be able to tell so recent an image.
+	if r.Harsh && (r.hidesALoss(nil, survivors) || fate.name == "wiped" && r.hidesALoss(victims, survivors)) {
+		r.counts["images left out"]++
+	} else if r.Harsh { // The survivor's watchers may not be able to tell so recent an image.
+		r.counts["images taken"]++
 		imaged = time.Now()
 		err = errors.Join(err, each(survivors, r.site.Image))
 		restart = slices.Insert(restart, 1, r.noteDiskTaken, r.site.Restore)
