@@ -4,7 +4,7 @@
 
 Simulation seed 4000408, at 229cc02e: five nodes in three zones lost power while a group had four voters. One voter stayed off, and the group had no leader until it returned. That breaks P96.
 
-In five nodes a group has two notaries, and one of them is every move's learner. [Entry 165](165-what-the-notaries-left-failing.md) dropped the learner from the set before it voted.
+In five nodes a group has two notaries, and one of them is every move's learner. [Entry 165](165-what-notaries-left-failing.md) dropped the learner from the set before it voted.
 That leaves four nodes in three zones, which [cannot bear both a lost zone and a silent voter](123-where-notaries-may-lie.md). But the cluster has five, and those can.
 
 ## The options

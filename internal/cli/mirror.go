@@ -43,6 +43,8 @@ func (a *app) mirrorCreateCommand() *cobra.Command {
 	flags.Var(valueFlag("N", &create.Copies, positive[uint32](parseNumber)), "copies", "as for ns create")
 	flags.Var(valueFlag("D+P", &create.Stripe, parseStripe), "stripe", "as for ns create")
 	flags.Var(valueFlag("N", &create.Replicas, positive[uint32](parseNumber)), "replicas", "as for ns create")
+	// This spares a wait of two hours. It is off because a job that is late or run again could meet the new namespace
+	// (journal 102). Turn it on when nothing still writes to the name's last owner.
 	flags.BoolVar(&create.Reuse, "reuse", false, "as for ns create")
 	return command
 }

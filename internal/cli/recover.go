@@ -20,6 +20,8 @@ func (a *app) nsRecoverCommand() *cobra.Command {
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
 			return a.recoverNamespace(ctx, c, args[0], options)
 		}))
+	// This lets a namespace go on without a store that may have a newer backup; no gain was measured. It is off because
+	// snapshots could then be lost (journal 270). Turn it on only when the stores that the refusal names are gone for good too.
 	command.Flags().BoolVar(&options.Force, "force", false, "go on although the newest backup may be out of reach or gone, and its snapshots with it")
 	command.Long = `Have a namespace go on from the newest replica or backup that is left, and give the others up for good. It is refused while a
 majority answers. It says what may have been lost, and lists the files that cannot be read. Open transactions end, branches stay,

@@ -451,6 +451,8 @@ class Client:
 
     # Namespaces
 
+    # reuse spares a wait of two hours. It is off because a job that is late or run again could meet the new namespace
+    # (journal 102). Turn it on to make a scratch namespace anew.
     def create_namespace(self, name: str, *, replicas: int = 0, reuse: bool = False, **settings: Any) -> Namespace:
         """The settings are those of the API, such as protection="replicated" or keep_versions=100.
 
