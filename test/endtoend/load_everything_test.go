@@ -1,10 +1,8 @@
 package endtoend
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -21,6 +19,8 @@ import (
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
+const everythingFor = 6 * time.Second
+
 func TestEveryFieldOfAWorkloadRunsAndGetsRightAnswersWhileVersionsExpire(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
@@ -35,32 +35,46 @@ func TestEveryFieldOfAWorkloadRunsAndGetsRightAnswersWhileVersionsExpire(t *test
 		{"under two generators", workload.Retain{Versions: 4, Seconds: 0.2}, 2},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			work := workDone{succeeded: map[string]int64{}}
-			loadEverything(t, checkedConflicts{store, t}, c.retain, c.parts, func(r *report.Report) []string {
-				t.Log(r.Text())
-				wantSound(t, r)
-				work.add(r)
-				first, err := cluster.Client().GetNamespace(t.Context(), work.firstRun+"-0")
-				must(t, err)
-				return work.groupsBehind(first)
+			config := load.Config{Workload: everything(t, c.retain), Target: checkedConflicts{store, t}, Keep: c.name, Duration: everythingFor}
+			r := soundLoad(t, config, c.parts)
+			for name, g := range r.Groups {
+				if g.OK == 0 && name != "head" {
+					t.Errorf("the group %s has %+v", name, g.Figures)
+				}
+			}
+			// No pace is promised, and on a slow disk a commit on the condition of the head loses to every rival.
+			// So a group that is behind goes on alone, in the same namespaces.
+			goOn := func(group string) *report.Group {
+				config.Workload = only(everything(t, c.retain), group)
+				return soundLoad(t, config, c.parts).Groups[group]
+			}
+			if r.Groups["head"].OK == 0 && goOn("head").OK == 0 {
+				t.Error("without rivals, no commit on the condition of the head succeeded")
+			}
+			if r.Groups["paths"].Abandoned == 0 {
+				harness.Eventually(t, "an upload to be abandoned", func() error { return unless(goOn("paths").Abandoned > 0, "none was") })
+			}
+			harness.Eventually(t, "versions to expire", func() error {
+				ns, err := cluster.Client().GetNamespace(t.Context(), r.Run+"-0")
+				if must(t, err); ns.Head < c.retain.Versions+10 {
+					goOn("blind")
+				}
+				return unless(ns.Oldest >= 10, "little has expired in %+v", ns)
 			})
 		})
 	}
 	t.Run("too early, which is wrong", func(t *testing.T) {
-		loadEverything(t, forgetful{store}, workload.Retain{Versions: 50, Seconds: 60}, 1, func(r *report.Report) []string {
-			if r.Wrong == 0 {
-				return slices.Collect(maps.Keys(r.Groups))
-			}
-			if r.Holds {
-				t.Error(r.Text())
-			}
-			return nil
-		})
+		config := load.Config{Workload: everything(t, workload.Retain{Versions: 50, Seconds: 60}), Target: forgetful{store}, Duration: everythingFor}
+		if r := loadInParts(t, config, 1); r.Wrong == 0 || r.Holds {
+			t.Error(r.Text())
+		}
 	})
 }
 
-func wantSound(t *testing.T, r *report.Report) {
+func soundLoad(t *testing.T, config load.Config, parts int) *report.Report {
 	t.Helper()
+	r := loadInParts(t, config, parts)
+	t.Log(r.Text())
 	if !r.Sound() || r.ReadBack.Files < 3*150 || strings.Contains(strings.Join(r.Notes, "\n"), "did not say") {
 		t.Error("the run was not sound, or left something out")
 	}
@@ -69,31 +83,17 @@ func wantSound(t *testing.T, r *report.Report) {
 			t.Errorf("the group %s has %+v", name, g.Figures)
 		}
 	}
+	return r
 }
 
-// workDone adds up the runs on one set of namespaces, which have the first run's name.
-type workDone struct {
-	firstRun  string
-	succeeded map[string]int64
-	abandoned int64
-}
-
-func (w *workDone) add(r *report.Report) {
-	w.firstRun = cmp.Or(w.firstRun, r.Run)
-	w.abandoned += r.Groups["paths"].Abandoned
-	for name, g := range r.Groups {
-		w.succeeded[name] += g.OK
-	}
-}
-
-// groupsBehind are those that have yet to succeed, to abandon an upload, or to push versions out of the first namespace.
-func (w *workDone) groupsBehind(first client.Namespace) (behind []string) {
-	for name, succeeded := range w.succeeded {
-		if succeeded == 0 || name == "paths" && w.abandoned == 0 || name == "blind" && first.Oldest < 10 {
-			behind = append(behind, name)
+// only leaves all other groups with nothing to do. A rate of 0 would make each a closed loop.
+func only(w *workload.Workload, groups ...string) *workload.Workload {
+	for i, g := range w.Groups {
+		if !slices.Contains(groups, g.Name) {
+			w.Groups[i].Rate = 1e-9
 		}
 	}
-	return behind
+	return w
 }
 
 // checkedConflicts wants a commit on the condition of the head to lose only to a later version.
@@ -144,25 +144,6 @@ func (c forgetfulConn) Create(ctx context.Context, namespace string, settings ta
 	settings.Retain = workload.Retain{Versions: 1}
 	return c.Conn.Create(ctx, namespace, settings)
 }
-
-// loadEverything runs every group for 6 s. No pace is promised, and a commit on the condition of the head can lose to every
-// rival on a slow disk. So the groups that `judge` finds behind go on in the same namespaces, and are judged again.
-func loadEverything(t *testing.T, store target.Target, retain workload.Retain, parts int, judge func(*report.Report) (behind []string)) {
-	t.Helper()
-	config := load.Config{Workload: everything(t, retain), Target: store, Keep: t.Name(), Duration: 6 * time.Second}
-	harness.Eventually(t, "every group to do its work", func() error {
-		behind := judge(loadInParts(t, config, parts))
-		for i, g := range config.Workload.Groups {
-			if !slices.Contains(behind, g.Name) {
-				config.Workload.Groups[i].Rate = idleRate
-			}
-		}
-		return unless(len(behind) == 0, "%v are behind", behind)
-	})
-}
-
-// idleRate keeps a group from doing anything, where 0 would make it a closed loop.
-const idleRate = 1e-9
 
 func everything(t *testing.T, retain workload.Retain) *workload.Workload {
 	text, err := os.ReadFile("../../lab/load/testdata/everything.json")

@@ -37,10 +37,7 @@ func TestAKeptPreloadGoesOnWhereItBrokeOffAndServesLaterRunsThatAreStillChecked(
 	}
 
 	// This run writes nothing, so only the earlier ones' writes can be missed.
-	for i := range w.Groups {
-		w.Groups[i].Rate = idleRate
-	}
-	store.forgets, config.Duration = true, time.Millisecond
+	store.forgets, config.Workload, config.Duration = true, only(w), time.Millisecond
 	if r := loadInParts(t, config, 1); r.Wrong == 0 {
 		t.Error(r.Text())
 	}
