@@ -160,10 +160,11 @@ func TestAnAuditFindsAShardThatWasRemovedByHand(t *testing.T) {
 	if !report.Clean || report.Files != 2 || report.Blocks != 2 || report.Shards != 6 || report.ShardBytes != 3*(2*mib+1) {
 		t.Fatalf("the audit says %+v", report)
 	}
-	files := scene.StoreFiles(s.Cluster, shards[0].Node, "large")
-	if len(files) != 1 {
-		t.Fatalf("the store has the large shards %v", files)
-	}
+	var files []string
+	harness.Eventually(t, "whatever a late send has left to be collected", func() error {
+		files = scene.StoreFiles(s.Cluster, shards[0].Node, "large")
+		return unless(len(files) == 1, "the store has the large shards %v", files)
+	})
 	must(t, os.Remove(files[0]))
 	if r := s.Varve("audit", "tiles"); r.Exit == 0 {
 		t.Fatal(r)
