@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -60,6 +61,7 @@ func TestCallsThatAreAnsweredCostNoSignsOfLife(t *testing.T) {
 		for range 20 {
 			p.connect()
 			time.Sleep(3 * time.Second)
+			synctest.Wait() // A sweep is due too. One that comes between an answer's bytes and its call's end costs a ping.
 		}
 		if asked, answered := p.caller.Messages(), p.server.Messages(); asked != 20 || answered != 20 {
 			t.Errorf("20 calls took %d messages, and their answers %d", asked, answered)

@@ -11,49 +11,53 @@ import (
 )
 
 func TestABeatsProposalsShareOneMessageToEachPeer(t *testing.T) {
-	const groups = 20
-	c := newLoneCluster(t, 3, Config{Tick: time.Hour, Beat: 100 * time.Millisecond})
-	for group := uint64(1); group <= groups; group++ {
-		c.found(group, 1, 2, 3)
-	}
-	for group := uint64(1); group <= groups; group++ {
-		c.eventually("node 1 leads", func() bool { return c.status(1, group).Leader == id(1) })
-	}
-	round := func() {
-		var answers []<-chan error
+	synctest.Test(t, func(t *testing.T) {
+		const groups = 20
+		c := newLoneCluster(t, 3, Config{Tick: time.Hour, Beat: 100 * time.Millisecond})
 		for group := uint64(1); group <= groups; group++ {
-			answers = append(answers, c.begin(1, group, 0))
+			c.found(group, 1, 2, 3)
 		}
-		for _, answer := range answers {
-			must(t, <-answer)
+		for group := uint64(1); group <= groups; group++ {
+			c.eventually("node 1 leads", func() bool { return c.status(1, group).Leader == id(1) })
 		}
-	}
-	round()
-	written := func() (sum uint64) {
-		for n := uint32(1); n <= 3; n++ {
-			sum += c.mesh.Net(n).Messages()
+		round := func() {
+			var answers []<-chan error
+			for group := uint64(1); group <= groups; group++ {
+				answers = append(answers, c.begin(1, group, 0))
+			}
+			for _, answer := range answers {
+				must(t, <-answer)
+			}
 		}
-		return sum
-	}
-	before := written()
-	round()
-	// The first proposal may go alone, and the last round's slower follower may answer late.
-	if got := written() - before; got > 12 {
-		t.Fatalf("%d commits took %d messages", groups, got)
-	}
+		round()
+		written := func() (sum uint64) {
+			for n := uint32(1); n <= 3; n++ {
+				sum += c.mesh.Net(n).Messages()
+			}
+			return sum
+		}
+		before := written()
+		round()
+		// The first proposal may go alone, and the last round's slower follower may answer late.
+		if got := written() - before; got > 12 {
+			t.Fatalf("%d commits took %d messages", groups, got)
+		}
+	})
 }
 
 func TestALostAppendIsFoundThoughAnnouncementsAreNotAnswered(t *testing.T) {
-	s := newStage(t, 3, Config{Beat: time.Millisecond}, 1, 2, 3)
-	leader := s.leader(1) // Node 1 campaigns first, but the clocks run, so another may win.
-	a, b := others(leader)
-	s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp || l.to != max(a, b) })
-	s.commit(1, 3, 0)
-	s.deliverAll()
-	s.eventually("both followers catch up", func() bool {
-		return s.fresh(leader, 1) == nil && s.applied(a) == s.applied(leader) && s.applied(b) == s.applied(leader)
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, 3, Config{Beat: time.Millisecond}, 1, 2, 3)
+		leader := s.leader(1) // Node 1 campaigns first, but the clocks run, so another may win.
+		a, b := others(leader)
+		s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp || l.to != max(a, b) })
+		s.commit(1, 3, 0)
+		s.deliverAll()
+		s.eventually("both followers catch up", func() bool {
+			return s.fresh(leader, 1) == nil && s.applied(a) == s.applied(leader) && s.applied(b) == s.applied(leader)
+		})
+		s.verify(1, 1, 2, 3)
 	})
-	s.verify(1, 1, 2, 3)
 }
 
 func TestAGroupDoesNotWaitOutATimeOutForALeaderThatHasDied(t *testing.T) {

@@ -105,8 +105,12 @@ type cluster struct {
 	outcomes map[uint64]map[uint64]bool // group → number → applied; one that is in doubt is absent
 }
 
+// onSimulatedTime reports whether the caller runs under synctest.Test, whose clock begins in 2000. No loop is ever late
+// there, so it suits a test that a needless election would upset. Time stands still while anything waits for a mutex.
+func onSimulatedTime() bool { return time.Now().Year() == 2000 }
+
 func newCluster(t testing.TB, nodes int, config Config) *cluster {
-	if t, ok := t.(*testing.T); ok {
+	if t, ok := t.(*testing.T); ok && !onSimulatedTime() {
 		t.Parallel()
 	}
 	return newLoneCluster(t, nodes, config)
@@ -114,6 +118,9 @@ func newCluster(t testing.TB, nodes int, config Config) *cluster {
 
 // newLoneCluster is for a test that must not share the process with the others.
 func newLoneCluster(t testing.TB, nodes int, config Config) *cluster {
+	if onSimulatedTime() {
+		return newClusterOn(t, transporttest.InMemory(t, nodes), nodes, config)
+	}
 	return newClusterOn(t, transporttest.New(t, nodes), nodes, config)
 }
 

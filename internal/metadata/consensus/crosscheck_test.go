@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -26,37 +27,43 @@ func (s *stage) beginChecked(n int) <-chan error {
 }
 
 func TestAResultWaitsForASumAndOneThatWasLostIsAskedFor(t *testing.T) {
-	s, leader, _, _ := newCheckedStage(t)
-	s.deliver(func(l letter) bool { return l.message.Sums == nil })
-	done := s.beginChecked(leader)
-	if s.passTicks(leader, 4*askTicks); len(done) > 0 {
-		t.Fatalf("with no sum from a follower, the proposal ended with %v", <-done)
-	}
-	s.deliverAll()
-	must(t, <-done)
+	synctest.Test(t, func(t *testing.T) {
+		s, leader, _, _ := newCheckedStage(t)
+		s.deliver(func(l letter) bool { return l.message.Sums == nil })
+		done := s.beginChecked(leader)
+		if s.passTicks(leader, 4*askTicks); len(done) > 0 {
+			t.Fatalf("with no sum from a follower, the proposal ended with %v", <-done)
+		}
+		s.deliverAll()
+		must(t, <-done)
+	})
 }
 
 func TestAResultNeedsOneVoterThatAgrees(t *testing.T) {
-	s, leader, a, b := newCheckedStage(t)
-	s.nodes[a].sum.Store(2)
-	must(t, <-s.beginChecked(leader))
-	s.nodes[b].sum.Store(2)
-	if err := <-s.beginChecked(leader); !errs.Is(err, errs.Unknown) {
-		t.Fatalf("a result that both followers contradict ended with %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s, leader, a, b := newCheckedStage(t)
+		s.nodes[a].sum.Store(2)
+		must(t, <-s.beginChecked(leader))
+		s.nodes[b].sum.Store(2)
+		if err := <-s.beginChecked(leader); !errs.Is(err, errs.Unknown) {
+			t.Fatalf("a result that both followers contradict ended with %v", err)
+		}
+	})
 }
 
 func TestACopyOfRowsThatAreInDoubtConfirmsNothing(t *testing.T) {
-	s, leader, a, b := newCheckedStage(t)
-	s.nodes[a].sum.Store(2)
-	s.host(b).replica(1).digests.origin.Store(uint64(id(leader)))
-	must(t, <-s.beginChecked(leader))
-	for _, doubter := range []int{leader, b} {
-		disputed := &s.host(doubter).replica(1).digests.disputed
-		disputed.Store(true)
-		if err := <-s.beginChecked(leader); !errs.Is(err, errs.Unknown) {
-			t.Fatalf("with node %d in doubt, a result that only a copy confirms ended with %v", doubter, err)
+	synctest.Test(t, func(t *testing.T) {
+		s, leader, a, b := newCheckedStage(t)
+		s.nodes[a].sum.Store(2)
+		s.host(b).replica(1).digests.origin.Store(uint64(id(leader)))
+		must(t, <-s.beginChecked(leader))
+		for _, doubter := range []int{leader, b} {
+			disputed := &s.host(doubter).replica(1).digests.disputed
+			disputed.Store(true)
+			if err := <-s.beginChecked(leader); !errs.Is(err, errs.Unknown) {
+				t.Fatalf("with node %d in doubt, a result that only a copy confirms ended with %v", doubter, err)
+			}
+			disputed.Store(false)
 		}
-		disputed.Store(false)
-	}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -167,20 +168,22 @@ func TestALateAgreementOnAnEarlierCheckpointEndsNoDispute(t *testing.T) {
 }
 
 func TestLearnerIsNotFilledFromRowsThatWentWrongSinceTheLastCheckpoint(t *testing.T) {
-	c := newCluster(t, 4, Config{CompareEvery: 1000 * time.Hour})
-	c.found(1, 1, 2, 3)
-	c.commit(1, 5, 0)
-	c.verify(1, 1, 2, 3)
-	c.stop(3)
-	c.tamper(c.leader(1), 1)
-	must(t, c.host(4).Join(1, id(4)))
-	c.change((*Host).AddLearner, 1, id(4))
-	c.eventually("the difference is found, or it is too late", func() bool {
-		return c.status(1, 1).Disputed && c.status(2, 1).Disputed || c.status(4, 1).Applied != 0
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, Config{CompareEvery: 1000 * time.Hour})
+		c.found(1, 1, 2, 3)
+		c.commit(1, 5, 0)
+		c.verify(1, 1, 2, 3)
+		c.stop(3)
+		c.tamper(c.leader(1), 1)
+		must(t, c.host(4).Join(1, id(4)))
+		c.change((*Host).AddLearner, 1, id(4))
+		c.eventually("the difference is found, or it is too late", func() bool {
+			return c.status(1, 1).Disputed && c.status(2, 1).Disputed || c.status(4, 1).Applied != 0
+		})
+		if c.passTicks(c.leader(1), 2*electionTicks); c.status(4, 1).Applied != 0 {
+			t.Fatal("the learner was filled")
+		}
 	})
-	if c.passTicks(c.leader(1), 2*electionTicks); c.status(4, 1).Applied != 0 {
-		t.Fatal("the learner was filled")
-	}
 }
 
 func TestUnchangedGroupIsLeftAloneUntilAVoterRestarts(t *testing.T) {

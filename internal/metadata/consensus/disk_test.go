@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -285,16 +286,18 @@ func TestFullDiskRefusesWritesServesReadsAndRecovers(t *testing.T) {
 }
 
 func TestGroupGoesOnWithoutAFollowerWhoseDiskIsFull(t *testing.T) {
-	c := newCluster(t, 3, Config{MaxLogBytes: 1 << 20})
-	c.found(1, 1, 2, 3)
-	follower, _ := others(c.leader(1))
-	c.nodes[follower].fs.SetHook(disktest.Full)
-	c.commit(1, 400, 4<<10)
-	if h := c.host(follower); !errs.Is(h.room(), errs.Full) || errors.Join(h.stopped(), c.status(follower, 1).Stopped) != nil {
-		t.Fatal(h.room(), h.stopped())
-	}
-	c.nodes[follower].fs.SetHook(nil)
-	c.verify(1, 1, 2, 3)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, Config{MaxLogBytes: 1 << 20})
+		c.found(1, 1, 2, 3)
+		follower, _ := others(c.leader(1))
+		c.nodes[follower].fs.SetHook(disktest.Full)
+		c.commit(1, 400, 4<<10)
+		if h := c.host(follower); !errs.Is(h.room(), errs.Full) || errors.Join(h.stopped(), c.status(follower, 1).Stopped) != nil {
+			t.Fatal(h.room(), h.stopped())
+		}
+		c.nodes[follower].fs.SetHook(nil)
+		c.verify(1, 1, 2, 3)
+	})
 }
 
 func loggedCommit(t *testing.T, fs vfs.FS, group uint64) uint64 {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -97,20 +98,22 @@ func (c *cluster) wantNoHandOver() {
 }
 
 func TestFullLeaderStaysAndSaysFullWhenNoMajorityHasRoom(t *testing.T) {
-	c := newCluster(t, 3, Config{Tick: 50 * time.Millisecond})
-	c.found(1, 1, 2, 3)
-	c.commit(1, 5, 0)
-	leader := c.leader(1)
-	follower, _ := others(leader)
-	defer c.fill(follower, leader)()
-	for range 2 * sickTicks / lullTicks {
-		if err := c.propose(leader, 1, 0); !errs.Is(err, errs.Full) {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, Config{Tick: 50 * time.Millisecond})
+		c.found(1, 1, 2, 3)
+		c.commit(1, 5, 0)
+		leader := c.leader(1)
+		follower, _ := others(leader)
+		defer c.fill(follower, leader)()
+		for range 2 * sickTicks / lullTicks {
+			if err := c.propose(leader, 1, 0); !errs.Is(err, errs.Full) {
+				t.Fatal(err)
+			}
+			must(t, c.fresh(leader, 1))
+			c.passTicks(leader, lullTicks)
 		}
-		must(t, c.fresh(leader, 1))
-		c.passTicks(leader, lullTicks)
-	}
-	c.wantNoHandOver()
+		c.wantNoHandOver()
+	})
 }
 
 func TestLongApplyOnEveryReplicaMovesNoLeader(t *testing.T) {
@@ -130,21 +133,23 @@ func TestLongApplyOnEveryReplicaMovesNoLeader(t *testing.T) {
 }
 
 func TestSickReplicaLeavesTheElectionToAnotherAndVotesInIt(t *testing.T) {
-	c := newCluster(t, 3, Config{})
-	c.found(1, 1, 2, 3)
-	c.verify(1, 1, 2, 3)
-	defer c.fill(3)()
-	c.passTicks(3, sickTicks)
-	for range 6 {
-		old := c.leader(1, 3)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, Config{})
+		c.found(1, 1, 2, 3)
 		c.verify(1, 1, 2, 3)
-		elections := c.host(3).Elections() + c.host(3).HandOvers()
-		c.stop(old)
-		if c.leader(1); c.host(3).Elections()+c.host(3).HandOvers() != elections {
-			t.Fatal("the replica without room was elected")
+		defer c.fill(3)()
+		c.passTicks(3, sickTicks)
+		for range 6 {
+			old := c.leader(1, 3)
+			c.verify(1, 1, 2, 3)
+			elections := c.host(3).Elections() + c.host(3).HandOvers()
+			c.stop(old)
+			if c.leader(1); c.host(3).Elections()+c.host(3).HandOvers() != elections {
+				t.Fatal("the replica without room was elected")
+			}
+			c.start(old)
 		}
-		c.start(old)
-	}
+	})
 }
 
 func TestSyncsSlowerThanTheElectionTimeOutStillElectALeader(t *testing.T) {
@@ -172,66 +177,70 @@ func (c *cluster) refuseEntries(n int) {
 }
 
 func TestGroupsThatCannotCommitLeaveTheLogToOthers(t *testing.T) {
-	const limit, stuck = 1 << 20, 8
-	c := newCluster(t, 2, Config{MaxLogBytes: limit, Tick: 100 * time.Millisecond})
-	for group := uint64(1); group <= stuck; group++ {
-		c.found(group, 1, 2)
-		c.verify(group, 1, 2)
-	}
-	c.found(99, 1)
-	c.refuseEntries(2)
-	for group := uint64(1); group <= stuck; group++ {
-		r := c.host(1).replica(group)
-		for range 2 * limit / 8 / (8 << 10) {
-			answer := c.begin(1, group, 8<<10)
-			// The proposal is given up at once, as it would be after answerWait.
-			c.eventually("an answer", func() bool {
-				c.onLoop(1, func() { r.expireProposed(time.Now().Add(time.Hour)) })
-				return len(answer) > 0
-			})
+	synctest.Test(t, func(t *testing.T) {
+		const limit, stuck = 1 << 20, 8
+		c := newCluster(t, 2, Config{MaxLogBytes: limit, Tick: 100 * time.Millisecond})
+		for group := uint64(1); group <= stuck; group++ {
+			c.found(group, 1, 2)
+			c.verify(group, 1, 2)
 		}
-		if err := c.propose(1, group, 8<<10); !errs.Is(err, errs.Overloaded) {
-			t.Fatalf("group %d: %v", group, err)
+		c.found(99, 1)
+		c.refuseEntries(2)
+		for group := uint64(1); group <= stuck; group++ {
+			r := c.host(1).replica(group)
+			for range 2 * limit / 8 / (8 << 10) {
+				answer := c.begin(1, group, 8<<10)
+				// The proposal is given up at once, as it would be after answerWait.
+				c.eventually("an answer", func() bool {
+					c.onLoop(1, func() { r.expireProposed(time.Now().Add(time.Hour)) })
+					return len(answer) > 0
+				})
+			}
+			if err := c.propose(1, group, 8<<10); !errs.Is(err, errs.Overloaded) {
+				t.Fatalf("group %d: %v", group, err)
+			}
 		}
-	}
-	c.commit(99, 100, 8<<10)
-	before := c.host(1).uncommittedBytes.Load()
-	c.stop(2)
-	c.stop(1)
-	c.start(1)
-	if now := c.host(1).uncommittedBytes.Load(); now < before {
-		t.Fatalf("a restart forgot uncommitted bytes: %d of %d are left", now, before)
-	}
-	c.start(2)
-	for group := uint64(1); group <= stuck; group++ {
-		c.commit(group, 3, 8<<10)
-		c.verify(group, 1, 2)
-	}
-	c.eventually("nothing is uncommitted", func() bool { return c.host(1).uncommittedBytes.Load() == 0 })
+		c.commit(99, 100, 8<<10)
+		before := c.host(1).uncommittedBytes.Load()
+		c.stop(2)
+		c.stop(1)
+		c.start(1)
+		if now := c.host(1).uncommittedBytes.Load(); now < before {
+			t.Fatalf("a restart forgot uncommitted bytes: %d of %d are left", now, before)
+		}
+		c.start(2)
+		for group := uint64(1); group <= stuck; group++ {
+			c.commit(group, 3, 8<<10)
+			c.verify(group, 1, 2)
+		}
+		c.eventually("nothing is uncommitted", func() bool { return c.host(1).uncommittedBytes.Load() == 0 })
+	})
 }
 
 func TestOneTurnReadsOnlyItsShareForALaggingFollower(t *testing.T) {
-	c := newCluster(t, 3, Config{MaxLogBytes: 16 << 20, Tick: 100 * time.Millisecond})
-	c.found(1, 1, 2, 3)
-	c.verify(1, 1, 2, 3)
-	lagging, _ := others(c.leader(1))
-	c.stop(lagging)
-	c.commit(1, 48, 64<<10)
-	leader := c.leader(1)
-	c.onLoop(leader, func() {
-		r, from := c.host(leader).replica(1), uint64(id(lagging))
-		match := max(r.raft.Status().Progress[from].Match, seedIndex)
-		// These are the two answers of a follower that has come back: it lacks the last entry, and has the matched one.
-		answer := consensuspb.Message{From: from, To: uint64(r.id), Type: int32(raftpb.MsgAppResp), Term: r.term, Index: match}
-		refusal := answer.CloneVT()
-		refusal.Index, refusal.Reject, refusal.RejectHint = r.last, true, match
-		r.do(func() { r.hear(refusal); r.hear(&answer) })
-		if sent := r.raft.Status().Progress[from].Next - match - 1; sent == 0 || sent*(64<<10) > catchUpBytesPerTurn+maxAppendBytes {
-			t.Errorf("one turn read %d entries", sent)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, Config{MaxLogBytes: 16 << 20, Tick: 100 * time.Millisecond})
+		c.found(1, 1, 2, 3)
+		c.verify(1, 1, 2, 3)
+		lagging, _ := others(c.leader(1))
+		c.stop(lagging)
+		c.commit(1, 48, 64<<10)
+		leader := c.leader(1)
+		c.onLoop(leader, func() {
+			r, from := c.host(leader).replica(1), uint64(id(lagging))
+			match := max(r.raft.Status().Progress[from].Match, seedIndex)
+			// These are the two answers of a follower that has come back: it lacks the last entry, and has the matched one.
+			answer := consensuspb.Message{From: from, To: uint64(r.id), Type: int32(raftpb.MsgAppResp), Term: r.term, Index: match}
+			refusal := answer.CloneVT()
+			refusal.Index, refusal.Reject, refusal.RejectHint = r.last, true, match
+			r.do(func() { r.hear(refusal); r.hear(&answer) })
+			if sent := r.raft.Status().Progress[from].Next - match - 1; sent == 0 || sent*(64<<10) > catchUpBytesPerTurn+maxAppendBytes {
+				t.Errorf("one turn read %d entries", sent)
+			}
+		})
+		c.start(lagging)
+		c.verify(1, 1, 2, 3)
 	})
-	c.start(lagging)
-	c.verify(1, 1, 2, 3)
 }
 
 func TestSlowFirstFlushDoesNotEndTheHost(t *testing.T) {

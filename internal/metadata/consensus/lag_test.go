@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -37,24 +38,26 @@ func TestALeaderThatLagsBeyondAnyAnswerTakesNoMoreEntries(t *testing.T) {
 }
 
 func TestALeaderWithMuchToApplyHandsOverToTheOneOtherReplicaThatIsUp(t *testing.T) {
-	// Eight of its commands may be in flight. Four are exactly sickTicks of work, which their age may never reach.
-	c := newCluster(t, 3, Config{MaxLogBytes: 4 << 20})
-	c.found(1, 1, 2, 3)
-	c.verify(1, 1, 2, 3)
-	slow := c.leader(1)
-	gone, quick := others(slow)
-	c.stop(gone)
-	// Each entry is a batch of its own that soon ends, so only the age of the backlog tells.
-	c.nodes[slow].effort.Store(int64(sickTicks * testTick / 4))
-	defer c.nodes[slow].effort.Store(0)
-	c.eventually("the other leads", func() bool {
-		c.begin(slow, 1, maxApplyBytes)
-		time.Sleep(testTick)
-		return c.status(quick, 1).Leader == id(quick)
+	synctest.Test(t, func(t *testing.T) {
+		// Eight of its commands may be in flight. Four are exactly sickTicks of work, which their age may never reach.
+		c := newCluster(t, 3, Config{MaxLogBytes: 4 << 20})
+		c.found(1, 1, 2, 3)
+		c.verify(1, 1, 2, 3)
+		slow := c.leader(1)
+		gone, quick := others(slow)
+		c.stop(gone)
+		// Each entry is a batch of its own that soon ends, so only the age of the backlog tells.
+		c.nodes[slow].effort.Store(int64(sickTicks * testTick / 4))
+		defer c.nodes[slow].effort.Store(0)
+		c.eventually("the other leads", func() bool {
+			c.begin(slow, 1, maxApplyBytes)
+			time.Sleep(testTick)
+			return c.status(quick, 1).Leader == id(quick)
+		})
+		c.commit(1, 5, 0, slow)
+		c.nodes[slow].effort.Store(0)
+		c.verify(1, slow, quick)
 	})
-	c.commit(1, 5, 0, slow)
-	c.nodes[slow].effort.Store(0)
-	c.verify(1, slow, quick)
 }
 
 // Four commands, each a batch of a quarter of sickTicks, on a clock that the test drives.

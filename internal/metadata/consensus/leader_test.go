@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -113,25 +114,27 @@ func TestCommitsGoOnWhenLeadersDieUnderLoad(t *testing.T) {
 }
 
 func TestLeaderWithoutAMajorityAnswersInTimeAndStepsDown(t *testing.T) {
-	c := newCluster(t, 3, Config{})
-	c.found(1, 1, 2, 3)
-	c.commit(1, 5, 0)
-	leader := c.leader(1)
-	a, b := others(leader)
-	c.stop(a)
-	c.stop(b)
-	began := time.Now()
-	if err := c.propose(leader, 1, 0); !errs.Is(err, errs.Unknown) && !isNotLeader(err) {
-		t.Fatalf("a write: %v", err)
-	}
-	if c.fresh(leader, 1) == nil || time.Since(began) > 2*3*time.Second {
-		t.Fatalf("a fresh read succeeded, or the two took %v", time.Since(began))
-	}
-	c.eventually("it refuses outright", func() bool { return isNotLeader(c.propose(leader, 1, 0)) })
-	c.verifyAt(leader, 1, 0)
-	c.start(a)
-	c.commit(1, 5, 0)
-	c.verify(1, leader, a)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, Config{})
+		c.found(1, 1, 2, 3)
+		c.commit(1, 5, 0)
+		leader := c.leader(1)
+		a, b := others(leader)
+		c.stop(a)
+		c.stop(b)
+		began := time.Now()
+		if err := c.propose(leader, 1, 0); !errs.Is(err, errs.Unknown) && !isNotLeader(err) {
+			t.Fatalf("a write: %v", err)
+		}
+		if c.fresh(leader, 1) == nil || time.Since(began) > 2*3*time.Second {
+			t.Fatalf("a fresh read succeeded, or the two took %v", time.Since(began))
+		}
+		c.eventually("it refuses outright", func() bool { return isNotLeader(c.propose(leader, 1, 0)) })
+		c.verifyAt(leader, 1, 0)
+		c.start(a)
+		c.commit(1, 5, 0)
+		c.verify(1, leader, a)
+	})
 }
 
 func TestOverwrittenProposalIsNotReportedAsApplied(t *testing.T) {
@@ -174,23 +177,25 @@ func TestOverwrittenProposalIsNotReportedAsApplied(t *testing.T) {
 }
 
 func TestTooManyBytesInFlightAreRefused(t *testing.T) {
-	c := newCluster(t, 3, Config{Tick: 200 * time.Millisecond})
-	c.found(1, 1, 2, 3)
-	leader := c.leader(1)
-	c.mesh.Cut(uint32(leader))
-	var answers []<-chan error
-	for range 100 {
-		answers = append(answers, c.begin(leader, 1, 8<<10))
-	}
-	if err := <-answers[99]; !errs.Is(err, errs.Overloaded) {
-		t.Fatal(err)
-	}
-	c.mesh.Heal(uint32(leader))
-	for _, answer := range answers[:99] {
-		t.Log(<-answer) // Whatever it says is held against the rows below.
-	}
-	c.commit(1, 5, 8<<10)
-	c.verify(1, 1, 2, 3)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, Config{Tick: 200 * time.Millisecond})
+		c.found(1, 1, 2, 3)
+		leader := c.leader(1)
+		c.mesh.Cut(uint32(leader))
+		var answers []<-chan error
+		for range 100 {
+			answers = append(answers, c.begin(leader, 1, 8<<10))
+		}
+		if err := <-answers[99]; !errs.Is(err, errs.Overloaded) {
+			t.Fatal(err)
+		}
+		c.mesh.Heal(uint32(leader))
+		for _, answer := range answers[:99] {
+			t.Log(<-answer) // Whatever it says is held against the rows below.
+		}
+		c.commit(1, 5, 8<<10)
+		c.verify(1, 1, 2, 3)
+	})
 }
 
 func TestLargeAppendIsNotRepeatedForEveryFreshRead(t *testing.T) {
@@ -267,27 +272,28 @@ func TestCandidateAsksForVotesOnlyOnceItsTermIsDurable(t *testing.T) {
 	c.leader(1)
 }
 
-// Beside the other tests a node's loop can be held up for longer than an election's time-out, and then an election is due.
 func TestIdleGroupsSendNothingAndWakeWithoutAnElection(t *testing.T) {
-	c := newLoneCluster(t, 3, Config{Tick: 100 * time.Millisecond})
-	groups := c.foundMany(30)
-	c.awaitIdle(groups, 1, 2, 3)
-	sent, elections := c.sum((*Host).MessagesSent), c.sum((*Host).Elections)+c.sum((*Host).HandOvers)
-	c.passTicks(1, 2*electionTicks+5)
-	if now := c.sum((*Host).MessagesSent); now != sent {
-		t.Fatalf("%d messages were sent", now-sent)
-	}
-	c.host(1).Suspect(2)
-	c.host(3).Suspect(2)
-	c.eventually("the suspicion wakes groups", func() bool { return c.sum((*Host).MessagesSent) > sent })
-	c.awaitIdle(groups, 1, 2, 3)
-	for _, group := range groups {
-		c.commit(group, 1, 0)
-	}
-	c.awaitIdle(groups, 1, 2, 3)
-	if now := c.sum((*Host).Elections) + c.sum((*Host).HandOvers); now != elections {
-		t.Fatalf("%d needless elections", now-elections)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newLoneCluster(t, 3, Config{Tick: 100 * time.Millisecond})
+		groups := c.foundMany(30)
+		c.awaitIdle(groups, 1, 2, 3)
+		sent, elections := c.sum((*Host).MessagesSent), c.sum((*Host).Elections)+c.sum((*Host).HandOvers)
+		c.passTicks(1, 2*electionTicks+5)
+		if now := c.sum((*Host).MessagesSent); now != sent {
+			t.Fatalf("%d messages were sent", now-sent)
+		}
+		c.host(1).Suspect(2)
+		c.host(3).Suspect(2)
+		c.eventually("the suspicion wakes groups", func() bool { return c.sum((*Host).MessagesSent) > sent })
+		c.awaitIdle(groups, 1, 2, 3)
+		for _, group := range groups {
+			c.commit(group, 1, 0)
+		}
+		c.awaitIdle(groups, 1, 2, 3)
+		if now := c.sum((*Host).Elections) + c.sum((*Host).HandOvers); now != elections {
+			t.Fatalf("%d needless elections", now-elections)
+		}
+	})
 }
 
 func TestIdleGroupsReplaceADeadLeaderByThemselves(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,19 +38,21 @@ func TestAfterAPowerCutAGroupGoesOnWithoutItsLeaderThoughOneSurvivorLagged(t *te
 }
 
 func TestAFloorThatOnlyADeadVoterHeldIsLowered(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
-	s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp })
-	s.begin(1, 1, 0)
-	s.eventually("node 1 has an entry of its own", func() (has bool) {
-		s.inside(1, func(r *replica) { has = r.last > r.commit })
-		return has
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newNotarisedStage(t, 3, Config{})
+		s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp })
+		s.begin(1, 1, 0)
+		s.eventually("node 1 has an entry of its own", func() (has bool) {
+			s.inside(1, func(r *replica) { has = r.last > r.commit })
+			return has
+		})
+		s.deliver(onlyProbesReachNode1)
+		s.stop(2)
+		s.restart(2, true)
+		s.awaitRecovered(2)
+		s.stop(1)
+		s.commit(1, 1, 0)
 	})
-	s.deliver(onlyProbesReachNode1)
-	s.stop(2)
-	s.restart(2, true)
-	s.awaitRecovered(2)
-	s.stop(1)
-	s.commit(1, 1, 0)
 }
 
 func TestAnOldDiskWaitsForTheOnlyHolderOfWhatTheNotariesNoted(t *testing.T) {
@@ -138,7 +141,6 @@ func TestAVoterThatPassesOverALeaderDoesNotVoteInItsTermAgain(t *testing.T) {
 }
 
 func TestWithoutItsNotariesABareMajorityDecidesNothing(t *testing.T) {
-	t.Parallel()
 	remedies := map[string]func(*stage, *office){
 		"the notary returns": func(_ *stage, o *office) { o.hold() },
 		"the voter returns":  func(s *stage, _ *office) { s.restart(3, true) },
@@ -149,39 +151,43 @@ func TestWithoutItsNotariesABareMajorityDecidesNothing(t *testing.T) {
 	}
 	for name, remedy := range remedies {
 		t.Run("until "+name, func(t *testing.T) {
-			s, o := newNotarisedStage(t, 3, Config{})
-			o.hold(1, 2)
-			s.stop(3)
-			read := make(chan error, 1)
-			s.host(1).Fresh(1, func(err error) { read <- err })
-			write := s.begin(1, 1, 0)
-			s.awaitWaitingFor(1, 1, id(3))
-			if len(read) > 0 && <-read == nil || len(write) > 0 && <-write == nil {
-				t.Fatal("two voters have answered by themselves")
-			}
-			remedy(s, o)
-			s.commit(1, 3, 0)
-			s.verify(1, 1, 2)
-			s.awaitWaitingFor(1, 1)
+			synctest.Test(t, func(t *testing.T) {
+				s, o := newNotarisedStage(t, 3, Config{})
+				o.hold(1, 2)
+				s.stop(3)
+				read := make(chan error, 1)
+				s.host(1).Fresh(1, func(err error) { read <- err })
+				write := s.begin(1, 1, 0)
+				s.awaitWaitingFor(1, 1, id(3))
+				if len(read) > 0 && <-read == nil || len(write) > 0 && <-write == nil {
+					t.Fatal("two voters have answered by themselves")
+				}
+				remedy(s, o)
+				s.commit(1, 3, 0)
+				s.verify(1, 1, 2)
+				s.awaitWaitingFor(1, 1)
+			})
 		})
 	}
 }
 
 func TestWithoutItsNotariesABareMajorityElectsNobody(t *testing.T) {
-	s, o := newNotarisedStage(t, 3, Config{})
-	o.hold(2, 3)
-	s.stop(1)
-	won := s.sum((*Host).Elections)
-	o.awaitHeld()
-	if s.passTicks(2, 6*electionTicks); s.sum((*Host).Elections) > won {
-		t.Fatal("two voters have elected a leader by themselves")
-	}
-	s.eventually("one says for whom it waits", func() bool {
-		return slices.Contains(slices.Concat(s.status(2, 1).WaitingFor, s.status(3, 1).WaitingFor), id(1))
+	synctest.Test(t, func(t *testing.T) {
+		s, o := newNotarisedStage(t, 3, Config{})
+		o.hold(2, 3)
+		s.stop(1)
+		won := s.sum((*Host).Elections)
+		o.awaitHeld()
+		if s.passTicks(2, 6*electionTicks); s.sum((*Host).Elections) > won {
+			t.Fatal("two voters have elected a leader by themselves")
+		}
+		s.eventually("one says for whom it waits", func() bool {
+			return slices.Contains(slices.Concat(s.status(2, 1).WaitingFor, s.status(3, 1).WaitingFor), id(1))
+		})
+		s.nodes[2].knows.lost[1].Store(true)
+		s.nodes[3].knows.lost[1].Store(true)
+		s.commit(1, 1, 0)
 	})
-	s.nodes[2].knows.lost[1].Store(true)
-	s.nodes[3].knows.lost[1].Store(true)
-	s.commit(1, 1, 0)
 }
 
 // Node 2 lacks entries, so no other could lead.
@@ -199,13 +205,15 @@ func TestAVoterThatCannotReachTheNotariesGoesThroughOneThatCan(t *testing.T) {
 }
 
 func TestALeaderWhoseNotariesAreDeadRefusesRatherThanLeaveCallersInDoubt(t *testing.T) {
-	s, o := newNotarisedStage(t, 3, Config{})
-	s.stop(o.node)
-	s.stop(3)
-	s.begin(1, 1, 0)
-	s.eventually("it steps down", func() bool { return s.status(1, 1).Leader == 0 })
-	s.restart(3, true)
-	s.commit(1, 1, 0)
+	synctest.Test(t, func(t *testing.T) {
+		s, o := newNotarisedStage(t, 3, Config{})
+		s.stop(o.node)
+		s.stop(3)
+		s.begin(1, 1, 0)
+		s.eventually("it steps down", func() bool { return s.status(1, 1).Leader == 0 })
+		s.restart(3, true)
+		s.commit(1, 1, 0)
+	})
 }
 
 // With no ticks nobody is ever late.
@@ -308,13 +316,15 @@ func TestANotaryOnTheOldDiskItselfDoesNotCount(t *testing.T) {
 }
 
 func TestNodesThatDoNotAnswerAreNotNamed(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
-	s.stop(5)
-	if err := s.host(1).NameNotaries(t.Context(), 1, PlainNotaries(peersOf([]int{5}))); err == nil {
-		t.Fatal("a dead node was named")
-	}
-	s.stop(3)
-	s.commit(1, 1, 0)
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newNotarisedStage(t, 3, Config{})
+		s.stop(5)
+		if err := s.host(1).NameNotaries(t.Context(), 1, PlainNotaries(peersOf([]int{5}))); err == nil {
+			t.Fatal("a dead node was named")
+		}
+		s.stop(3)
+		s.commit(1, 1, 0)
+	})
 }
 
 func TestANotaryAnswersOnlyWhatItsDiskHas(t *testing.T) {
