@@ -48,6 +48,7 @@ func TestAMirrorOfARecoveredSourceIsItselfRecovered(t *testing.T) {
 				t.Fatal(err)
 			}
 			s.awaitSettled(s.nodes)
+			s.awaitReplicated(s.nodes[0])
 			s.keepOne()
 			s.await("the mirror is finished", func() bool {
 				_, err := mirror.Once(t.Context(), options)

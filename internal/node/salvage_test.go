@@ -31,6 +31,7 @@ func newSalvaging(t *testing.T, zones string, copies uint32, adjust ...func(*sit
 	_, err = c.Publish(t.Context(), "tiles", []client.Change{client.Put("a", client.Bytes([]byte("kept")))}, client.PublishOptions{})
 	must(t, err)
 	s.awaitSettled(s.nodes)
+	s.awaitReplicated(s.nodes[0])
 	return s
 }
 

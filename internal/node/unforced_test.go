@@ -15,18 +15,40 @@ import (
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
+	"github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // linkFromOutside lets a test speak to the nodes as one of them would.
-func (o *outage) linkFromOutside(via string) (*transport.Net, *cluster.Cache) {
+func (s *site) linkFromOutside(via *process) (*transport.Net, *cluster.Cache) {
 	maps := cluster.NewCache()
-	maps.Merge(o.greet(o.nodes[via], o.id).GetDelta())
+	maps.Merge(s.greet(via, s.id).GetDelta())
 	net := transport.New(transport.Config{
-		ClusterID: o.id, Self: transport.Peer{Node: 99, Incarnation: 1}, Dial: o.dialler(tester),
+		ClusterID: s.id, Self: transport.Peer{Node: 99, Incarnation: 1}, Dial: s.dialler(tester),
 		Address: func(node uint32) (string, bool) { return maps.Map().Node(node).GetAddress(), true },
 	})
-	o.t.Cleanup(net.Close)
+	s.t.Cleanup(net.Close)
 	return net, maps
+}
+
+// awaitReplicated waits until every replica of "tiles" has applied the same entries. A commit needs only a majority, so
+// a test that keeps one replica cannot otherwise know what that holds.
+func (s *site) awaitReplicated(via *process) {
+	s.t.Helper()
+	net, maps := s.linkFromOutside(via)
+	defer net.Close()
+	meta := route.NewClient(net, maps)
+	s.await("all replicas have applied the same entries", func() bool {
+		maps.Merge(s.greet(via, s.id).GetDelta())
+		ns, applied := maps.Map().Namespace("tiles"), map[uint64]bool{}
+		for _, replica := range ns.GetReplicas() {
+			answer, err := meta.QueryReplica(s.t.Context(), ns, replica, &namespacepb.Query{Op: &namespacepb.Query_Census{Census: &namespacepb.Census{}}})
+			if err != nil {
+				return false
+			}
+			applied[answer.Counted.Applied] = true
+		}
+		return len(applied) == 1
+	})
 }
 
 // awaitNotaries waits until the leader of the namespace has these among its notaries.
@@ -35,7 +57,7 @@ func (o *outage) awaitNotaries(via string, names []string) {
 }
 
 func (o *outage) awaitNotariesOf(via string, names []string, groupIn func(*cluster.Map) (id uint64, voters []uint64)) {
-	net, maps := o.linkFromOutside(via)
+	net, maps := o.linkFromOutside(o.nodes[via])
 	o.await("the notaries are named", func() bool {
 		maps.Merge(o.greet(o.nodes[via], o.id).GetDelta())
 		m := maps.Map()
@@ -68,7 +90,7 @@ func TestARemovalThatTheRootWouldRefuseIsRefusedBeforeItDoesWithoutTheNode(t *te
 	o := newOutage(t, "abcab")
 	gone, damaged, via := o.voters[0], o.voters[1], o.voters[2]
 	disks := o.end(true, damaged)
-	net, maps := o.linkFromOutside(via)
+	net, maps := o.linkFromOutside(o.nodes[via])
 	root := route.NewClient(net, maps)
 	o.await("the root gives leave", func() bool {
 		_, _ = root.Refresh(t.Context())
@@ -102,7 +124,7 @@ func TestTheRootFinishesNoRemovalThatCostsAMajorityUnlessItWasForced(t *testing.
 	disks := o.end(true, o.everyone()...)
 	o.run(slices.DeleteFunc(slices.Clone(disks), func(disk node.Config) bool { return slices.Contains(pair, disk.Name) })...)
 	o.awaitRootWaitingFor(via, pair[0])
-	net, maps := o.linkFromOutside(via)
+	net, maps := o.linkFromOutside(o.nodes[via])
 	members := func() []string {
 		m := o.mapAt(o.nodes[via])
 		return slices.DeleteFunc(slices.Clone(pair), func(name string) bool {
