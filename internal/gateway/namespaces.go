@@ -66,9 +66,11 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	created, err := g.Namespaces.GetNamespace(ctx, &varvepb.GetNamespaceRequest{Name: r.Name})
 	if err != nil || created.Id != id {
 		// It was created all the same, and an error would say otherwise.
-		origin := g.maps.Map().NamespaceByID(id).GetOrigin()
-		created = &varvepb.Namespace{Name: r.Name, Id: id, Head: origin, Oldest: origin, Settings: settings, Notes: namespace.Notes(settings)}
-		created.Notes = append(created.Notes, "the namespace's group has not answered yet")
+		ns := g.maps.Map().NamespaceByID(id)
+		created = &varvepb.Namespace{
+			Name: r.Name, Id: id, Head: ns.GetOrigin(), Oldest: ns.GetOrigin(), Settings: settings, Replicas: g.Namespaces.ReplicaNames(ns.GetReplicas()),
+			Notes: append(namespace.Notes(settings), "the namespace's group has not answered yet"),
+		}
 	}
 	return created, nil
 }
