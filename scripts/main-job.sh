@@ -13,15 +13,16 @@ until [ -f "$config" ]; do kill -0 $cluster; sleep 0.2; done
 
 "${GENERATOR:-bin/varve-lab}" load "${@:2}" --config "$config" --json >"$work/report.json" &
 generator=$!
-# Every 30 s: the nodes' ticks in Go and in the kernel, and their pages; and the KiB that the machine has available.
+# Every 30 s: the nodes' ticks in Go and in the kernel, and their pages; the KiB that the machine has available, and the ticks that its host withheld.
 until timeout 30 tail --pid $generator --sleep-interval 0.2 --follow /dev/null; do
-	jq -r '.nodes[] | "/proc/\(.pid)/stat"' "$config" | xargs awk '/^MemAvailable/ { free = $2 } { go += $14; kernel += $15; pages += $24 }
-		END { print go, kernel, pages, free }' /proc/meminfo || true
+	jq -r '.nodes[] | "/proc/\(.pid)/stat"' "$config" | xargs awk '/^MemAvailable/ { free = $2 } /^cpu / { withheld = $9 }
+		FILENAME ~ /[0-9]/ { go += $14; kernel += $15; pages += $24 } END { print go, kernel, pages, free, withheld }' /proc/meminfo /proc/stat || true
 done >"$work/samples"
 wait $generator || [ -s "$work/report.json" ]
 if [ "$(wc -l <"$work/samples")" -gt 2 ]; then
 	awk 'BEGIN { printf "by 30 s, cores in Go+kernel/GiB of nodes/GiB available:" } END { print "" }
 		{ printf " %.1f+%.1f/%.0f/%.0f", ($1 - go) / 3000, ($2 - kernel) / 3000, $3 / 2 ^ 18, $4 / 2 ^ 20; go = $1; kernel = $2 }' "$work/samples"
+	awk 'BEGIN { printf "by 30 s, cores that the host withheld:" } { printf NR == 1 ? " ?" : " %.2f", ($5 - withheld) / 3000; withheld = $5 } END { print "" }' "$work/samples"
 	jq -r '(.groups | to_entries | max_by(.value.ok).key) as $main | [.seconds[] | {part: (.second / 30 | floor), p99: (.groups[$main].p99_ms // 0 | round)}] |
 		group_by(.part) | map(map(.p99) | sort | "\(.[length / 2 | floor])/\(last)") | "by 30 s, median/worst second by the p99 of \($main): " + join(" ")' "$work/report.json"
 fi
