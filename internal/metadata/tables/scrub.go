@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -199,7 +201,37 @@ func (db *DB) scrubTable(path string, pace func(bytes int64) error) error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(checkBlocks(reader), reader.Close())
+}
+
+// checkBlocks reads each of a table's blocks into the same memory. Pebble's own check would leave all of them as garbage.
+func checkBlocks(table *sstable.Reader) error {
+	layout, err := table.Layout() // That checks the indexes.
+	if err != nil {
+		return err
+	}
+	var blocks []block.Handle
+	for _, data := range layout.Data {
+		blocks = append(blocks, data.Handle)
+	}
+	for _, filter := range layout.Filter {
+		blocks = append(blocks, filter.Handle)
+	}
+	var memory block.BufferPool
+	memory.Init(2)
+	defer memory.Release()
+	unparsed := func(*block.Metadata, []byte) error { return nil }
+	for _, at := range append(blocks, layout.RangeDel, layout.RangeKey, layout.Properties) {
+		if at.Length == 0 {
+			continue
+		}
+		read, err := table.BlockReader().Read(context.Background(), block.ReadEnv{BufferPool: &memory}, nil, at, blockkind.Unknown, unparsed)
+		if err != nil {
+			return err
+		}
+		read.Release()
+	}
+	return nil
 }
 
 func (db *DB) scrubManifest() error {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -137,7 +138,9 @@ func (l *Log) makeSpare() (again bool, err error) {
 }
 
 func writeZeros(f vfs.File, from, to int64) error {
-	zeros := make([]byte, min(zeroBytes, to-from))
+	zeros := recycle.Get(int(min(zeroBytes, to-from)))
+	defer recycle.Put(zeros)
+	clear(zeros)
 	for ; from < to; from += zeroBytes {
 		if _, err := f.WriteAt(zeros[:min(zeroBytes, to-from)], from); err != nil {
 			return err
