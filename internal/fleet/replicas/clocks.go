@@ -124,5 +124,5 @@ func (c *clocks) facts() facts {
 
 func (f facts) equal(other facts) bool {
 	return f.slowEpoch == other.slowEpoch && maps.Equal(f.away, other.away) && maps.Equal(f.steady, other.steady) && maps.Equal(f.shunned, other.shunned) &&
-		maps.Equal(f.wasHot, other.wasHot)
+		maps.Equal(f.wasHot, other.wasHot) && maps.Equal(f.occupied, other.occupied)
 }

@@ -21,6 +21,7 @@ const surgePatience = 50 * time.Millisecond
 func (s *Manager) decide(ctx context.Context) {
 	var planned *cluster.Map
 	var known facts
+	rests := newRests()
 	surged, reviewed, timer := false, time.Now(), time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {
@@ -29,8 +30,11 @@ func (s *Manager) decide(ctx context.Context) {
 		s.clocks.see(m)
 		loads := s.loads.update(m)
 		if _, leads := s.leading(cluster.RootGroup); leads {
+			if m != planned {
+				rests.see(m)
+			}
 			f := s.clocks.facts()
-			f.singleVoter = s.SingleVoter
+			f.singleVoter, f.occupied = s.SingleVoter, rests.occupied()
 			f.loads, f.review = loads, len(loads)+len(known.loads) > 0 && time.Since(reviewed) >= reviewEvery
 			if m != planned || !f.equal(known) || f.review || surged {
 				planned, known = s.planOnce(ctx, m, f), f
@@ -40,6 +44,7 @@ func (s *Manager) decide(ctx context.Context) {
 			}
 		} else {
 			planned = nil
+			clear(rests.began)
 		}
 		surged = false
 		timer.Reset(pulse.Next(s.lookEvery()))

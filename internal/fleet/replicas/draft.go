@@ -55,12 +55,14 @@ func newDraft(m *cluster.Map, f facts) *draft {
 		}
 	}
 	for _, record := range m.Homes() {
-		h.homes = append(h.homes, h.newHome(record))
+		at := h.newHome(record)
+		h.homes, at.occupied = append(h.homes, at), f.occupied[record.Id]
 	}
 	for id, replicaSet := range m.ReplicaSets {
 		h.count(replicaSet, f.slowEpoch)
 		if at := h.home(replicaSet.Home); at != nil {
 			at.add(f.loads[id], 1)
+			h.countHeld(at, replicaSet)
 		}
 	}
 	return h
@@ -90,6 +92,14 @@ func (h *draft) count(replicaSet *clusterpb.ReplicaSet, slowEpoch uint64) {
 		}
 		if from := h.hostOf(replica.Replaces); from != nil {
 			from.departing++
+		}
+	}
+}
+
+func (h *draft) countHeld(at *home, replicaSet *clusterpb.ReplicaSet) {
+	for _, replica := range replicaSet.Replicas {
+		if on := h.hostOf(replica.Id); on != nil && replica.Stage == cluster.Voter && !replica.Lost && (on.homes > 1 || !at.has(on)) {
+			at.held[on]++
 		}
 	}
 }

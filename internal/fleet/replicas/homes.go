@@ -18,10 +18,14 @@ type home struct {
 	members    []member
 	namespaces int
 	load
+	// held counts its namespaces' voters by host, but for members that have no other home.
+	held map[*host]int
+	// occupied says that a move which can wait must, if the home is hot.
+	occupied bool
 }
 
 func (h *draft) newHome(record *clusterpb.Home) *home {
-	at := &home{Home: record.CloneVT(), was: record}
+	at := &home{Home: record.CloneVT(), was: record, held: map[*host]int{}}
 	var members []member
 	for _, id := range record.Nodes {
 		if on := h.hosts[id]; on != nil {
@@ -109,6 +113,9 @@ func (h *draft) arrange() {
 		slices.MaxFunc(lived, func(a, b *home) int { return cmp.Or(cmp.Compare(a.shared(), b.shared()), cmp.Compare(b.mean, a.mean)) }).set(nil)
 	}
 	for _, at := range lived {
+		h.takeBack(at)
+	}
+	for _, at := range lived {
 		if len(at.members) > 0 {
 			h.improve(at)
 			at.chooseLeader()
@@ -124,6 +131,25 @@ func (at *home) shared() (sum int) {
 		sum += on.homes - 1
 	}
 	return sum
+}
+
+// takeBack gives a node that has returned its place again, which a node of another home has been keeping. It still has the
+// replicas that were not yet replaced, and any other home would have to send it all. If it has most, it need not be steady.
+func (h *draft) takeBack(at *home) {
+	for _, to := range h.open {
+		if to.homes > 0 || at.held[to] == 0 {
+			continue
+		}
+		var from *host
+		for _, on := range at.hosts() {
+			if on.homes > 1 && crowding(to, at.members, on) <= crowding(on, at.members, on) && (from == nil || at.held[on] < at.held[from]) {
+				from = on
+			}
+		}
+		if from != nil && (at.held[to] > at.held[from] || to.steady) {
+			at.replace(from, to)
+		}
+	}
 }
 
 // improve fills a vacancy, or else replaces a node that is leaving, that shares a machine or zone without need, or that has another home too.

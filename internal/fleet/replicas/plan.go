@@ -25,6 +25,8 @@ type facts struct {
 	away, steady, shunned map[uint32]bool
 	// wasHot is by home: it has been within hotMemory.
 	wasHot map[uint32]bool
+	// occupied is by home: it is filling a learner, or resting from that.
+	occupied map[uint32]bool
 	// slowEpoch is the map's epoch of a good while ago.
 	slowEpoch uint64
 	// loads are by namespace, of those that have any. Only when review is set, every few seconds, may they take
@@ -170,6 +172,9 @@ func (p *planner) enlist(g *group, going member, to *host) *clusterpb.ReplicaCha
 	change.Replaces = going.GetId()
 	if to.arriving++; going.host != nil {
 		going.host.departing++
+	}
+	if g.home != nil {
+		g.home.occupied = true
 	}
 	p.changes = append(p.changes, change)
 	return change

@@ -27,7 +27,22 @@ func (p *planner) goHome(g *group) bool {
 			}
 		}
 	}
-	return to != nil && (cost <= 0 || g.home.steady()) && p.gently(g, going, to)
+	return to != nil && (cost <= 0 || g.home.steady()) && (cost < 0 || !p.givesWay(g, going.host)) && p.gently(g, going, to)
+}
+
+// givesWay reports whether a move that gains no safety must wait for its turn in a hot home (rests.go). One that is made
+// for the load does not: that of a group with most of its voters elsewhere, or off a node whose own home bears much more.
+func (p *planner) givesWay(g *group, from *host) bool {
+	if !g.home.Hot || !g.home.occupied {
+		return false
+	}
+	missing := 0
+	for _, on := range g.home.hosts() {
+		if !g.sitsOn(on) {
+			missing++
+		}
+	}
+	return missing == 1 && !slices.ContainsFunc(p.homes, func(at *home) bool { return at.has(from) && at.strain(0) > leastGain*g.home.strain(0) })
 }
 
 // uncrowd moves a replica off a machine or zone that it shares with another. It leaves those in the group's home to arrange.
