@@ -7,6 +7,7 @@
 #   fleet.sh HOSTS INDEX stop
 #   fleet.sh HOSTS INDEX load NAME ARGUMENT…   `varve-lab load`, shared among the generators; each reports in NAME.json
 #   fleet.sh HOSTS INDEX check NAME ARGUMENT…  `varve-lab check`, on the checker
+#   fleet.sh HOSTS INDEX audit NAME ARGUMENT…  `varve audit --all`, on the checker once it has its verdict, in NAME.log
 #   fleet.sh HOSTS INDEX varve ARGUMENT…       any command, on the first generator
 #   fleet.sh HOSTS INDEX timed NAME            waits, on the generators, until the timed part of that load has begun
 #   fleet.sh HOSTS INDEX profile NAME SECONDS  each server's CPU in NAME.cpu, and its metrics before and after in NAME.metrics.gz
@@ -104,10 +105,12 @@ load:load)
 	part=$(having load | grep -nxF "$name" | cut -d: -f1)/$(having load | wc -l)
 	"$bin/varve-lab" load "${@:2}" --config "$VARVE_CONFIG" --part "$part" --json >"$logs/$1.json" 2>"$logs/$1.log"
 	;;
-check:check) "$bin/varve-lab" check "${@:2}" --config "$VARVE_CONFIG" --out "$logs/$1" >"$logs/$1.log" 2>&1 ;;
+# A leader runs two audits at once, so those of all namespaces would keep the checker's own from their turns.
+check:check) flock "$data/checking" "$bin/varve-lab" check "${@:2}" --config "$VARVE_CONFIG" --out "$logs/$1" >"$logs/$1.log" 2>&1 ;;
+audit:check) flock "$data/checking" "$bin/varve" audit --all --jobs "$(having meta | wc -l)" "${@:2}" >"$logs/$1.log" 2>&1 ;;
 varve:load) [ "$name" != "$(having load | head -1)" ] || "$bin/varve" "$@" ;;
 timed:load) until grep -qs 'the timed part starts' "$logs/$1.log" || [ -s "$logs/$1.json" ]; do sleep 0.5; done ;;
-load:* | check:* | varve:* | timed:* | profile:load | profile:check) ;;
+load:* | check:* | audit:* | varve:* | timed:* | profile:load | profile:check) ;;
 profile:*)
 	[ -f "$VARVE_CONFIG" ] || "$bin/varve" config "$VARVE_CONFIG" --endpoint "$name:$port" >/dev/null
 	{

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -60,6 +62,7 @@ func (a *app) auditAll(ctx context.Context, c *client.Client, jobs int) error {
 		return err
 	}
 	audits := make([]namedAudit, len(namespaces))
+	tell := a.auditTeller(len(namespaces))
 	var work errgroup.Group
 	work.SetLimit(jobs)
 	for i, ns := range namespaces {
@@ -72,6 +75,7 @@ func (a *app) auditAll(ctx context.Context, c *client.Client, jobs int) error {
 			if audits[i] = (namedAudit{Namespace: ns.Name, Audit: audit}); err != nil {
 				audits[i].Error = err.Error()
 			}
+			tell(audits[i])
 			return err
 		})
 	}
@@ -82,6 +86,27 @@ func (a *app) auditAll(ctx context.Context, c *client.Client, jobs int) error {
 		a.status = exitStatus(client.Damaged)
 	}
 	return a.print(audits, func(p page) { describeAudits(p, audits) })
+}
+
+// auditTeller says how each audit has ended, since all of a large cluster's take long and may be interrupted.
+func (a *app) auditTeller(all int) func(namedAudit) {
+	var mu sync.Mutex
+	ended := 0
+	return func(n namedAudit) {
+		if a.json {
+			return
+		}
+		outcome := "NOT clean"
+		if n.Error != "" {
+			outcome = "not audited"
+		} else if n.Clean {
+			outcome = "clean"
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		ended++
+		_, _ = fmt.Fprintf(a.stderr, "%d of %d: %s is %s\n", ended, all, n.Namespace, outcome)
+	}
 }
 
 func describeAudits(p page, audits []namedAudit) {

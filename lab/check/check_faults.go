@@ -168,6 +168,9 @@ func (c *checker) checkWaits() {
 		c.count("waits that ended whole")
 		c.verdict.Counts["longest wait to be whole, ms"] = max(c.verdict.Counts["longest wait to be whole, ms"], int((wait.End - wait.Start).Milliseconds()))
 	}
+	if c.record.CutShort {
+		c.verdict.Lacks = append(c.verdict.Lacks, "the waits for protection and collection were cut short")
+	}
 	work := c.record.Work
 	if work[MetricMismatches] > 0 {
 		c.breach(replicasAgree, "replicas had different digests", c.record.LoadEnded, work)

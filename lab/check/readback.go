@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	RestBound = 60 * time.Second
 	RestPoll  = 500 * time.Millisecond
 )
+
+var errOutOfTime = errors.New("the run has waited as long as it may")
 
 // firstKept is the oldest version that retention is sure to keep at the end.
 func (h *History) firstKept() uint64 {
@@ -75,13 +78,19 @@ func (r *Recorder) awaitExactRest(ctx context.Context, d ClientDoor, deadline ti
 		return
 	}
 	if needed := c.bytesOf(rest.Usage.Oldest, rest.Version, rest.Usage.Cited); needed < rest.Usage.StoredBytes {
-		_ = r.awaitCollection(ctx, d, deadline, &needed) // A call that fails is in the record.
+		// A call that fails is in the record.
+		if err := r.awaitCollection(ctx, d, deadline, &needed); errors.Is(err, errOutOfTime) {
+			rest.Usage.AtRest = false
+		}
 	}
 }
 
 func (r *Recorder) awaitCollection(ctx context.Context, d ClientDoor, deadline time.Time, neededBytes *uint64) error {
 	var before Usage
 	for wasClear, longest := false, time.Duration(0); ; time.Sleep(restBeforeLook(time.Until(deadline), longest)) {
+		if r.run.outOfTime() {
+			return errOutOfTime
+		}
 		// An audit takes a while, and one that began in time says nothing of how things stood when that was up.
 		began := time.Now()
 		isLast := !began.Before(deadline)

@@ -84,6 +84,8 @@ type Record struct {
 	// Waits are those of AwaitWhole, and Work is how far the nodes' counters were seen to rise.
 	Waits []Wait             `json:",omitempty"`
 	Work  map[string]float64 `json:",omitempty"`
+	// CutShort says that the last waits ran out of Config.WaitAtMost, so that healing and collection may not have been seen.
+	CutShort bool `json:",omitempty"`
 	// Zones gives each node's zone.
 	Zones  map[string]string
 	Faults []Fault

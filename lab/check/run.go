@@ -31,6 +31,8 @@ type Config struct {
 	// HealBound is how long AwaitWhole waits, and RestBound how long garbage may take to go once the load has stopped.
 	// Unset, they are the constants of those names, which suit timers of 10 s or less.
 	HealBound, RestBound time.Duration
+	// WaitAtMost, if set, bounds all the waits of Finish together. It then still reads back, and the run cannot pass.
+	WaitAtMost time.Duration
 	// Scripted says that the caller writes every fault and survey into the Record itself, and that no disk fills, none is slow
 	// and no zone is lost. The run then watches nothing by itself, and is judged more narrowly.
 	Scripted bool
@@ -51,6 +53,8 @@ type Run struct {
 	// stops end the jobs, and stopWatch the watch.
 	stops     []func()
 	stopWatch func()
+	// timeUp is closed once WaitAtMost has passed.
+	timeUp <-chan struct{}
 
 	// mu guards the rest.
 	mu     sync.Mutex
@@ -277,7 +281,14 @@ func (r *Run) Finish(ctx context.Context) *Record {
 	r.StopLoad()
 	log := r.config.Log
 	log.Info("the load has stopped; waiting for full protection")
-	whole := r.AwaitWhole(ctx) == nil
+	waiting := ctx
+	if r.config.WaitAtMost > 0 {
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeout(ctx, r.config.WaitAtMost)
+		defer cancel()
+		r.timeUp = waiting.Done()
+	}
+	whole := r.AwaitWhole(waiting) == nil
 	r.stopWatch()
 	restBy := time.Now().Add(r.config.RestBound)
 	if whole {
@@ -295,12 +306,22 @@ func (r *Run) Finish(ctx context.Context) *Record {
 	if whole {
 		// Reads find corrupt shards, so repair may have work once more.
 		log.Info("auditing")
-		_ = r.AwaitWhole(ctx) // It is in the record.
+		_ = r.AwaitWhole(waiting) // It is in the record.
 		for _, rec := range r.recorders {
 			rec.awaitExactRest(ctx, r.patient(), restBy)
 		}
 	}
+	r.record.CutShort = r.outOfTime()
 	return r.record
+}
+
+func (r *Run) outOfTime() bool {
+	select {
+	case <-r.timeUp:
+		return true
+	default:
+		return false
+	}
 }
 
 // readers returns a door for each gateway that is up.

@@ -2,11 +2,15 @@ package check
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -33,5 +37,25 @@ func TestARunAsksAgainForTheReplicasOfAGroupThatHadNotAnswered(t *testing.T) {
 	_ = r.create(ctx, Load{}, NamespaceLoad{Name: "tiles"}) // It is cut short.
 	if got := r.record.Namespaces[0].Replicas; !slices.Equal(got, replicas) {
 		t.Errorf("the record has the replicas %v", got)
+	}
+}
+
+type refusingTransport struct{}
+
+func (refusingTransport) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, syscall.ECONNREFUSED
+}
+
+func TestARunThatMayWaitNoLongerIsJudgedAndCannotPass(t *testing.T) {
+	for waitAtMost, want := range map[time.Duration]string{time.Minute: Inconclusive, time.Hour: Breached} {
+		synctest.Test(t, func(t *testing.T) {
+			config := Config{Transport: refusingTransport{}, Log: slog.New(slog.DiscardHandler), HealBound: 5 * time.Minute, WaitAtMost: waitAtMost}
+			r := &Run{config: config, transport: config.Transport, epoch: time.Now(), stopWatch: func() {}, record: &Record{Untold: true}}
+			r.roster.Store(&roster{all: []Gateway{{"n1", "http://127.0.0.1:1"}}})
+			verdict := Check(r.Finish(t.Context()), nil)
+			if verdict.Outcome() != want || (r.Now() < config.HealBound) != (want == Inconclusive) {
+				t.Errorf("with %v to wait, it ended after %v: %v", waitAtMost, r.Now(), verdict.Err())
+			}
+		})
 	}
 }

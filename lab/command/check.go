@@ -69,6 +69,7 @@ func (a *app) checkCommand() *cobra.Command {
 	flags.Int64Var(&f.maxCalls, "max-calls", 12_000_000, "end the load after so many calls; each million takes up to 2.5 GiB of memory")
 	flags.DurationVar(&c.HealBound, "heal-within", 10*time.Minute, "how long full protection may take to return once the load has ended")
 	flags.DurationVar(&c.RestBound, "collect-within", 5*time.Minute, "how long the garbage may take to go after that")
+	flags.DurationVar(&c.WaitAtMost, "wait-at-most", 0, "bounds those waits together; what was answered is then judged all the same, but the run cannot pass")
 	flags.StringVar(&f.out, "out", "", "`DIR` for the record, the verdict and the picture (default: that of --record, or check-SEED)")
 	flags.StringVar(&f.record, "record", "", "judge the record in `DIR`, and call no cluster")
 	flags.StringVar(&f.faults, "faults", "", "`FILE` of all faults that fell; it is read when the record is judged")
