@@ -46,6 +46,9 @@ func (s *Server) Untidy() (led []Led) {
 	return led
 }
 
+// TakeCommitted reports whether any replica here, leader or not, has applied a commit since the last call.
+func (s *Server) TakeCommitted() bool { return s.committed.Swap(false) }
+
 // Overdue returns for how long the slowest of them has had collection due without catching up.
 func (s *Server) Overdue() (longest time.Duration) {
 	s.eachLed(func(r *replica) {

@@ -83,6 +83,9 @@ func (r *replica) Applied() {
 	if othersIndex > r.progress.Applied {
 		r.anchorMs, r.anchoredAt = progress.LoggedMs, time.Now()
 	}
+	if progress.Head != r.progress.Head && !r.server.committed.Load() {
+		r.server.committed.Store(true)
+	}
 	r.progress = progress
 	r.mu.Unlock()
 	r.server.garbage.add(r.group, r.machine.TakeGarbage())

@@ -98,6 +98,8 @@ type Server struct {
 	// backups is nil if none are made. restoring has the groups that are being read back from one, and whether an attempt has ended.
 	backups   *backup.Source
 	restoring sync.Map
+	// committed is what TakeCommitted reports.
+	committed atomic.Bool
 	// opened is set once host is. Replicas apply their logs before that.
 	opened  atomic.Bool
 	ctx     context.Context // it ends with Close

@@ -51,6 +51,8 @@ type rewriter struct {
 	// beat is the time between beats, of which the last was at beatAt.
 	beat             time.Duration
 	beatAt, prunedAt time.Time
+	// committedAt is when any replica on this node was last seen to have applied a commit.
+	committedAt time.Time
 }
 
 // state is what is remembered of a namespace while this node leads it.
@@ -132,6 +134,10 @@ func (r *rewriter) run(ctx context.Context) {
 func (r *rewriter) poll(ctx context.Context) (idle bool) {
 	led, now := r.Server.Untidy(), time.Now()
 	r.keepBeat(led, now)
+	if r.Server.TakeCommitted() {
+		r.committedAt = now
+	}
+	r.mover.throttle.quiet.Store(now.Sub(r.committedAt) >= r.QuietAfter)
 	for _, l := range led {
 		s := r.states[l.Group]
 		if s == nil {

@@ -3,17 +3,24 @@ package collect
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // A throttle lets between these many bytes be on their way.
 const leastWindowBytes, mostWindowBytes = batchBytes / 2, 1 << 30
 
+// quietWindowBytes may be on their way whatever the delay, on a node that has no commits.
+const quietWindowBytes = partsAtOnce * batchBytes
+
 // throttle paces the moves that nothing waits for: packing a quiet namespace, and raising protection. They have no rate to keep
 // up with, so they go by the delay that their swaps meet, which commits meet too.
 //
 // While swaps are prompt, ever more may be on their way. Each slow one halves that, down to one batch, which then has rests.
 type throttle struct {
+	// quiet says that no commit is there to give way to. A swap of cold rows is slow by itself, which is then no reason to rest.
+	quiet atomic.Bool
+
 	mu                        sync.Mutex
 	windowBytes, runningBytes int
 	restUntil                 time.Time
@@ -34,6 +41,7 @@ func (t *throttle) begin(ctx context.Context, bytes int) (end func(inLog time.Du
 func (t *throttle) admit(bytes int, anyway bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	anyway = anyway || t.quiet.Load() && t.runningBytes < quietWindowBytes
 	if !anyway && (t.runningBytes >= max(t.windowBytes, leastWindowBytes) || time.Now().Before(t.restUntil)) {
 		return false
 	}

@@ -41,3 +41,18 @@ func TestMovesThatNothingWaitsForGiveWayWhileEntriesAreSlowerThanTheyCanBe(t *te
 		})
 	}
 }
+
+func TestSlowSwapsAreNoReasonToRestWhileThereAreNoCommits(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const warm, cold = time.Millisecond, 20 * time.Millisecond
+		var by throttle
+		throttled(t, &by, warm)
+		by.quiet.Store(true)
+		quiet := throttled(t, &by, cold)
+		by.quiet.Store(false)
+		if busy := throttled(t, &by, cold); quiet < 150 || quiet > 250 || busy > 15 {
+			t.Errorf("%d batches began in a second without commits, and then %d with them", quiet, busy)
+		}
+	})
+}
