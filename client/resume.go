@@ -184,7 +184,8 @@ func (r *resumption) sendPiece(ctx context.Context, piece []Change, size int64, 
 	options := PublishOptions{Protection: r.options.Protection, Progress: count}
 	u := &upload{client: r.client, to: r.holder.Address(""), changes: piece, options: options, fileBytes: size, arrived: arrived}
 	if r.repeat {
-		if u.known, err = r.client.findKnown(ctx, u.to, piece, options.Protection); err != nil {
+		// A piece with no bytes left to hold would be refused, which would end all the others.
+		if u.known, err = r.client.findKnown(ctx, u.to, piece, options.Protection); err != nil || u.known.bytes() == size {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -213,4 +214,29 @@ func TestABlockThatHasArrivedIsHeldThoughItsSenderLeaves(t *testing.T) {
 		t.Fatalf("%s came before any word that the bytes had arrived", response.Status)
 	}
 	harness.Eventually(t, "the block is held", func() error { return unless(s.Found(data), "it is not found") })
+}
+
+// A gateway goes on storing the pieces of a killed upload, so they may turn up after its repeat has asked for them.
+func TestARepeatPassesOverAPieceThatHasTurnedUpAndSendsTheRestAhead(t *testing.T) {
+	s := scene.New(t, 1, client.Settings{BlockSize: mib}, "--txn-ttl", "1h")
+	data := scene.Content("resumed", 36*mib)
+	scene.Put(t, s.C, "tiles/first", data[:mib])
+	var ahead, withCommit atomic.Int64
+	c := s.ClientWith(client.Config{Transport: tap(func(r *http.Request) (err error) {
+		size, _ := strconv.ParseInt(r.URL.Query().Get("bytes"), 10, 64)
+		switch {
+		case r.URL.Path == "/v1/BeginTransaction":
+			_, err = s.C.Publish(t.Context(), "tiles", []client.Change{client.Put("last", client.Bytes(data[32*mib:]))}, client.PublishOptions{})
+		case r.URL.Query().Has("hold"):
+			ahead.Add(size)
+		default:
+			withCommit.Add(size)
+		}
+		return err
+	})})
+	_, err := c.Publish(t.Context(), "tiles", []client.Change{client.Put("a", client.Bytes(data))}, client.PublishOptions{SkipKnown: true, ResumeAs: "job"})
+	if must(t, err); ahead.Load() != 31*mib || withCommit.Load() != 0 {
+		t.Errorf("%d bytes went ahead, and %d with the commit", ahead.Load(), withCommit.Load())
+	}
+	scene.WantFile(t, s.C, "tiles/a", data)
 }
