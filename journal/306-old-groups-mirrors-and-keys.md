@@ -38,9 +38,16 @@ None of 1,543 was lost, and no read was stale. Logs, listings, citations and a b
 
 ## Fuzzing
 
+Sixteen fuzzers of new or rewritten code ran for up to 150 s each, on a crowded machine, so those of a whole node tried only hundreds of inputs. None found a fault of the product.
+That of Raft's messages crashed itself, on editing a map of messages, and is mended.
+
 The backup's records and the reader of text files had no fuzzer. Throw-away ones found nothing in a minute each.
 
 The arena's fuzzer found one difference. In a packed field whose last number runs past the field's end, the generated code reads on into the next field, and the arena refuses. No encoder makes that, and to refuse is right, so it was left.
+
+## Slow disks
+
+After [entry 309](309-a-hand-over-among-slow-disks.md), the promise check delayed the syncs of all of a group's voters by 1.7 s six times, four of them with five voters. P36 held (e28af2c3, seed 30601, 88,607 calls).
 
 ## The documents
 

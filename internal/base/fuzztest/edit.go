@@ -48,7 +48,8 @@ func Edit(s *Script, m proto.Message) {
 		f.in.Clear(f.FieldDescriptor)
 	case f.IsMap():
 		key := e.value(f.MapKey(), f.MapKey().Default()).MapKey()
-		f.in.Mutable(f.FieldDescriptor).Map().Set(key, e.value(f.MapValue(), f.MapValue().Default()))
+		entries := f.in.Mutable(f.FieldDescriptor).Map()
+		entries.Set(key, e.value(f.MapValue(), entries.NewValue()))
 	case f.IsList():
 		e.list(f.FieldDescriptor, f.in.Mutable(f.FieldDescriptor).List())
 	case f.Message() != nil:
