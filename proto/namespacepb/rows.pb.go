@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Header struct {
@@ -194,9 +194,12 @@ type Header struct {
 	// Set from its creation as a mirror until that is finished.
 	Mirror *varvepb.Mirror `protobuf:"bytes,270,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	// How far into each later era its versions begin, if it was a mirror. Its source's then stay below them.
-	EraOffset     uint64 `protobuf:"varint,271,opt,name=era_offset,json=eraOffset,proto3" json:"era_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EraOffset uint64 `protobuf:"varint,271,opt,name=era_offset,json=eraOffset,proto3" json:"era_offset,omitempty"`
+	// Rows of the index of deletions. Up to the next version, deletions that no row speaks of may have been forgotten anywhere.
+	NotedDeletions     uint64 `protobuf:"varint,46,opt,name=noted_deletions,json=notedDeletions,proto3" json:"noted_deletions,omitempty"`
+	DeletionsForgotten uint64 `protobuf:"varint,47,opt,name=deletions_forgotten,json=deletionsForgotten,proto3" json:"deletions_forgotten,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -726,6 +729,20 @@ func (x *Header) GetEraOffset() uint64 {
 	return 0
 }
 
+func (x *Header) GetNotedDeletions() uint64 {
+	if x != nil {
+		return x.NotedDeletions
+	}
+	return 0
+}
+
+func (x *Header) GetDeletionsForgotten() uint64 {
+	if x != nil {
+		return x.DeletionsForgotten
+	}
+	return 0
+}
+
 // OpenCounts sum up the leases, as a namespace's description has them.
 type OpenCounts struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -909,8 +926,10 @@ type StagedCommit struct {
 	AskedMs uint64 `protobuf:"varint,514,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	TookMs  uint64 `protobuf:"varint,515,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
 	// Once it has been overtaken: the entry that brought the answer about all its files, and the one since which it has come to name those in question.
-	WholeIndex    uint64 `protobuf:"varint,516,opt,name=whole_index,json=wholeIndex,proto3" json:"whole_index,omitempty"`
-	LateSince     uint64 `protobuf:"varint,517,opt,name=late_since,json=lateSince,proto3" json:"late_since,omitempty"`
+	WholeIndex uint64 `protobuf:"varint,516,opt,name=whole_index,json=wholeIndex,proto3" json:"whole_index,omitempty"`
+	LateSince  uint64 `protobuf:"varint,517,opt,name=late_since,json=lateSince,proto3" json:"late_since,omitempty"`
+	// For a branch: paths and claimed folders, in order, at which a file may have come and gone in versions that are forgotten.
+	Doubts        []string `protobuf:"bytes,17,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1137,13 @@ func (x *StagedCommit) GetLateSince() uint64 {
 		return x.LateSince
 	}
 	return 0
+}
+
+func (x *StagedCommit) GetDoubts() []string {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
 }
 
 // File is a path's content from the version of its birth until the next commit to the path.
@@ -2091,6 +2117,51 @@ func (x *Cleanup) GetTo() []byte {
 	return nil
 }
 
+// Forgotten stands for some deletions in a folder. It has the version of the last.
+type Forgotten struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgotten) Reset() {
+	*x = Forgotten{}
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgotten) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgotten) ProtoMessage() {}
+
+func (x *Forgotten) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgotten.ProtoReflect.Descriptor instead.
+func (*Forgotten) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Forgotten) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Mark is a row whose key says it all.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2100,7 +2171,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2183,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[17]
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2196,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{17}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
 }
 
 type Lease struct {
@@ -2155,7 +2226,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2238,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2251,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2329,7 +2400,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2412,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2425,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2597,7 +2668,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2680,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2693,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2666,7 +2737,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2749,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2762,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Source) GetRef() string {
@@ -2734,7 +2805,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2817,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2830,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2825,7 +2896,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2908,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2921,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -2915,7 +2986,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +2998,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3011,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Intent) GetFile() *File {
@@ -3056,7 +3127,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3139,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3152,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -3158,7 +3229,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3241,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3254,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3311,7 +3382,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3394,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3407,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3373,7 +3444,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3456,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3469,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3468,7 +3539,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3551,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3564,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3537,7 +3608,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3620,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3633,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3595,7 +3666,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3607,7 +3678,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3620,7 +3691,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Gap) GetRecovery() *varvepb.Recovery {
@@ -3662,7 +3733,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xc2\x13\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\x9c\x14\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -3745,7 +3816,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\rkeepers_index\x18\xfd\x01 \x01(\x04R\fkeepersIndex\x12)\n" +
 	"\x06mirror\x18\x8e\x02 \x01(\v2\x10.varve.v1.MirrorR\x06mirror\x12\x1e\n" +
 	"\n" +
-	"era_offset\x18\x8f\x02 \x01(\x04R\teraOffset\"\x97\x01\n" +
+	"era_offset\x18\x8f\x02 \x01(\x04R\teraOffset\x12'\n" +
+	"\x0fnoted_deletions\x18. \x01(\x04R\x0enotedDeletions\x12/\n" +
+	"\x13deletions_forgotten\x18/ \x01(\x04R\x12deletionsForgotten\"\x97\x01\n" +
 	"\n" +
 	"OpenCounts\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\x04R\ftransactions\x12\x1a\n" +
@@ -3756,7 +3829,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12\x19\n" +
-	"\buntil_ms\x18\x04 \x01(\x04R\auntilMs\"\xf6\x05\n" +
+	"\buntil_ms\x18\x04 \x01(\x04R\auntilMs\"\x8e\x06\n" +
 	"\fStagedCommit\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -3788,7 +3861,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\vwhole_index\x18\x84\x04 \x01(\x04R\n" +
 	"wholeIndex\x12\x1e\n" +
 	"\n" +
-	"late_since\x18\x85\x04 \x01(\x04R\tlateSince\"\x99\x02\n" +
+	"late_since\x18\x85\x04 \x01(\x04R\tlateSince\x12\x16\n" +
+	"\x06doubts\x18\x11 \x03(\tR\x06doubts\"\x99\x02\n" +
 	"\x04File\x12\x14\n" +
 	"\x05birth\x18\x01 \x01(\x04R\x05birth\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12*\n" +
@@ -3864,7 +3938,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\v2\x18.varve.namespace.VersionR\aversion\"-\n" +
 	"\aCleanup\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\x06\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"%\n" +
+	"\tForgotten\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x06\n" +
 	"\x04Mark\"\x80\x03\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
@@ -4029,7 +4105,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -4049,73 +4125,74 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Snapshot)(nil),              // 15: varve.namespace.Snapshot
 	(*Pin)(nil),                   // 16: varve.namespace.Pin
 	(*Cleanup)(nil),               // 17: varve.namespace.Cleanup
-	(*Mark)(nil),                  // 18: varve.namespace.Mark
-	(*Lease)(nil),                 // 19: varve.namespace.Lease
-	(*Transaction)(nil),           // 20: varve.namespace.Transaction
-	(*Sources)(nil),               // 21: varve.namespace.Sources
-	(*Source)(nil),                // 22: varve.namespace.Source
-	(*Job)(nil),                   // 23: varve.namespace.Job
-	(*Waiter)(nil),                // 24: varve.namespace.Waiter
-	(*Intent)(nil),                // 25: varve.namespace.Intent
-	(*Fate)(nil),                  // 26: varve.namespace.Fate
-	(*Store)(nil),                 // 27: varve.namespace.Store
-	(*Outcomes)(nil),              // 28: varve.namespace.Outcomes
-	(*Key)(nil),                   // 29: varve.namespace.Key
-	(*Attempt)(nil),               // 30: varve.namespace.Attempt
-	(*Turn)(nil),                  // 31: varve.namespace.Turn
-	(*Gap)(nil),                   // 32: varve.namespace.Gap
-	(*varvepb.Settings)(nil),      // 33: varve.v1.Settings
-	(*varvepb.Mirror)(nil),        // 34: varve.v1.Mirror
-	(*blockpb.PackId)(nil),        // 35: varve.block.PackId
-	(*blockpb.Block)(nil),         // 36: varve.block.Block
-	(*Object)(nil),                // 37: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 38: varve.block.Pack
-	(*varvepb.Error)(nil),         // 39: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 40: varve.v1.CommitOptions
-	(*Upload)(nil),                // 41: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 42: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 43: varve.v1.RequestId
-	(*Completion)(nil),            // 44: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 45: varve.v1.Recovery
+	(*Forgotten)(nil),             // 18: varve.namespace.Forgotten
+	(*Mark)(nil),                  // 19: varve.namespace.Mark
+	(*Lease)(nil),                 // 20: varve.namespace.Lease
+	(*Transaction)(nil),           // 21: varve.namespace.Transaction
+	(*Sources)(nil),               // 22: varve.namespace.Sources
+	(*Source)(nil),                // 23: varve.namespace.Source
+	(*Job)(nil),                   // 24: varve.namespace.Job
+	(*Waiter)(nil),                // 25: varve.namespace.Waiter
+	(*Intent)(nil),                // 26: varve.namespace.Intent
+	(*Fate)(nil),                  // 27: varve.namespace.Fate
+	(*Store)(nil),                 // 28: varve.namespace.Store
+	(*Outcomes)(nil),              // 29: varve.namespace.Outcomes
+	(*Key)(nil),                   // 30: varve.namespace.Key
+	(*Attempt)(nil),               // 31: varve.namespace.Attempt
+	(*Turn)(nil),                  // 32: varve.namespace.Turn
+	(*Gap)(nil),                   // 33: varve.namespace.Gap
+	(*varvepb.Settings)(nil),      // 34: varve.v1.Settings
+	(*varvepb.Mirror)(nil),        // 35: varve.v1.Mirror
+	(*blockpb.PackId)(nil),        // 36: varve.block.PackId
+	(*blockpb.Block)(nil),         // 37: varve.block.Block
+	(*Object)(nil),                // 38: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 39: varve.block.Pack
+	(*varvepb.Error)(nil),         // 40: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 41: varve.v1.CommitOptions
+	(*Upload)(nil),                // 42: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 43: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 44: varve.v1.RequestId
+	(*Completion)(nil),            // 45: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 46: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	33, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	34, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	32, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	34, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
-	35, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	36, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
-	37, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
-	35, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	38, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	38, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	38, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	36, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	33, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	35, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
+	36, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	37, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
+	38, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
+	36, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	39, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	39, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	39, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	37, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	13, // 16: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	20, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	21, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 18: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	23, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	39, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	40, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	41, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	37, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	30, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	21, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	22, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	42, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
-	24, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	43, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	42, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	24, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	40, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	41, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	42, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	38, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	31, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	22, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	23, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	43, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
+	25, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	44, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	43, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
 	5,  // 31: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	39, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	44, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	30, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	31, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	45, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	40, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	45, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	31, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	32, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	46, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -4129,15 +4206,15 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[22].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[24].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[23].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

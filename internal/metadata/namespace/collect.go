@@ -82,6 +82,8 @@ func (s step) letGo(row *tables.Cursor) {
 		intent := &pb.Intent{}
 		row.Read(intent)
 		s.release(intent.File)
+	case tableDeletions:
+		s.dropDeletion(numberOf(key), string(key[numberedBytes:]))
 	case tableHolds:
 		s.releaseBlock(key[numberedBytes:])
 	}

@@ -54,26 +54,35 @@ func (s step) setYields(lease *pb.Lease, path string, intent *pb.Intent, yields 
 	}
 }
 
-func addConflict(l *pb.StagedCommit, path string) {
-	if i, found := slices.BinarySearch(l.Conflicts, path); !found && len(l.Conflicts) < maxPathsInError {
-		l.Conflicts = slices.Insert(l.Conflicts, i, strings.Clone(path)) // Else it would keep its whole entry in memory.
+func addConflict(l *pb.StagedCommit, path string) { l.Conflicts = withPath(l.Conflicts, path) }
+
+func withPath(paths []string, path string) []string {
+	if i, found := slices.BinarySearch(paths, path); !found && len(paths) < maxPathsInError {
+		return slices.Insert(paths, i, strings.Clone(path)) // Else it would keep its whole entry in memory.
 	}
+	return paths
 }
 
 // hasLost reports whether a commit has conflicts, and no reason to look for more.
 func hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
 	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || len(l.Mend) > 0 || t.Kind == pb.Transaction_KIND_SPILL
-	return len(l.Conflicts) > 0 && enough
+	return len(l.Conflicts) > 0 && enough || len(l.Doubts) > 0 && l.ClaimsChecked
 }
 
-// lose answers a commit with its conflicts.
+// lose answers a commit with its conflicts, or if it has none with its doubts. So whoever overrides those overrides nothing else.
 func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
-	t, paths := lease.Transaction, make([]*varvepb.PathVersion, len(l.Conflicts))
-	for i, path := range l.Conflicts {
+	t, lost, doubted := lease.Transaction, l.Conflicts, len(l.Conflicts) == 0
+	if doubted {
+		lost = l.Doubts
+	}
+	paths := make([]*varvepb.PathVersion, len(lost))
+	for i, path := range lost {
 		paths[i] = &varvepb.PathVersion{Path: path, Version: s.head().file(path).GetBirth()}
 	}
 	what := "another commit came first"
-	if t.Kind == pb.Transaction_KIND_SPILL {
+	if doubted {
+		what = explainDoubt(t)
+	} else if t.Kind == pb.Transaction_KIND_SPILL {
 		what = "a condition failed"
 	} else if s.heedsArrays(t) && slices.ContainsFunc(l.Conflicts, names.IsZarrMetadata) {
 		what = "another commit came first in a Zarr array whose metadata one of the two has changed, so values could land in the wrong cells"
@@ -88,7 +97,7 @@ func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		err.Message += "; " + t.Ref + " stays open, with all that it holds"
-		t.Contested, t.ContestedAt = l.Conflicts, s.header.Head
+		t.Contested, t.ContestedAt = lost, s.header.Head
 	}
 	result := failed(err)
 	s.conclude(lease, result)

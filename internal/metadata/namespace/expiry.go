@@ -104,7 +104,7 @@ func (s step) expireChanges() {
 			s.disposeInline(version, changed)
 		case changed.Birth != 0:
 			s.dispose(version, changed, false)
-		case s.pins.before(version):
+		case s.pins.before(version) && !changed.Deleted: // Only an import lists the deletion of a file that it never had.
 			s.batch.PutValue(numberTextKey(tableTraces, version, changed.Path), nil)
 		}
 	}
@@ -141,6 +141,7 @@ func (s step) dispose(death uint64, dead *pb.Changed, kept bool) {
 	}
 	if dead.Deleted && s.pins.before(dead.Created) {
 		s.batch.Delete(numberTextKey(tableTraces, dead.Created, path))
+		s.noteDeletion(path, death)
 	}
 }
 

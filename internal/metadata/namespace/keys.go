@@ -21,6 +21,9 @@ const (
 	// tree. A path has a trace from its creation until its deletion is let go, however often it is overwritten.
 	tableTraces    = 'y' // version of creation, path → Mark
 	tableSnapshots = 's' // name → Snapshot
+	// These serve a branch that begins behind retention (deletions.go).
+	tableDeletions = 'D' // version, the path of a tombstone or the key of a Forgotten → Mark
+	tableForgotten = 'g' // folder, NUL, "*" if the folders in it are meant too → Forgotten
 
 	// Bytes.
 	tableBlocks   = 'b' // hash → Block

@@ -37,7 +37,9 @@ type Machine struct {
 	lastSpent *pb.Lease
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
-	garbage   Garbage
+	// maxTombstones is so too.
+	maxTombstones uint64
+	garbage       Garbage
 	// wasPiece is for AppliedPiece.
 	wasPiece bool
 	// shortOfRoom is what the entry that is being applied says, or else the last.
@@ -68,7 +70,7 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
-	m.outcomes, m.owedBytes = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit)
+	m.outcomes, m.owedBytes, m.maxTombstones = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit), maxTombstones
 	m.leftWeak = leftWeak(rows, m.header)
 	return m, rows.Err()
 }
@@ -187,6 +189,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	s := step{Machine: m, scratch: memory, rows: &batch.Reader}
 	if s.header.Level < entry.Level {
 		s.takeUpOldRaises()
+		s.header.DeletionsForgotten = s.header.Oldest // Level 0 has noted none.
 		s.header.Level = entry.Level
 	}
 	s.blocks.levelZero = s.header.Level == level.Zero

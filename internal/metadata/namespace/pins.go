@@ -85,6 +85,7 @@ func (s step) unpin(version uint64, base bool) {
 		s.batch.Delete(key)
 	}
 	s.notePin(version, pin)
+	s.releaseDeletions(version)
 	upTo := version
 	if base && pin.Bases == 0 {
 		upTo = s.pins.bases.firstFrom(version)

@@ -107,7 +107,6 @@ func (m *model) isSnapshotsName(name string) bool {
 	return taken || removed
 }
 
-// noteBranch lets the machine have forgotten a file that came and went between the base and what was retained when the branch began.
 func (s *sim) noteBranch(t *modelTxn, begun *pb.Result) {
 	if begun.Outcome.GetBranchId() != t.lease {
 		breakf("got %v, want the branch ID %d", begun, t.lease)
@@ -117,13 +116,6 @@ func (s *sim) noteBranch(t *modelTxn, begun *pb.Result) {
 	s.reachIf(t.previous != nil, "branch's name used again")
 	s.reachIf(t.base < s.oldest, "branch behind retention")
 	delete(s.ended, t.ref)
-	head := treeAt(&s.batch.Reader, s.machine.header, s.newest())
-	for path, version := range s.lastChanges(t.base) {
-		_, remembered := head.lastChange(path)
-		if remembered <= t.base && version <= s.machine.header.Oldest && s.history[t.base].files[path] == nil && s.history[s.newest()].files[path] == nil {
-			t.since[path] = version
-		}
-	}
 }
 
 // branchSome draws from the names of snapshots.

@@ -127,7 +127,7 @@ func (t tree) livingFile(path string) (file *pb.File) {
 }
 
 // lastChange returns a path's file, and the last version up to this one that wrote or deleted it, as
-// far as the rows remember. They remember every deletion since the oldest base.
+// far as the rows remember. They remember every deletion since a base, but for those that deletions.go calls forgotten.
 func (t tree) lastChange(path string) (*pb.File, uint64) {
 	if file := t.file(path); file != nil {
 		return file, file.Birth

@@ -83,6 +83,7 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 			}
 		} else {
 			s.setYields(lease, path, intent, false)
+			s.doubtPath(l, t, path, intent, file)
 		}
 		if tally(l, 1, intent, file); staged {
 			s.owedBytes += foldBytes(path, intent, file)
@@ -151,6 +152,9 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bo
 	if l.From = ""; !isFolder(under) {
 		look(l.Claim, atBase.file(l.Claim), s.head().file(l.Claim))
 		return true
+	}
+	if from == "" {
+		s.doubtFolder(l, t, under)
 	}
 	atBase.withTombstones = t.Base < s.header.Oldest
 	walkBoth(atBase, s.head(), under, from, func(path string, then, now *pb.File) bool {

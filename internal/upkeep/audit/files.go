@@ -179,10 +179,27 @@ func (p *pass) kept(key []byte, dead *pb.Changed) {
 	if next, _ := slices.BinarySearch(p.pinned, since); next < len(p.pinned) && p.pinned[next] < death {
 		needed = true
 	}
-	due := func(cleanup *pb.Cleanup) bool {
-		return bytes.Compare(cleanup.From, key) <= 0 && bytes.Compare(key, cleanup.To) < 0
-	}
-	if !needed && !slices.ContainsFunc(p.keptCleanups, due) {
+	if !needed && !p.cleanupIsDue(key) {
 		p.fault("%s is kept, though no pin needs it, and no cleanup will let it go", describe(deadKey(path, death)))
+	}
+}
+
+func (p *pass) cleanupIsDue(key []byte) bool {
+	return slices.ContainsFunc(p.keptCleanups, func(cleanup *pb.Cleanup) bool {
+		return bytes.Compare(cleanup.From, key) <= 0 && bytes.Compare(key, cleanup.To) < 0
+	})
+}
+
+// deletion must lead to a tombstone or to a folder's forgotten deletions, and is kept only while some pin is older.
+func (p *pass) deletion(key []byte) {
+	p.counted.NotedDeletions++
+	version, path := numberAt(key, 0), key[afterNumber:]
+	if bytes.IndexByte(path, 0) >= 0 {
+		p.take(bookKept, key, 1)
+	} else {
+		p.take(bookKept, deathKey(path, version, tombstoneBirth, 0, nil), 1)
+	}
+	if !p.afterPin(version) && !p.cleanupIsDue(key) {
+		p.fault("%s is kept, though no pin is older, and no cleanup will let it go", describe(key))
 	}
 }

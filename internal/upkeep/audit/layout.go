@@ -13,6 +13,7 @@ import (
 const (
 	tableHeader       = 'a'
 	tableChanges      = 'C' // lease, folder or path, NUL, entry, place
+	tableDeletions    = 'D' // version; a tombstone's path, or the key of a row of forgotten deletions
 	tableFallbacks    = 'F' // entry; or the ID in some shards' names, entry
 	tableLayouts      = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
 	tableMembers      = 'M' // the same, lane, pack
@@ -22,6 +23,7 @@ const (
 	tableDeadFiles    = 'd' // path, NUL, version of death
 	tableKeyAges      = 'e'
 	tableFiles        = 'f' // path
+	tableForgotten    = 'g' // folder, NUL, perhaps "*"
 	tableHolds        = 'h' // lease, hash
 	tableIntents      = 'i' // lease, path
 	tableClaims       = 'j' // lease, folder
@@ -74,11 +76,11 @@ func keyBytes(table byte) (least, most int) {
 		return packKeyBytes + 8, packKeyBytes + 8
 	case tableLeases, tableStores, tableCleanups, tablePins:
 		return afterNumber, afterNumber
-	case tableFiles, tableKeys, tableSnapshots, tableFates, tableLayouts:
+	case tableFiles, tableKeys, tableSnapshots, tableFates, tableLayouts, tableForgotten:
 		return 2, math.MaxInt
 	case tableIntents, tableClaims, tableChanges, tableOutcomes, tableSlow, tableKeyAges, tableCalls:
 		return afterNumber, math.MaxInt
-	case tableVersions, tableTraces, tableKept:
+	case tableVersions, tableTraces, tableKept, tableDeletions:
 		return afterNumber + 1, math.MaxInt
 	case tableDeadFiles:
 		return leastDeadKeyBytes, math.MaxInt

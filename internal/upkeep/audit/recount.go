@@ -27,7 +27,7 @@ type pass struct {
 	stores map[uint32]*pb.Store
 	// cleanups says, for a table and a lease, from which key on those rows are still to be let go.
 	cleanups map[string][]byte
-	// keptCleanups are those that will look at kept files again.
+	// keptCleanups are those that will look at kept files again, or let noted deletions go.
 	keptCleanups []*pb.Cleanup
 	// pinned are the versions that have pins, in order, and bases those that a transaction may commit from.
 	pinned, bases []uint64
@@ -106,6 +106,10 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 		p.pin(key, decode[pb.Pin](cursor))
 	case tableKept:
 		p.kept(key, decode[pb.Changed](cursor))
+	case tableDeletions:
+		p.deletion(key)
+	case tableForgotten:
+		p.add(bookKept, append(keyOf(tableDeletions, decode[pb.Forgotten](cursor).Version), key[1:]...), 1)
 	case tableBlocks:
 		p.block(key, decode[pb.Block](cursor))
 	case tablePacks:
@@ -176,6 +180,7 @@ func (p *pass) checkSums() {
 		{"fallbacks", h.Fallbacks, c.Fallbacks},
 		{"lists of moved blocks", h.Moves, c.Moves},
 		{"rows of packs without blocks", h.VacantPacks, c.VacantPacks},
+		{"noted deletions", h.NotedDeletions, c.NotedDeletions},
 		{"snapshots", h.Snapshots, c.Snapshots},
 		{"cleanups", h.CleanupsMade - h.CleanupsDone, c.CleanupsMade},
 		{"retained versions", retainedVersions(h), p.versions},

@@ -100,7 +100,7 @@ func (p *pass) cleanup(key []byte, cursor *tables.Cursor) {
 		p.fault("cleanup %d is not in the queue", number)
 	case len(cleanup.From) < afterNumber || cleanup.From[0] == 0xff || bytes.Compare(cleanup.From, cleanup.To) >= 0:
 		p.fault("cleanup %d is malformed", number)
-	case cleanup.From[0] == tableKept && cleanup.To[0] == tableKept:
+	case cleanup.From[0] == cleanup.To[0] && (cleanup.To[0] == tableKept || cleanup.To[0] == tableDeletions):
 		p.keptCleanups = append(p.keptCleanups, cleanup)
 	case !bytes.Equal(cleanup.To, tables.After(cleanup.From[:afterNumber])) || !p.ownerIsGone(cleanup.From[0], numberAt(cleanup.From, 0)):
 		p.fault("cleanup %d would let go of the rows from %q on, which are still needed", number, cleanup.From)
