@@ -25,14 +25,16 @@ const (
 type clock struct {
 	namespace, loggedMs uint64
 	heard               time.Time
+	// era is the namespace's then. An old group may have run on beside its recovery, and so be ahead of it.
+	era uint32
 }
 
 func (pl *Pipeline) readClock(ctx context.Context, ns *clusterpb.Namespace) (*clock, error) {
-	if known, ok := pl.clocks.Load(ns.Id); ok && time.Since(known.(*clock).heard) < clockLife {
+	if known, ok := pl.clocks.Load(ns.Id); ok && known.(*clock).era == ns.Era && time.Since(known.(*clock).heard) < clockLife {
 		return known.(*clock), nil
 	}
 	answer, err := pl.namespaces.Ask(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
-	c := &clock{ns.Id, answer.GetDescription().GetLoggedMs(), time.Now()}
+	c := &clock{ns.Id, answer.GetDescription().GetLoggedMs(), time.Now(), ns.Era}
 	if err == nil {
 		pl.clocks.Store(ns.Id, c)
 	}

@@ -40,7 +40,7 @@ func TestAReadingOutlastsTheIDOfANamedWriteAndServesNoOther(t *testing.T) {
 			must(t, err)
 			p.readings[0].expiry.Stop()
 			request.askable, request.id.BirthMs = true, 0
-			r.clocks.Store(p.ns.Id, &clock{p.ns.Id, 2 * oldRequestMs, time.Now()})
+			r.clocks.Store(p.ns.Id, &clock{p.ns.Id, 2 * oldRequestMs, time.Now(), p.ns.Era})
 			again := errs.From(p.errStillReading(request, p.readings[0]), "")
 			if !again.InProgress || again.StaleRequest != (c.first != nil) {
 				t.Fatalf("a write with an old ID is told %v", again)
@@ -83,5 +83,17 @@ func TestAWriteWithoutANameIsToldWhenItsReadingOutlastsAnID(t *testing.T) {
 	err := new(Publish).errStillReading(&request{askable: true}, &reading{began: time.Now().Add(-2 * namelessReadingLimit)})
 	if !errs.Is(err, errs.Invalid) || !strings.Contains(err.Error(), "write_name") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAGatewayMakesNoRequestIDByTheClockOfAnotherEra(t *testing.T) {
+	t.Parallel()
+	const aheadMs = 1 << 40
+	r := newCopiesRig(t)
+	ns := r.maps.Map().Namespace(tiles)
+	r.clocks.Store(ns.Id, &clock{ns.Id, aheadMs, time.Now(), ns.Era + 1})
+	request, err := r.newRequest(t.Context(), ns, nil)
+	if must(t, err); request.id.BirthMs >= aheadMs {
+		t.Errorf("the ID is born at %d", request.id.BirthMs)
 	}
 }
