@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"strconv"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
@@ -45,8 +44,25 @@ func (c *Client) ListMirrors(ctx context.Context) ([]Namespace, error) {
 	return mirrors, nil
 }
 
+// TakeMirrorPlace has a namespace set aside version numbers for a new mirror of it. It is nil if none are left.
+func (c *Client) TakeMirrorPlace(ctx context.Context, namespace string) (*uint32, error) {
+	var begun *varvepb.Outcome
+	w := write{client: c, namespace: namespace, advice: "it is safe to repeat", brief: true}
+	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
+		begun = out // Settle answers into the same.
+		in := &varvepb.BeginTransactionRequest{Namespace: namespace, RequestId: id, TtlMs: 1000, ReadOnly: true, Author: "mirror", ForMirror: true}
+		return c.call(ctx, gateway, "BeginTransaction", in, out)
+	}
+	if _, err := w.run(ctx); err != nil {
+		return nil, err
+	}
+	_ = c.Transaction(namespace, begun.Transaction).Abort(ctx) // Otherwise it expires.
+	return begun.MirrorPlace, nil
+}
+
 // CreateMirror makes an empty namespace that takes only imports from the one described, and has its block size.
-func (c *Client) CreateMirror(ctx context.Context, name string, source *varvepb.Namespace, options CreateOptions) error {
+// Its ID is random, above 2^32, and says where its own versions will begin.
+func (c *Client) CreateMirror(ctx context.Context, name string, id uint64, source *varvepb.Namespace, options CreateOptions) error {
 	if err := names.CheckNamespace(name); err != nil {
 		return err
 	}
@@ -56,7 +72,7 @@ func (c *Client) CreateMirror(ctx context.Context, name string, source *varvepb.
 		return err
 	}
 	in := &varvepb.CreateNamespaceRequest{
-		Name: name, Settings: settings, Replicas: options.Replicas, Reuse: options.Reuse, Id: rand.Uint64()>>1 | 1<<33,
+		Name: name, Settings: settings, Replicas: options.Replicas, Reuse: options.Reuse, Id: id,
 		MirrorOf: source.GetId(), Origin: source.GetOrigin(),
 	}
 	return c.change(ctx, "CreateNamespace", in, &varvepb.Namespace{}, "it is safe to repeat")

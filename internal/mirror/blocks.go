@@ -3,6 +3,7 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -26,6 +27,8 @@ type piece struct {
 	file    *pb.File
 	offset  uint64
 	data    []byte
+	// lost says that the source has proof of its loss.
+	lost bool
 }
 
 // shipment is a batch on its way. A transaction holds the blocks that were sent for it, until it names them.
@@ -115,7 +118,11 @@ func (sh *shipper) send(ctx context.Context, s *shipment) {
 		if err != nil {
 			return err
 		}
-		return sh.upload(ctx, holder, missing)
+		lost, fetched := partition(missing, func(p *piece) bool { return p.lost })
+		if err := sh.holdLost(ctx, holder, lost); err != nil || len(fetched) == 0 {
+			return err
+		}
+		return sh.upload(ctx, holder, fetched)
 	})
 }
 
@@ -173,10 +180,12 @@ func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
 			return sh.source.blamed(errs.New(errs.Unavailable, "%d files were asked for, and %d came", len(request.Paths), n))
 		}
 		for _, content := range answer.Contents {
-			if content.Error != nil {
-				return sh.source.blamed(content.Error)
+			if pieces[0].data = content.Data; content.Error != nil {
+				if err := sh.checkLost(ctx, pieces[0], content.Error); err != nil {
+					return err
+				}
 			}
-			pieces[0].data, pieces = content.Data, pieces[1:]
+			pieces = pieces[1:]
 		}
 	}
 	return nil
@@ -188,7 +197,38 @@ func (sh *shipper) fetchRange(ctx context.Context, p *piece) (err error) {
 	if p.data, _, err = sh.From.Read(sh.source.bind(ctx), file, options); sh.branch != "" && errs.Is(err, errs.Invalid) {
 		return errBusyBranch(sh.branch) // The file has become shorter.
 	}
-	return sh.source.blamed(err)
+	return sh.checkLost(ctx, p, err)
+}
+
+// checkLost takes the error of a read, and returns it unless it proves that the block is lost. While a store that may have it is only
+// away, that error is unavailable. A version or a whole namespace can be damaged too, so the source must still have the file.
+func (sh *shipper) checkLost(ctx context.Context, p *piece, err error) error {
+	if !errs.Is(err, errs.Damaged) {
+		return sh.source.blamed(err)
+	}
+	now := &pb.FeedChange{File: &pb.File{Path: p.file.Path}}
+	if err := sh.source.stat(ctx, refOf(p.version, sh.branch), now); err != nil {
+		return err
+	}
+	if p.lost = now.File.Size == p.file.Size && slices.EqualFunc(now.File.Blocks, p.file.Blocks, sameBlock); !p.lost {
+		return errBusyBranch(sh.branch)
+	}
+	return nil
+}
+
+func sameBlock(a, b *pb.Block) bool { return a.Sha256 == b.Sha256 }
+
+// holdLost lets the files of lost blocks come as they are at the source: listed, cited alike, and damaged when read.
+func (sh *shipper) holdLost(ctx context.Context, holder string, pieces []*piece) error {
+	if len(pieces) == 0 {
+		return nil
+	}
+	lost := &pb.ImportLost{Transaction: holder}
+	for _, p := range pieces {
+		lost.Blocks = append(lost.Blocks, p.block)
+	}
+	_, err := sh.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Lost{Lost: lost}})
+	return err
 }
 
 // upload leaves the hashing to the gateway. Wrong bytes would make another block, and the import would not find its own.

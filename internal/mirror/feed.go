@@ -47,6 +47,19 @@ func (f ownFeed) branch(ctx context.Context, branch *pb.Transaction, give sink) 
 	return f.source.follow(ctx, &pb.FeedRequest{After: branch.Base, SkipTo: branch.Ref}, give)
 }
 
+// bringDeletions makes up for the skips, which had only what differs between the versions that are kept.
+func (j *job) bringDeletions(ctx context.Context, upTo uint64, from []byte) error {
+	for {
+		page, err := ask[pb.FeedResponse](ctx, j.source, "Feed", &pb.FeedRequest{Namespace: j.Source, DeletionsUpTo: upTo, DeletionsFrom: from})
+		if err == nil {
+			_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Deletions{Deletions: page.Deletions}})
+		}
+		if from = page.Deletions.GetNext(); err != nil || len(from) == 0 {
+			return err
+		}
+	}
+}
+
 // follow gives all the pages that a request asks for.
 func (s *site) follow(ctx context.Context, request *pb.FeedRequest, give sink) error {
 	for request.Namespace = s.name; ; {

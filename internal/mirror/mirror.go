@@ -9,6 +9,7 @@ package mirror
 
 import (
 	"context"
+	"fmt"
 	"hash"
 	"math"
 	"slices"
@@ -32,6 +33,8 @@ type Options struct {
 	Where string
 	// Create shapes the mirror if it is new. Unless it says something of protection, that is the source's.
 	Create client.CreateOptions
+	// RemovedSnapshots names those that the source has had. An earlier release does not list them, so for one it must not be nil.
+	RemovedSnapshots []string
 	// Begun, if set, is called once there is a mirror to go on with.
 	Begun func()
 	// Sent, if set, is told of the bytes of each upload.
@@ -47,7 +50,9 @@ type Report struct {
 	Snapshots  uint64 `json:"snapshots"`
 	Branches   uint64 `json:"branches"`
 	// SentBytes counts the blocks that this run has sent.
-	SentBytes int64    `json:"sent_bytes"`
+	SentBytes int64 `json:"sent_bytes"`
+	// LostFiles counts those that the mirror has lost for good, as it has all that its source had lost.
+	LostFiles uint64   `json:"lost_files"`
 	Notes     []string `json:"notes"`
 }
 
@@ -56,7 +61,9 @@ type job struct {
 	source, mirror *site
 	feed           feed
 	// old is set if the source runs an earlier release.
-	old       bool
+	old bool
+	// byChance is set if this run has made the mirror, and the source gave it no place.
+	byChance  bool
 	agreed    agreed
 	sentBytes atomic.Int64
 	// steps counts what has been imported, by which a failure is known to have followed progress.
@@ -76,7 +83,10 @@ func Once(ctx context.Context, options Options) (Report, error) {
 		return Report{}, err
 	}
 	if mirror.Mirror == nil {
-		return j.report(source, mirror), j.checkFinished(ctx, source)
+		if err := j.checkFinished(ctx, source); err != nil {
+			return Report{}, err
+		}
+		return j.report(ctx, source, mirror)
 	}
 	if j.Begun != nil {
 		j.Begun()
@@ -108,6 +118,10 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	if source, err = j.source.describe(ctx); err != nil {
 		return nil, nil, err
 	}
+	j.source.id, j.old = source.Id, source.Origin == nil
+	if err := j.checkRemoved(ctx); err != nil {
+		return nil, nil, err
+	}
 	if mirror, err = j.mirror.describe(ctx); errs.Is(err, errs.NotFound) {
 		if err = j.create(ctx, source); err == nil {
 			mirror, err = j.mirror.describe(ctx)
@@ -116,7 +130,7 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	if err != nil {
 		return nil, nil, err
 	}
-	j.source.id, j.mirror.id, j.old = source.Id, mirror.Id, source.Origin == nil
+	j.mirror.id = mirror.Id
 	if j.feed = (ownFeed{j.source, j.mirror}); j.old {
 		j.feed = oldFeed{j.source, j.mirror}
 	}
@@ -175,7 +189,10 @@ func (j *job) finish(ctx context.Context) (Report, error) {
 	}
 	named, err := j.source.listNamed(ctx, source)
 	if err == nil {
-		err = j.bringSnapshots(ctx, named.snapshots, mirror.Head)
+		err = j.bringSnapshots(ctx, j.withRemoved(named.snapshots), mirror.Head)
+	}
+	if err == nil && mirror.Mirror.LacksDeletions && !j.old {
+		err = j.bringDeletions(ctx, mirror.Oldest, mirror.Mirror.DeletionsNext)
 	}
 	if err != nil {
 		return Report{}, err
@@ -188,8 +205,11 @@ func (j *job) finish(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	mirror.Branches = uint64(len(finish.BranchIds))
-	_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
-	return j.report(source, mirror), err
+	report, err := j.report(ctx, source, mirror)
+	if err == nil {
+		_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
+	}
+	return report, err
 }
 
 // checkFinished is for a namespace that is no mirror now. A repeat succeeds only if there is still nothing to bring.
@@ -228,7 +248,7 @@ func (j *job) isLevel(ctx context.Context, source *pb.Namespace) (bool, error) {
 	return true, j.mirror.checkRetained(ctx, source.Head)
 }
 
-func (j *job) report(source, mirror *pb.Namespace) Report {
+func (j *job) report(ctx context.Context, source, mirror *pb.Namespace) (Report, error) {
 	r := Report{
 		Name: j.Name, Head: min(mirror.Head, source.Head), SourceHead: source.Head, Snapshots: mirror.Snapshots, Branches: mirror.Branches,
 		SentBytes: j.sentBytes.Load(), Notes: append([]string{}, mirror.Notes...),
@@ -242,11 +262,19 @@ func (j *job) report(source, mirror *pb.Namespace) Report {
 		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions and snapshots of its own source")
 	}
 	if j.old {
-		r.Notes = append(r.Notes, "the source's release does not tell the names of removed snapshots, S3's ETags and folder markers, or what a branch has moved, "+
+		r.Notes = append(r.Notes, "the source's release does not tell S3's ETags and folder markers, the deletions of expired versions, or what a branch has moved, "+
 			"deleted as a folder or written on a condition; see \"From earlier releases\" in docs/operating.md before you give the source up")
 	}
 	if source.Public && !mirror.Public {
 		r.Notes = append(r.Notes, "the source is public, and this is not; `varve ns set "+j.Name+" --public` opens it")
 	}
-	return r
+	if j.byChance {
+		r.Notes = append(r.Notes, "the source has set no version numbers aside for this mirror, so only chance keeps it from those of its other mirrors")
+	}
+	var err error
+	if r.LostFiles, err = j.mirror.countLost(ctx); r.LostFiles > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("files whose bytes are lost for good (%d) are here without them; `varve lost %s` lists them, "+
+			"and each heals when the same content is uploaded", r.LostFiles, j.Name))
+	}
+	return r, err
 }

@@ -3,6 +3,7 @@ package mirror_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/client"
 )
 
 // rottingDisk spoils some bytes in the store, and also the copy of them that a store which is tidying has read and is about to write.
@@ -90,5 +93,25 @@ func TestABlockThatRotsBeforeItsImportIsSentAgain(t *testing.T) {
 	}).bring(from)
 	if to.wantSameAt(from, "v1"); report.SentBytes != 2*int64(len(content)) {
 		t.Errorf("%d bytes were sent", report.SentBytes)
+	}
+}
+
+func TestAFileThatTheSourceHasLostComesAsLostAndHeals(t *testing.T) {
+	const content = "bytes that are lost"
+	from, to := newPair(t)
+	from.commit(put("small", content))
+	from.commit(append(folder("many", 1000), client.Copy("small", "staged"))...)
+	from.snapshot("paper")
+	from.branch("draft", client.Copy("small", "drafted"))
+	must(t, from.disk.rot([]byte(content)))
+	if report := to.bring(from); report.LostFiles != 3 || !strings.Contains(fmt.Sprint(report.Notes), "varve lost tiles") {
+		t.Errorf("the report is %+v", report)
+	}
+	wantEqual(t, "the snapshot", from, to, func(s site) []client.File { return s.files("paper") })
+	_, _, err := to.Read(t.Context(), at("paper", "small"), client.ReadOptions{})
+	wantError(t, err, client.Damaged, "small")
+	to.commit(put("again", content))
+	if data, _, err := to.Read(t.Context(), at("paper", "staged"), client.ReadOptions{}); err != nil || string(data) != content {
+		t.Errorf("after an upload of what was lost, a read gives %d bytes and %v", len(data), err)
 	}
 }

@@ -2,8 +2,10 @@ package mirror
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
@@ -21,13 +23,17 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 	if err := j.checkNamesFit(ctx, source); err != nil {
 		return err
 	}
+	id, err := j.drawID(ctx)
+	if err != nil {
+		return err
+	}
 	ctx, options, s := j.mirror.bind(ctx), j.Create, source.Settings
 	options.MaxStagedBytes = stagedBytes
 	if options.Protection != "" || options.Copies != 0 || options.Stripe != (client.Stripe{}) {
-		return j.To.CreateMirror(ctx, j.Name, source, options)
+		return j.To.CreateMirror(ctx, j.Name, id, source, options)
 	}
 	if s.GetProtection() == "auto" && s.GetCopies().GetParity() <= usualCopiesParity && s.GetStripe().GetParity() <= usualStripeParity {
-		if err := j.To.CreateMirror(ctx, j.Name, source, options); !errs.Is(err, errs.Invalid) {
+		if err := j.To.CreateMirror(ctx, j.Name, id, source, options); !errs.Is(err, errs.Invalid) {
 			return err
 		}
 	}
@@ -37,7 +43,23 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 	if options.Protection != "replicated" {
 		options.Stripe = client.Stripe{Data: s.GetStripe().GetData(), Parity: s.GetStripe().GetParity()}
 	}
-	return j.To.CreateMirror(ctx, j.Name, source, options)
+	return j.To.CreateMirror(ctx, j.Name, id, source, options)
+}
+
+// drawID has the source choose the mirror's place among its others. An earlier release cannot, nor will one that is full, or any for a caller without an access key.
+func (j *job) drawID(ctx context.Context) (_ uint64, err error) {
+	id := rand.Uint64()>>1 | 1<<33
+	var place *uint32
+	if !j.old {
+		place, err = j.From.TakeMirrorPlace(j.source.bind(ctx), j.Source)
+	}
+	if err != nil && !errs.Is(err, errs.Denied) && !errs.Is(err, errs.Full) {
+		return 0, j.source.blamed(err)
+	}
+	if j.byChance = place == nil; j.byChance {
+		return id, nil
+	}
+	return era.AtPlace(id, *place), nil
 }
 
 // checkNamesFit refuses a name that is too long beside a snapshot's or a branch's, which could then be neither removed nor reached through S3.

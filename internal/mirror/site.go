@@ -96,6 +96,17 @@ func (s *site) listTransactions(ctx context.Context, branches bool) ([]*pb.Trans
 	return list.Transactions, err
 }
 
+func (s *site) countLost(ctx context.Context) (files uint64, _ error) {
+	for file, err := range s.ListLost(s.bind(ctx), s.name) {
+		if err != nil {
+			return 0, err
+		} else if !file.MayReturn {
+			files++
+		}
+	}
+	return files, nil
+}
+
 var errManyPaths = errors.New("too many paths differ")
 
 // diff returns the paths that differ, unless they are more than `most`, and whether each was deleted.

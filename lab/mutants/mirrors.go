@@ -35,6 +35,12 @@ func mirrorClauses() []clause {
 			"metadata/namespace/snapshots.go", "q.header.EraOffset != 0", "false"),
 		inFile("mirror-leaves-its-lost-numbers", "TestAnUnfinishedMirrorThatWasRecoveredLeavesItsNameNoNumberThatItMayHaveShown",
 			"metadata/cluster/mirrors.go", "deleted.Era != 0", "false"),
+		inFile("forget-what-came-and-went", "TestABranchOfAnOldSnapshotConflictsWithAFileThatCameAndWentInExpiredVersions",
+			"metadata/namespace/expiry.go", "s.noteDeletion(path, death)", ""),
+		inFile("mirror-trusts-half-its-deletions", "TestAMirrorThatLacksAnyPageOfDeletionsDoubtsWhatItCannotKnow", life, "h.DeletionsForgotten = deletionsForgotten(h)", ""),
+		inFile("mirror-at-its-siblings-place", "TestASourceGivesItsMirrorsPlacesFarFromEachOtherAndFromItsOwn", life, "s.batch.Put(tableKey(tablePlaces), places)", ""),
+		inFile("name-a-lost-block-after-the-mirror", "TestABlockThatTheSourceHasLostIsLostInTheMirrorUntilItIsUploaded",
+			"metadata/namespace/mirror_lost.go", "h.Mirror != nil && ", ""),
 		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),
 		inFile("mirror-a-torn-branch", "TestABranchThatChangesWhileItIsReadComesAsItWasAtOneMoment", "mirror/named.go", "first != second", `first+second == ""`),
 	}

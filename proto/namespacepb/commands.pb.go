@@ -1136,7 +1136,9 @@ type Begin struct {
 	// It does no work while a commit of the same changes waits ahead of it, though they have no key.
 	WaitsForTwins bool `protobuf:"varint,356,opt,name=waits_for_twins,json=waitsForTwins,proto3" json:"waits_for_twins,omitempty"`
 	// For an upload: it shuts out the earlier attempts at its call, and any copy of this one.
-	Turn          *Turn `protobuf:"bytes,18,opt,name=turn,proto3" json:"turn,omitempty"`
+	Turn *Turn `protobuf:"bytes,18,opt,name=turn,proto3" json:"turn,omitempty"`
+	// For a read-only one that is to give a mirror its place: the namespace's own.
+	OwnPlace      *uint32 `protobuf:"varint,19,opt,name=own_place,json=ownPlace,proto3,oneof" json:"own_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,6 +1262,13 @@ func (x *Begin) GetTurn() *Turn {
 		return x.Turn
 	}
 	return nil
+}
+
+func (x *Begin) GetOwnPlace() uint32 {
+	if x != nil && x.OwnPlace != nil {
+		return *x.OwnPlace
+	}
+	return 0
 }
 
 type CommitTransaction struct {
@@ -6377,7 +6386,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x121\n" +
 	"\vunconfirmed\x18\x04 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12!\n" +
-	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\xc6\x03\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\xf6\x03\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -6391,7 +6400,10 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06holder\x18\xd5\x02 \x01(\tR\x06holder\x12(\n" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
 	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x12)\n" +
-	"\x04turn\x18\x12 \x01(\v2\x15.varve.namespace.TurnR\x04turn\"\xce\x02\n" +
+	"\x04turn\x18\x12 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12 \n" +
+	"\town_place\x18\x13 \x01(\rH\x00R\bownPlace\x88\x01\x01B\f\n" +
+	"\n" +
+	"_own_place\"\xce\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -7173,6 +7185,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Command_Batch)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[2].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[5].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[6].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[26].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[32].OneofWrappers = []any{

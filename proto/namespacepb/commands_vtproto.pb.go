@@ -515,6 +515,10 @@ func (m *Begin) CloneVT() *Begin {
 	r.WatchesSources = m.WatchesSources
 	r.WaitsForTwins = m.WaitsForTwins
 	r.Turn = m.Turn.CloneVT()
+	if rhs := m.OwnPlace; rhs != nil {
+		tmpVal := *rhs
+		r.OwnPlace = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3883,6 +3887,13 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.OwnPlace != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OwnPlace))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Turn != nil {
 		size, err := m.Turn.MarshalToSizedBufferVT(dAtA[:i])
@@ -10285,6 +10296,9 @@ func (m *Begin) SizeVT() (n int) {
 		l = m.Turn.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OwnPlace != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OwnPlace))
+	}
 	if m.ExactConditions {
 		n += 3
 	}
@@ -15412,6 +15426,26 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnPlace", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnPlace = &v
 		case 197:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExactConditions", wireType)

@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Header struct {
@@ -2162,6 +2162,51 @@ func (x *Forgotten) GetVersion() uint64 {
 	return 0
 }
 
+// Places are those that a namespace has given to its mirrors, for their version numbers.
+type Places struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Given         []uint32               `protobuf:"varint,1,rep,packed,name=given,proto3" json:"given,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Places) Reset() {
+	*x = Places{}
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Places) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Places) ProtoMessage() {}
+
+func (x *Places) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Places.ProtoReflect.Descriptor instead.
+func (*Places) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Places) GetGiven() []uint32 {
+	if x != nil {
+		return x.Given
+	}
+	return nil
+}
+
 // Mark is a row whose key says it all.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2171,7 +2216,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2228,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[18]
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2241,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{18}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
 }
 
 type Lease struct {
@@ -2226,7 +2271,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2283,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2296,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2400,7 +2445,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2457,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2470,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2668,7 +2713,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2725,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2738,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2737,7 +2782,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2794,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2807,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Source) GetRef() string {
@@ -2805,7 +2850,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2862,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2875,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2896,7 +2941,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2953,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +2966,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -2986,7 +3031,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3043,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3056,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Intent) GetFile() *File {
@@ -3127,7 +3172,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3184,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3197,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -3229,7 +3274,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3286,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3299,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3382,7 +3427,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3439,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3452,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3444,7 +3489,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3501,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3514,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3539,7 +3584,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3551,7 +3596,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,7 +3609,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3608,7 +3653,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3665,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3678,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3666,7 +3711,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3723,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3736,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Gap) GetRecovery() *varvepb.Recovery {
@@ -3940,7 +3985,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\"%\n" +
 	"\tForgotten\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x06\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x1e\n" +
+	"\x06Places\x12\x14\n" +
+	"\x05given\x18\x01 \x03(\rR\x05given\"\x06\n" +
 	"\x04Mark\"\x80\x03\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
@@ -4105,7 +4152,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -4126,73 +4173,74 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Pin)(nil),                   // 16: varve.namespace.Pin
 	(*Cleanup)(nil),               // 17: varve.namespace.Cleanup
 	(*Forgotten)(nil),             // 18: varve.namespace.Forgotten
-	(*Mark)(nil),                  // 19: varve.namespace.Mark
-	(*Lease)(nil),                 // 20: varve.namespace.Lease
-	(*Transaction)(nil),           // 21: varve.namespace.Transaction
-	(*Sources)(nil),               // 22: varve.namespace.Sources
-	(*Source)(nil),                // 23: varve.namespace.Source
-	(*Job)(nil),                   // 24: varve.namespace.Job
-	(*Waiter)(nil),                // 25: varve.namespace.Waiter
-	(*Intent)(nil),                // 26: varve.namespace.Intent
-	(*Fate)(nil),                  // 27: varve.namespace.Fate
-	(*Store)(nil),                 // 28: varve.namespace.Store
-	(*Outcomes)(nil),              // 29: varve.namespace.Outcomes
-	(*Key)(nil),                   // 30: varve.namespace.Key
-	(*Attempt)(nil),               // 31: varve.namespace.Attempt
-	(*Turn)(nil),                  // 32: varve.namespace.Turn
-	(*Gap)(nil),                   // 33: varve.namespace.Gap
-	(*varvepb.Settings)(nil),      // 34: varve.v1.Settings
-	(*varvepb.Mirror)(nil),        // 35: varve.v1.Mirror
-	(*blockpb.PackId)(nil),        // 36: varve.block.PackId
-	(*blockpb.Block)(nil),         // 37: varve.block.Block
-	(*Object)(nil),                // 38: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 39: varve.block.Pack
-	(*varvepb.Error)(nil),         // 40: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 41: varve.v1.CommitOptions
-	(*Upload)(nil),                // 42: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 43: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 44: varve.v1.RequestId
-	(*Completion)(nil),            // 45: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 46: varve.v1.Recovery
+	(*Places)(nil),                // 19: varve.namespace.Places
+	(*Mark)(nil),                  // 20: varve.namespace.Mark
+	(*Lease)(nil),                 // 21: varve.namespace.Lease
+	(*Transaction)(nil),           // 22: varve.namespace.Transaction
+	(*Sources)(nil),               // 23: varve.namespace.Sources
+	(*Source)(nil),                // 24: varve.namespace.Source
+	(*Job)(nil),                   // 25: varve.namespace.Job
+	(*Waiter)(nil),                // 26: varve.namespace.Waiter
+	(*Intent)(nil),                // 27: varve.namespace.Intent
+	(*Fate)(nil),                  // 28: varve.namespace.Fate
+	(*Store)(nil),                 // 29: varve.namespace.Store
+	(*Outcomes)(nil),              // 30: varve.namespace.Outcomes
+	(*Key)(nil),                   // 31: varve.namespace.Key
+	(*Attempt)(nil),               // 32: varve.namespace.Attempt
+	(*Turn)(nil),                  // 33: varve.namespace.Turn
+	(*Gap)(nil),                   // 34: varve.namespace.Gap
+	(*varvepb.Settings)(nil),      // 35: varve.v1.Settings
+	(*varvepb.Mirror)(nil),        // 36: varve.v1.Mirror
+	(*blockpb.PackId)(nil),        // 37: varve.block.PackId
+	(*blockpb.Block)(nil),         // 38: varve.block.Block
+	(*Object)(nil),                // 39: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 40: varve.block.Pack
+	(*varvepb.Error)(nil),         // 41: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 42: varve.v1.CommitOptions
+	(*Upload)(nil),                // 43: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 44: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 45: varve.v1.RequestId
+	(*Completion)(nil),            // 46: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 47: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	34, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	35, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	33, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	35, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
-	36, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	37, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
-	38, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
-	36, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	39, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	39, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	39, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	37, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	34, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	36, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
+	37, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	38, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
+	39, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
+	37, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	40, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	40, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	40, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	38, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	13, // 16: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	21, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	22, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 18: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	24, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	40, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	41, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	42, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	38, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	31, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	22, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	23, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	43, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
-	25, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	44, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	43, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	25, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	41, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	42, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	43, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	39, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	32, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	23, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	24, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	44, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
+	26, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	45, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	44, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
 	5,  // 31: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	40, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	45, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	31, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	32, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	46, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	41, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	46, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	32, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	33, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	47, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -4206,15 +4254,15 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[23].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[25].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[24].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

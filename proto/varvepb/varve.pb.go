@@ -92,6 +92,58 @@ func (Right) EnumDescriptor() ([]byte, []int) {
 	return file_varvepb_varve_proto_rawDescGZIP(), []int{0}
 }
 
+type Deletion_Scope int32
+
+const (
+	// The version deleted the path, or else wrote it again.
+	Deletion_FILE Deletion_Scope = 0
+	// The path is a folder, and up to the version some files were deleted in it.
+	Deletion_FOLDER Deletion_Scope = 1
+	// The same, or in any folder under it.
+	Deletion_TREE Deletion_Scope = 2
+)
+
+// Enum value maps for Deletion_Scope.
+var (
+	Deletion_Scope_name = map[int32]string{
+		0: "FILE",
+		1: "FOLDER",
+		2: "TREE",
+	}
+	Deletion_Scope_value = map[string]int32{
+		"FILE":   0,
+		"FOLDER": 1,
+		"TREE":   2,
+	}
+)
+
+func (x Deletion_Scope) Enum() *Deletion_Scope {
+	p := new(Deletion_Scope)
+	*p = x
+	return p
+}
+
+func (x Deletion_Scope) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Deletion_Scope) Descriptor() protoreflect.EnumDescriptor {
+	return file_varvepb_varve_proto_enumTypes[1].Descriptor()
+}
+
+func (Deletion_Scope) Type() protoreflect.EnumType {
+	return &file_varvepb_varve_proto_enumTypes[1]
+}
+
+func (x Deletion_Scope) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Deletion_Scope.Descriptor instead.
+func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98, 0}
+}
+
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -418,7 +470,9 @@ type Outcome struct {
 	// The ref of the transaction that was begun.
 	Transaction string `protobuf:"bytes,4,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// If that is a branch: what tells it from others that have had its name, or will.
-	BranchId      *uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3,oneof" json:"branch_id,omitempty"`
+	BranchId *uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3,oneof" json:"branch_id,omitempty"`
+	// If it was begun for a mirror: where that is to number its own versions, unless no place is left.
+	MirrorPlace   *uint32 `protobuf:"varint,290,opt,name=mirror_place,json=mirrorPlace,proto3,oneof" json:"mirror_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +538,13 @@ func (x *Outcome) GetTransaction() string {
 func (x *Outcome) GetBranchId() uint64 {
 	if x != nil && x.BranchId != nil {
 		return *x.BranchId
+	}
+	return 0
+}
+
+func (x *Outcome) GetMirrorPlace() uint32 {
+	if x != nil && x.MirrorPlace != nil {
+		return *x.MirrorPlace
 	}
 	return 0
 }
@@ -6393,7 +6454,9 @@ type BeginTransactionRequest struct {
 	// The most that it will upload, if that is known. That much of the namespace's staging room is set aside for it now.
 	Bytes uint64 `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// Makes it a branch of this name, at any retained `ref`. It takes neither `ttl_ms` nor `bytes`.
-	Branch        string `protobuf:"bytes,8,opt,name=branch,proto3" json:"branch,omitempty"`
+	Branch string `protobuf:"bytes,8,opt,name=branch,proto3" json:"branch,omitempty"`
+	// Has a read-only one also set a place aside for a new mirror, far from this namespace's own and from those of its other mirrors.
+	ForMirror     bool `protobuf:"varint,290,opt,name=for_mirror,json=forMirror,proto3" json:"for_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6482,6 +6545,13 @@ func (x *BeginTransactionRequest) GetBranch() string {
 		return x.Branch
 	}
 	return ""
+}
+
+func (x *BeginTransactionRequest) GetForMirror() bool {
+	if x != nil {
+		return x.ForMirror
+	}
+	return false
 }
 
 type CommitTransactionRequest struct {
@@ -7088,7 +7158,10 @@ type FeedRequest struct {
 	UpTo uint64 `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	// Gives only this version, snapshot or branch, with all that has changed since `after`, which for a branch is its base.
 	// Without it, versions that have expired are not_found.
-	SkipTo        string `protobuf:"bytes,5,opt,name=skip_to,json=skipTo,proto3" json:"skip_to,omitempty"`
+	SkipTo string `protobuf:"bytes,5,opt,name=skip_to,json=skipTo,proto3" json:"skip_to,omitempty"`
+	// Gives instead a page of the deletions up to this version, which may have expired. The second is the last page's `next`.
+	DeletionsUpTo uint64 `protobuf:"varint,290,opt,name=deletions_up_to,json=deletionsUpTo,proto3" json:"deletions_up_to,omitempty"`
+	DeletionsFrom []byte `protobuf:"bytes,291,opt,name=deletions_from,json=deletionsFrom,proto3" json:"deletions_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7158,10 +7231,25 @@ func (x *FeedRequest) GetSkipTo() string {
 	return ""
 }
 
+func (x *FeedRequest) GetDeletionsUpTo() uint64 {
+	if x != nil {
+		return x.DeletionsUpTo
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetDeletionsFrom() []byte {
+	if x != nil {
+		return x.DeletionsFrom
+	}
+	return nil
+}
+
 type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the first and the last can be parts.
 	Versions      []*FeedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	Deletions     *Deletions     `protobuf:"bytes,290,opt,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7203,6 +7291,153 @@ func (x *FeedResponse) GetVersions() []*FeedVersion {
 	return nil
 }
 
+func (x *FeedResponse) GetDeletions() *Deletions {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
+}
+
+// Deletions are what a namespace remembers of them in expired versions and its oldest. Merges and logs go by those, and a skip lacks them.
+type Deletions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	UpTo  uint64                 `protobuf:"varint,1,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// `from` is empty in the first page, and `next` in the last.
+	From []byte `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Next []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// At most 1,000.
+	Listed []*Deletion `protobuf:"bytes,4,rep,name=listed,proto3" json:"listed,omitempty"`
+	// Up to this version there may have been others, anywhere.
+	ForgottenUpTo uint64 `protobuf:"varint,5,opt,name=forgotten_up_to,json=forgottenUpTo,proto3" json:"forgotten_up_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletions) Reset() {
+	*x = Deletions{}
+	mi := &file_varvepb_varve_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletions) ProtoMessage() {}
+
+func (x *Deletions) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
+func (*Deletions) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+}
+
+func (x *Deletions) GetUpTo() uint64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *Deletions) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Deletions) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Deletions) GetListed() []*Deletion {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Deletions) GetForgottenUpTo() uint64 {
+	if x != nil {
+		return x.ForgottenUpTo
+	}
+	return 0
+}
+
+type Deletion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Scope         Deletion_Scope         `protobuf:"varint,3,opt,name=scope,proto3,enum=varve.v1.Deletion_Scope" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+}
+
+func (x *Deletion) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Deletion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Deletion) GetScope() Deletion_Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return Deletion_FILE
+}
+
 // FeedVersion is a version, or the part of one that changes a range of paths.
 type FeedVersion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7222,7 +7457,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7234,7 +7469,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7247,7 +7482,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -7307,7 +7542,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7319,7 +7554,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7332,7 +7567,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -7382,7 +7617,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7394,7 +7629,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7407,7 +7642,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -7452,15 +7687,18 @@ type Mirror struct {
 	// For people: where that was last found.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// A version that comes in parts is staged in this transaction.
-	Transaction   string         `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Staged        *StagedVersion `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transaction string         `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Staged      *StagedVersion `protobuf:"bytes,4,opt,name=staged,proto3" json:"staged,omitempty"`
+	// Set from a skip until the deletions up to the oldest version have come, and where their next page begins.
+	LacksDeletions bool   `protobuf:"varint,290,opt,name=lacks_deletions,json=lacksDeletions,proto3" json:"lacks_deletions,omitempty"`
+	DeletionsNext  []byte `protobuf:"bytes,291,opt,name=deletions_next,json=deletionsNext,proto3" json:"deletions_next,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7472,7 +7710,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7485,7 +7723,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -7516,6 +7754,20 @@ func (x *Mirror) GetStaged() *StagedVersion {
 	return nil
 }
 
+func (x *Mirror) GetLacksDeletions() bool {
+	if x != nil {
+		return x.LacksDeletions
+	}
+	return false
+}
+
+func (x *Mirror) GetDeletionsNext() []byte {
+	if x != nil {
+		return x.DeletionsNext
+	}
+	return nil
+}
+
 // StagedVersion has these fields of a version's last part so far.
 type StagedVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -7528,7 +7780,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7540,7 +7792,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7553,7 +7805,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -7591,6 +7843,8 @@ type ImportRequest struct {
 	//	*ImportRequest_Part
 	//	*ImportRequest_Snapshots
 	//	*ImportRequest_Finish
+	//	*ImportRequest_Deletions
+	//	*ImportRequest_Lost
 	Step          isImportRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7598,7 +7852,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7610,7 +7864,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7623,7 +7877,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -7708,6 +7962,24 @@ func (x *ImportRequest) GetFinish() *ImportFinish {
 	return nil
 }
 
+func (x *ImportRequest) GetDeletions() *Deletions {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Deletions); ok {
+			return x.Deletions
+		}
+	}
+	return nil
+}
+
+func (x *ImportRequest) GetLost() *ImportLost {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_Lost); ok {
+			return x.Lost
+		}
+	}
+	return nil
+}
+
 type isImportRequest_Step interface {
 	isImportRequest_Step()
 }
@@ -7737,6 +8009,15 @@ type ImportRequest_Finish struct {
 	Finish *ImportFinish `protobuf:"bytes,9,opt,name=finish,proto3,oneof"`
 }
 
+type ImportRequest_Deletions struct {
+	// The pages must come in order, and be up to the oldest version.
+	Deletions *Deletions `protobuf:"bytes,290,opt,name=deletions,proto3,oneof"`
+}
+
+type ImportRequest_Lost struct {
+	Lost *ImportLost `protobuf:"bytes,291,opt,name=lost,proto3,oneof"`
+}
+
 func (*ImportRequest_Source) isImportRequest_Step() {}
 
 func (*ImportRequest_Versions) isImportRequest_Step() {}
@@ -7748,6 +8029,10 @@ func (*ImportRequest_Part) isImportRequest_Step() {}
 func (*ImportRequest_Snapshots) isImportRequest_Step() {}
 
 func (*ImportRequest_Finish) isImportRequest_Step() {}
+
+func (*ImportRequest_Deletions) isImportRequest_Step() {}
+
+func (*ImportRequest_Lost) isImportRequest_Step() {}
 
 // ImportVersions makes whole versions, whose numbers follow the head one by one, of blocks that the mirror has. It may make only the
 // first few. If the first is refused with send_alone, send that as an ImportPart.
@@ -7761,7 +8046,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7773,7 +8058,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7786,7 +8071,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -7807,7 +8092,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7819,7 +8104,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7832,7 +8117,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -7855,7 +8140,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7867,7 +8152,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7880,7 +8165,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -7904,6 +8189,60 @@ func (x *ImportPart) GetPart() *FeedVersion {
 	return nil
 }
 
+// ImportLost has a transaction hold blocks that the source has lost for good. Files may then name them, and are damaged until those bytes are uploaded.
+type ImportLost struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// At most 1,000. Only their hashes and sizes count.
+	Blocks        []*Block `protobuf:"bytes,2,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportLost) Reset() {
+	*x = ImportLost{}
+	mi := &file_varvepb_varve_proto_msgTypes[108]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportLost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportLost) ProtoMessage() {}
+
+func (x *ImportLost) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[108]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
+func (*ImportLost) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+}
+
+func (x *ImportLost) GetTransaction() string {
+	if x != nil {
+		return x.Transaction
+	}
+	return ""
+}
+
+func (x *ImportLost) GetBlocks() []*Block {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
 type ImportSnapshots struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,000.
@@ -7914,7 +8253,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7926,7 +8265,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7939,7 +8278,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -7963,7 +8302,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7975,7 +8314,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7988,7 +8327,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -8020,7 +8359,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8032,7 +8371,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8045,7 +8384,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 type FinishUpgradeRequest struct {
@@ -8056,7 +8395,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8068,7 +8407,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8081,7 +8420,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 type Upgrade struct {
@@ -8099,7 +8438,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8111,7 +8450,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8124,7 +8463,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -8167,7 +8506,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8179,7 +8518,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8192,7 +8531,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -8249,15 +8588,17 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tRequestId\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\x06R\vnamespaceId\x12\x19\n" +
 	"\bbirth_ms\x18\x02 \x01(\x04R\abirthMs\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"\xaf\x01\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"\xe9\x01\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\breplayed\x18\x02 \x01(\bR\breplayed\x12\x1b\n" +
 	"\tlogged_ms\x18\x03 \x01(\x04R\bloggedMs\x12 \n" +
 	"\vtransaction\x18\x04 \x01(\tR\vtransaction\x12!\n" +
-	"\tbranch_id\x18\xc9\x04 \x01(\x04H\x00R\bbranchId\x88\x01\x01B\f\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04H\x00R\bbranchId\x88\x01\x01\x12'\n" +
+	"\fmirror_place\x18\xa2\x02 \x01(\rH\x01R\vmirrorPlace\x88\x01\x01B\f\n" +
 	"\n" +
-	"_branch_id\"#\n" +
+	"_branch_idB\x0f\n" +
+	"\r_mirror_place\"#\n" +
 	"\vInitRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"-\n" +
 	"\fInitResponse\x12\x1d\n" +
@@ -8772,7 +9113,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"protection\x12'\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"*\n" +
 	"\x12FindBlocksResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x03(\bR\x05found\"\xf7\x01\n" +
+	"\x05found\x18\x01 \x03(\bR\x05found\"\x97\x02\n" +
 	"\x17BeginTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x122\n" +
@@ -8782,7 +9123,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x03ref\x18\x05 \x01(\tR\x03ref\x12\x16\n" +
 	"\x06author\x18\x06 \x01(\tR\x06author\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x16\n" +
-	"\x06branch\x18\b \x01(\tR\x06branch\"\xcc\x01\n" +
+	"\x06branch\x18\b \x01(\tR\x06branch\x12\x1e\n" +
+	"\n" +
+	"for_mirror\x18\xa2\x02 \x01(\bR\tforMirror\"\xcc\x01\n" +
 	"\x18CommitTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -8833,15 +9176,33 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"shardBytes\x12%\n" +
 	"\x0emissing_shards\x18\v \x01(\x04R\rmissingShards\x12%\n" +
 	"\x0egarbage_shards\x18\f \x01(\x04R\rgarbageShards\x12#\n" +
-	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\x83\x01\n" +
+	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\xd4\x01\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x13\n" +
 	"\x05up_to\x18\x04 \x01(\x04R\x04upTo\x12\x17\n" +
-	"\askip_to\x18\x05 \x01(\tR\x06skipTo\"A\n" +
+	"\askip_to\x18\x05 \x01(\tR\x06skipTo\x12'\n" +
+	"\x0fdeletions_up_to\x18\xa2\x02 \x01(\x04R\rdeletionsUpTo\x12&\n" +
+	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\"u\n" +
 	"\fFeedResponse\x121\n" +
-	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"\xcd\x01\n" +
+	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
+	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\"\x9c\x01\n" +
+	"\tDeletions\x12\x13\n" +
+	"\x05up_to\x18\x01 \x01(\x04R\x04upTo\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\x12*\n" +
+	"\x06listed\x18\x04 \x03(\v2\x12.varve.v1.DeletionR\x06listed\x12&\n" +
+	"\x0fforgotten_up_to\x18\x05 \x01(\x04R\rforgottenUpTo\"\x91\x01\n" +
+	"\bDeletion\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12.\n" +
+	"\x05scope\x18\x03 \x01(\x0e2\x18.varve.v1.Deletion.ScopeR\x05scope\"'\n" +
+	"\x05Scope\x12\b\n" +
+	"\x04FILE\x10\x00\x12\n" +
+	"\n" +
+	"\x06FOLDER\x10\x01\x12\b\n" +
+	"\x04TREE\x10\x02\"\xcd\x01\n" +
 	"\vFeedVersion\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
@@ -8862,16 +9223,18 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\vanswered_at\x18\x03 \x01(\x04R\n" +
 	"answeredAt\x12\x18\n" +
 	"\aclaimed\x18\x04 \x01(\bR\aclaimed\x12\x1c\n" +
-	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\x90\x01\n" +
+	"\tunwritten\x18\x05 \x01(\bR\tunwritten\"\xe2\x01\n" +
 	"\x06Mirror\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\x06R\bsourceId\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
 	"\vtransaction\x18\x03 \x01(\tR\vtransaction\x12/\n" +
-	"\x06staged\x18\x04 \x01(\v2\x17.varve.v1.StagedVersionR\x06staged\"u\n" +
+	"\x06staged\x18\x04 \x01(\v2\x17.varve.v1.StagedVersionR\x06staged\x12(\n" +
+	"\x0flacks_deletions\x18\xa2\x02 \x01(\bR\x0elacksDeletions\x12&\n" +
+	"\x0edeletions_next\x18\xa3\x02 \x01(\fR\rdeletionsNext\"u\n" +
 	"\rStagedVersion\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xa0\x03\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\x83\x04\n" +
 	"\rImportRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x122\n" +
 	"\n" +
@@ -8882,7 +9245,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05begin\x18\x06 \x01(\v2\x15.varve.v1.ImportBeginH\x00R\x05begin\x12*\n" +
 	"\x04part\x18\a \x01(\v2\x14.varve.v1.ImportPartH\x00R\x04part\x129\n" +
 	"\tsnapshots\x18\b \x01(\v2\x19.varve.v1.ImportSnapshotsH\x00R\tsnapshots\x120\n" +
-	"\x06finish\x18\t \x01(\v2\x16.varve.v1.ImportFinishH\x00R\x06finishB\x06\n" +
+	"\x06finish\x18\t \x01(\v2\x16.varve.v1.ImportFinishH\x00R\x06finish\x124\n" +
+	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsH\x00R\tdeletions\x12+\n" +
+	"\x04lost\x18\xa3\x02 \x01(\v2\x14.varve.v1.ImportLostH\x00R\x04lostB\x06\n" +
 	"\x04step\"C\n" +
 	"\x0eImportVersions\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
@@ -8892,7 +9257,11 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"ImportPart\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x04R\bbranchId\x12)\n" +
-	"\x04part\x18\x03 \x01(\v2\x15.varve.v1.FeedVersionR\x04part\"C\n" +
+	"\x04part\x18\x03 \x01(\v2\x15.varve.v1.FeedVersionR\x04part\"W\n" +
+	"\n" +
+	"ImportLost\x12 \n" +
+	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12'\n" +
+	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"C\n" +
 	"\x0fImportSnapshots\x120\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"q\n" +
 	"\fImportFinish\x12\x12\n" +
@@ -8975,304 +9344,314 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 	return file_varvepb_varve_proto_rawDescData
 }
 
-var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 118)
+var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 121)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
-	(*Failure)(nil),                  // 1: varve.v1.Failure
-	(*Error)(nil),                    // 2: varve.v1.Error
-	(*PathVersion)(nil),              // 3: varve.v1.PathVersion
-	(*RequestId)(nil),                // 4: varve.v1.RequestId
-	(*Outcome)(nil),                  // 5: varve.v1.Outcome
-	(*InitRequest)(nil),              // 6: varve.v1.InitRequest
-	(*InitResponse)(nil),             // 7: varve.v1.InitResponse
-	(*ListLostRequest)(nil),          // 8: varve.v1.ListLostRequest
-	(*ListLostResponse)(nil),         // 9: varve.v1.ListLostResponse
-	(*LostFile)(nil),                 // 10: varve.v1.LostFile
-	(*Grant)(nil),                    // 11: varve.v1.Grant
-	(*Key)(nil),                      // 12: varve.v1.Key
-	(*CreateKeyRequest)(nil),         // 13: varve.v1.CreateKeyRequest
-	(*UpdateKeyRequest)(nil),         // 14: varve.v1.UpdateKeyRequest
-	(*RevokeKeyRequest)(nil),         // 15: varve.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),          // 16: varve.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),         // 17: varve.v1.ListKeysResponse
-	(*SetPublicRequest)(nil),         // 18: varve.v1.SetPublicRequest
-	(*SetPublicResponse)(nil),        // 19: varve.v1.SetPublicResponse
-	(*StatusRequest)(nil),            // 20: varve.v1.StatusRequest
-	(*StatusResponse)(nil),           // 21: varve.v1.StatusResponse
-	(*Zone)(nil),                     // 22: varve.v1.Zone
-	(*Margin)(nil),                   // 23: varve.v1.Margin
-	(*RepairProgress)(nil),           // 24: varve.v1.RepairProgress
-	(*Backlog)(nil),                  // 25: varve.v1.Backlog
-	(*HotNamespace)(nil),             // 26: varve.v1.HotNamespace
-	(*Home)(nil),                     // 27: varve.v1.Home
-	(*Problem)(nil),                  // 28: varve.v1.Problem
-	(*Node)(nil),                     // 29: varve.v1.Node
-	(*ListNodesRequest)(nil),         // 30: varve.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 31: varve.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 32: varve.v1.DrainNodeRequest
-	(*GetDrainRequest)(nil),          // 33: varve.v1.GetDrainRequest
-	(*Drain)(nil),                    // 34: varve.v1.Drain
-	(*RemoveNodeRequest)(nil),        // 35: varve.v1.RemoveNodeRequest
-	(*NodeToRemove)(nil),             // 36: varve.v1.NodeToRemove
-	(*RemoveNodeResponse)(nil),       // 37: varve.v1.RemoveNodeResponse
-	(*Recovery)(nil),                 // 38: varve.v1.Recovery
-	(*RecoverNamespaceRequest)(nil),  // 39: varve.v1.RecoverNamespaceRequest
-	(*RecoverNamespaceResponse)(nil), // 40: varve.v1.RecoverNamespaceResponse
-	(*RecoverRootRequest)(nil),       // 41: varve.v1.RecoverRootRequest
-	(*RecoverRootResponse)(nil),      // 42: varve.v1.RecoverRootResponse
-	(*OkToStopRequest)(nil),          // 43: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 44: varve.v1.OkToStopResponse
-	(*Scheme)(nil),                   // 45: varve.v1.Scheme
-	(*Settings)(nil),                 // 46: varve.v1.Settings
-	(*Namespace)(nil),                // 47: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 48: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 49: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 50: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 51: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 52: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 53: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 54: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 55: varve.v1.Change
-	(*Seen)(nil),                     // 56: varve.v1.Seen
-	(*Put)(nil),                      // 57: varve.v1.Put
-	(*Delete)(nil),                   // 58: varve.v1.Delete
-	(*Copy)(nil),                     // 59: varve.v1.Copy
-	(*Restore)(nil),                  // 60: varve.v1.Restore
-	(*CommitOptions)(nil),            // 61: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 62: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 63: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 64: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 65: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 66: varve.v1.StatResponse
-	(*File)(nil),                     // 67: varve.v1.File
-	(*Block)(nil),                    // 68: varve.v1.Block
-	(*ListRequest)(nil),              // 69: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 70: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),         // 71: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),        // 72: varve.v1.ReadFilesResponse
-	(*Content)(nil),                  // 73: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),    // 74: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 75: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 76: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 77: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 78: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 79: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 80: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 81: varve.v1.LogEntry
-	(*DiffRequest)(nil),              // 82: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 83: varve.v1.DiffResponse
-	(*Difference)(nil),               // 84: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 85: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 86: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 87: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 88: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 89: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 90: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 91: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 92: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 93: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 94: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 95: varve.v1.AuditResponse
-	(*FeedRequest)(nil),              // 96: varve.v1.FeedRequest
-	(*FeedResponse)(nil),             // 97: varve.v1.FeedResponse
-	(*FeedVersion)(nil),              // 98: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 99: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 100: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 101: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 102: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 103: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 104: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 105: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 106: varve.v1.ImportPart
-	(*ImportSnapshots)(nil),          // 107: varve.v1.ImportSnapshots
-	(*ImportFinish)(nil),             // 108: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 109: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 110: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 111: varve.v1.Upgrade
-	(*NodeBuild)(nil),                // 112: varve.v1.NodeBuild
-	nil,                              // 113: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 114: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 115: varve.v1.Put.MetadataEntry
-	nil,                              // 116: varve.v1.Put.S3HeadersEntry
-	nil,                              // 117: varve.v1.File.MetadataEntry
-	nil,                              // 118: varve.v1.File.S3HeadersEntry
+	(Deletion_Scope)(0),              // 1: varve.v1.Deletion.Scope
+	(*Failure)(nil),                  // 2: varve.v1.Failure
+	(*Error)(nil),                    // 3: varve.v1.Error
+	(*PathVersion)(nil),              // 4: varve.v1.PathVersion
+	(*RequestId)(nil),                // 5: varve.v1.RequestId
+	(*Outcome)(nil),                  // 6: varve.v1.Outcome
+	(*InitRequest)(nil),              // 7: varve.v1.InitRequest
+	(*InitResponse)(nil),             // 8: varve.v1.InitResponse
+	(*ListLostRequest)(nil),          // 9: varve.v1.ListLostRequest
+	(*ListLostResponse)(nil),         // 10: varve.v1.ListLostResponse
+	(*LostFile)(nil),                 // 11: varve.v1.LostFile
+	(*Grant)(nil),                    // 12: varve.v1.Grant
+	(*Key)(nil),                      // 13: varve.v1.Key
+	(*CreateKeyRequest)(nil),         // 14: varve.v1.CreateKeyRequest
+	(*UpdateKeyRequest)(nil),         // 15: varve.v1.UpdateKeyRequest
+	(*RevokeKeyRequest)(nil),         // 16: varve.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),          // 17: varve.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),         // 18: varve.v1.ListKeysResponse
+	(*SetPublicRequest)(nil),         // 19: varve.v1.SetPublicRequest
+	(*SetPublicResponse)(nil),        // 20: varve.v1.SetPublicResponse
+	(*StatusRequest)(nil),            // 21: varve.v1.StatusRequest
+	(*StatusResponse)(nil),           // 22: varve.v1.StatusResponse
+	(*Zone)(nil),                     // 23: varve.v1.Zone
+	(*Margin)(nil),                   // 24: varve.v1.Margin
+	(*RepairProgress)(nil),           // 25: varve.v1.RepairProgress
+	(*Backlog)(nil),                  // 26: varve.v1.Backlog
+	(*HotNamespace)(nil),             // 27: varve.v1.HotNamespace
+	(*Home)(nil),                     // 28: varve.v1.Home
+	(*Problem)(nil),                  // 29: varve.v1.Problem
+	(*Node)(nil),                     // 30: varve.v1.Node
+	(*ListNodesRequest)(nil),         // 31: varve.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 32: varve.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 33: varve.v1.DrainNodeRequest
+	(*GetDrainRequest)(nil),          // 34: varve.v1.GetDrainRequest
+	(*Drain)(nil),                    // 35: varve.v1.Drain
+	(*RemoveNodeRequest)(nil),        // 36: varve.v1.RemoveNodeRequest
+	(*NodeToRemove)(nil),             // 37: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),       // 38: varve.v1.RemoveNodeResponse
+	(*Recovery)(nil),                 // 39: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),  // 40: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil), // 41: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),       // 42: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),      // 43: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),          // 44: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),         // 45: varve.v1.OkToStopResponse
+	(*Scheme)(nil),                   // 46: varve.v1.Scheme
+	(*Settings)(nil),                 // 47: varve.v1.Settings
+	(*Namespace)(nil),                // 48: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),   // 49: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),      // 50: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),    // 51: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),   // 52: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),   // 53: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),   // 54: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),  // 55: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                   // 56: varve.v1.Change
+	(*Seen)(nil),                     // 57: varve.v1.Seen
+	(*Put)(nil),                      // 58: varve.v1.Put
+	(*Delete)(nil),                   // 59: varve.v1.Delete
+	(*Copy)(nil),                     // 60: varve.v1.Copy
+	(*Restore)(nil),                  // 61: varve.v1.Restore
+	(*CommitOptions)(nil),            // 62: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 63: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 64: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 65: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 66: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 67: varve.v1.StatResponse
+	(*File)(nil),                     // 68: varve.v1.File
+	(*Block)(nil),                    // 69: varve.v1.Block
+	(*ListRequest)(nil),              // 70: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 71: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),         // 72: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),        // 73: varve.v1.ReadFilesResponse
+	(*Content)(nil),                  // 74: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),    // 75: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 76: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 77: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 78: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 79: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 80: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 81: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 82: varve.v1.LogEntry
+	(*DiffRequest)(nil),              // 83: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 84: varve.v1.DiffResponse
+	(*Difference)(nil),               // 85: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 86: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 87: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 88: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 89: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 90: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 91: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 92: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 93: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 94: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 95: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 96: varve.v1.AuditResponse
+	(*FeedRequest)(nil),              // 97: varve.v1.FeedRequest
+	(*FeedResponse)(nil),             // 98: varve.v1.FeedResponse
+	(*Deletions)(nil),                // 99: varve.v1.Deletions
+	(*Deletion)(nil),                 // 100: varve.v1.Deletion
+	(*FeedVersion)(nil),              // 101: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 102: varve.v1.FeedChange
+	(*MergeRules)(nil),               // 103: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 104: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 105: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 106: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 107: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 108: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 109: varve.v1.ImportPart
+	(*ImportLost)(nil),               // 110: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),          // 111: varve.v1.ImportSnapshots
+	(*ImportFinish)(nil),             // 112: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 113: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 114: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 115: varve.v1.Upgrade
+	(*NodeBuild)(nil),                // 116: varve.v1.NodeBuild
+	nil,                              // 117: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 118: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 119: varve.v1.Put.MetadataEntry
+	nil,                              // 120: varve.v1.Put.S3HeadersEntry
+	nil,                              // 121: varve.v1.File.MetadataEntry
+	nil,                              // 122: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
-	2,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
-	3,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
-	10,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	68,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	3,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
+	4,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
+	11,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
+	69,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
-	11,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
-	11,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
-	11,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
-	12,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	28,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	29,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	27,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
-	22,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	113, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
-	23,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
-	23,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
-	24,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
-	25,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
-	26,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	114, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	29,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	36,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	38,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	45,  // 23: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	45,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	46,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	38,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	101, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	46,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	47,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	46,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	4,   // 31: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	46,  // 32: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	57,  // 33: varve.v1.Change.put:type_name -> varve.v1.Put
-	58,  // 34: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	59,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	60,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	56,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	115, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	116, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	4,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	55,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	61,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	55,  // 43: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	61,  // 44: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	68,  // 45: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	4,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	67,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	68,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	117, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	68,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	118, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	67,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	73,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	67,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
-	2,   // 55: varve.v1.Content.error:type_name -> varve.v1.Error
-	4,   // 56: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	4,   // 57: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	78,  // 58: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	81,  // 59: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	84,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	68,  // 61: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	4,   // 62: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	61,  // 63: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	4,   // 64: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	93,  // 65: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	98,  // 66: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	81,  // 67: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	99,  // 68: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	38,  // 69: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	67,  // 70: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	100, // 71: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	102, // 72: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	81,  // 73: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	38,  // 74: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	4,   // 75: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	104, // 76: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	105, // 77: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	106, // 78: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	107, // 79: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	108, // 80: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	98,  // 81: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	93,  // 82: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	98,  // 83: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	78,  // 84: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	46,  // 85: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	112, // 86: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	6,   // 87: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	20,  // 88: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	30,  // 89: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	32,  // 90: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	33,  // 91: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	35,  // 92: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	43,  // 93: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	109, // 94: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	110, // 95: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	39,  // 96: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	41,  // 97: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	13,  // 98: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	14,  // 99: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	15,  // 100: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	16,  // 101: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	18,  // 102: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	48,  // 103: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	49,  // 104: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	50,  // 105: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	52,  // 106: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	53,  // 107: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	62,  // 108: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	64,  // 109: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	65,  // 110: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	69,  // 111: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	71,  // 112: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	79,  // 113: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	82,  // 114: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	85,  // 115: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	94,  // 116: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	8,   // 117: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	87,  // 118: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	88,  // 119: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	89,  // 120: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	89,  // 121: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	91,  // 122: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	74,  // 123: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	75,  // 124: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	76,  // 125: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	96,  // 126: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	103, // 127: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	7,   // 128: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	21,  // 129: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	31,  // 130: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	29,  // 131: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	34,  // 132: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	37,  // 133: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	44,  // 134: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	111, // 135: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	111, // 136: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	40,  // 137: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	42,  // 138: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	12,  // 139: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	12,  // 140: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	12,  // 141: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	17,  // 142: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	19,  // 143: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	47,  // 144: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	47,  // 145: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	51,  // 146: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	47,  // 147: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	54,  // 148: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	5,   // 149: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	5,   // 150: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	66,  // 151: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	70,  // 152: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	72,  // 153: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	80,  // 154: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	83,  // 155: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	86,  // 156: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	95,  // 157: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	9,   // 158: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	5,   // 159: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	5,   // 160: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	90,  // 161: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	93,  // 162: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	92,  // 163: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	5,   // 164: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	5,   // 165: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	77,  // 166: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	97,  // 167: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	5,   // 168: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	128, // [128:169] is the sub-list for method output_type
-	87,  // [87:128] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	12,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
+	12,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
+	12,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
+	13,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
+	29,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	30,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	28,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	23,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
+	117, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	24,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
+	24,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
+	25,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
+	26,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
+	27,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
+	118, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	30,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	37,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	39,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	46,  // 23: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	46,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	47,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	39,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	104, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	47,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	48,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	47,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	5,   // 31: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	47,  // 32: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	58,  // 33: varve.v1.Change.put:type_name -> varve.v1.Put
+	59,  // 34: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	60,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	61,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	57,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	119, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	120, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	5,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	56,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	62,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	56,  // 43: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	62,  // 44: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	69,  // 45: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	5,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	68,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	69,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	121, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	69,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
+	122, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	68,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	74,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	68,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
+	3,   // 55: varve.v1.Content.error:type_name -> varve.v1.Error
+	5,   // 56: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	5,   // 57: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	79,  // 58: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	82,  // 59: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	85,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	69,  // 61: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	5,   // 62: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	62,  // 63: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	5,   // 64: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	94,  // 65: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	101, // 66: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	99,  // 67: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	100, // 68: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	1,   // 69: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	82,  // 70: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	102, // 71: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	39,  // 72: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	68,  // 73: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	103, // 74: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	105, // 75: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	82,  // 76: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	39,  // 77: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	5,   // 78: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	107, // 79: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	108, // 80: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	109, // 81: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	111, // 82: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	112, // 83: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	99,  // 84: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	110, // 85: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	101, // 86: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	94,  // 87: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	101, // 88: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	69,  // 89: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	79,  // 90: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	47,  // 91: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	116, // 92: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	7,   // 93: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	21,  // 94: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	31,  // 95: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	33,  // 96: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	34,  // 97: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	36,  // 98: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	44,  // 99: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	113, // 100: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	114, // 101: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	40,  // 102: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	42,  // 103: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	14,  // 104: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	15,  // 105: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	16,  // 106: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	17,  // 107: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	19,  // 108: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	49,  // 109: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	50,  // 110: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	51,  // 111: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	53,  // 112: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	54,  // 113: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	63,  // 114: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	65,  // 115: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	66,  // 116: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	70,  // 117: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	72,  // 118: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	80,  // 119: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	83,  // 120: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	86,  // 121: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	95,  // 122: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	9,   // 123: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	88,  // 124: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	89,  // 125: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	90,  // 126: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	90,  // 127: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	92,  // 128: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	75,  // 129: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	76,  // 130: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	77,  // 131: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	97,  // 132: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	106, // 133: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	8,   // 134: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	22,  // 135: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	32,  // 136: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	30,  // 137: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	35,  // 138: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	38,  // 139: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	45,  // 140: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	115, // 141: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	115, // 142: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	41,  // 143: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	43,  // 144: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	13,  // 145: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	13,  // 146: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	13,  // 147: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	18,  // 148: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	20,  // 149: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	48,  // 150: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	48,  // 151: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	52,  // 152: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	48,  // 153: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	55,  // 154: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	6,   // 155: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	6,   // 156: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	67,  // 157: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	71,  // 158: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	73,  // 159: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	81,  // 160: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	84,  // 161: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	87,  // 162: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	96,  // 163: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	10,  // 164: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	6,   // 165: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	6,   // 166: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	91,  // 167: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	94,  // 168: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	93,  // 169: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	6,   // 170: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	6,   // 171: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	78,  // 172: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	98,  // 173: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	6,   // 174: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	134, // [134:175] is the sub-list for method output_type
+	93,  // [93:134] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -9302,21 +9681,23 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Known)(nil),
 	}
 	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[102].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[104].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
 		(*ImportRequest_Part)(nil),
 		(*ImportRequest_Snapshots)(nil),
 		(*ImportRequest_Finish)(nil),
+		(*ImportRequest_Deletions)(nil),
+		(*ImportRequest_Lost)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   118,
+			NumEnums:      2,
+			NumMessages:   121,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

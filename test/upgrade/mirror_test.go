@@ -16,6 +16,8 @@ func (s *site) stockToMirror(name string) namespace {
 	n.do("Commit", object{"changes": []object{noted, put("a", "one"), put("empty", "")}, "options": object{"author": "ada", "message": "first"}})
 	n.upload("blocks", []byte(strings.Repeat("0123456789", 1000)))
 	n.do("CreateSnapshot", object{"name": "paper"})
+	n.do("CreateSnapshot", object{"name": "retracted"})
+	n.do("DeleteSnapshot", object{"name": "retracted"})
 	n.commit(put("a", "one")) // No diff shows this.
 	n.commit(put("a", "two"), deletion("empty"))
 	var many []object
@@ -66,8 +68,19 @@ func (n namespace) wantSame(old namespace, method string, request object) {
 	}
 }
 
+func (s *site) wantRefused(words string, args ...string) {
+	s.t.Helper()
+	if output, err := s.commandLine(args).CombinedOutput(); err == nil || !strings.Contains(string(output), words) {
+		s.t.Fatalf("varve %v: %v, want %q in\n%s", args, err, words, output)
+	}
+}
+
 func (s *site) mirror(old namespace) namespace {
-	s.command("mirror", "create", old.name, "--from", old.ConfigFile(), "--once")
+	create := []string{"mirror", "create", old.name, "--from", old.ConfigFile(), "--once"}
+	s.wantRefused("does not list its removed snapshots", create...)
+	s.wantRefused("has removed no snapshot named", append(create, "--removed-snapshots", "retracted,paper")...)
+	s.command(append(create, "--removed-snapshots", "retracted")...)
+	s.wantRefused("never used again", "snapshot", "create", "varve://"+old.name, "retracted")
 	n := namespace{s, old.name}
 	for version := range old.head() + 2 {
 		ref := fmt.Sprint("v", version)

@@ -132,13 +132,16 @@ func (s *site) newRequestID(namespace string) object {
 // command runs the present build's own command line.
 func (s *site) command(args ...string) (answer object) {
 	s.t.Helper()
-	command := exec.CommandContext(s.t.Context(), s.build.path(), append([]string{"--json", "--config", s.ConfigFile(), "--endpoint", s.Node(s.gateway).Endpoint}, args...)...)
-	output, err := command.Output()
+	output, err := s.commandLine(args).Output()
 	if err != nil {
 		s.t.Fatalf("%s: varve %v: %v\n%s", s.build, args, err, output)
 	}
 	must(s.t, json.Unmarshal(output, &answer))
 	return answer
+}
+
+func (s *site) commandLine(args []string) *exec.Cmd {
+	return exec.CommandContext(s.t.Context(), s.build.path(), append([]string{"--json", "--config", s.ConfigFile(), "--endpoint", s.Node(s.gateway).Endpoint}, args...)...)
 }
 
 // wantSound has every replica compare its rows with the others', and audits every namespace.

@@ -11,6 +11,9 @@ const (
 	Last = 1<<53/span - 1
 
 	termBits = 32
+
+	// Mirrors begin at one of so many places in an era's second half, so far apart.
+	places, placeSpan = 40_000, span / 100_000
 )
 
 // Start returns an era's first index, version or epoch.
@@ -29,11 +32,37 @@ func FirstTerm(era uint32) uint64 { return uint64(era) << termBits }
 func OfTerm(term uint64) uint32 { return uint32(term >> termBits) }
 
 // AfterMirror returns the first version that a mirror makes itself. Its source is not told, and may be recovered into any era. But
-// it begins each at the start, so the mirror takes the second half of the next era, and of all later ones. Its ID picks
-// one of 40,000 places there, to keep it from other mirrors of that source.
+// it begins each at the start, so the mirror takes the second half of the next era, and of all later ones. Its ID names
+// its place there, which keeps it from other mirrors of that source.
 func AfterMirror(head, id uint64) uint64 {
-	const places, apart = 40_000, span / 100_000
-	return Start(Of(head)+1) + span/2 + id%places*apart
+	return Start(Of(head)+1) + span/2 + uint64(PlaceOf(id))*placeSpan
+}
+
+// PlaceOf returns the place that a namespace has if it is a mirror.
+func PlaceOf(id uint64) uint32 { return uint32(id % places) }
+
+// AtPlace changes a random ID as little as it takes to have a place.
+func AtPlace(id uint64, place uint32) uint64 { return id - id%places + uint64(place) }
+
+// FreePlace draws one that is at least 10^12/n versions from each of n that are taken, and from the era's end. A quarter of all are, or more,
+// so mirrors that know nothing of each other still have chance on their side.
+func FreePlace(taken []uint32, random uint64) (place uint32, found bool) {
+	apart := places / 4 / max(1, len(taken))
+	if apart == 0 {
+		return 0, false
+	}
+	near, free := make([]bool, places), []uint32{}
+	for _, other := range taken {
+		for i := max(0, int(other)-apart+1); i < min(places, int(other)+apart); i++ {
+			near[i] = true
+		}
+	}
+	for i := range uint32(places - apart + 1) {
+		if !near[i] {
+			free = append(free, i)
+		}
+	}
+	return free[random%uint64(len(free))], true
 }
 
 // Offset returns how far a number lies into its era.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
@@ -27,6 +28,19 @@ func (pl *Pipeline) Import(ctx context.Context, ns *clusterpb.Namespace, r *varv
 		Request: &varvepb.ImportRequest{SourceId: r.SourceId, Step: r.Step}, Salt: rand.Uint64(), Holder: admit.CallerOf(ctx), NextVersion: nextVersion,
 	}
 	return pl.decideIn(ctx, ns, &pb.Command{Request: r.RequestId, Op: &pb.Command_Import{Import: imported}})
+}
+
+// beginForMirror tells the log its own place, since that does not know its ID.
+func (pl *Pipeline) beginForMirror(ctx context.Context, name string, command *pb.Command) (*varvepb.Outcome, error) {
+	if command.GetBegin().Kind != pb.Transaction_KIND_READ_ONLY {
+		return nil, errs.New(errs.Invalid, "a transaction for a mirror is read-only")
+	}
+	ns, err := pl.namespaces.Lookup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	command.GetBegin().OwnPlace = new(era.PlaceOf(ns.Id))
+	return pl.decideIn(ctx, ns, command)
 }
 
 func changesOf(r *varvepb.ImportRequest) []*varvepb.FeedChange {

@@ -26,7 +26,11 @@ func (pl *Pipeline) BeginTransaction(ctx context.Context, r *varvepb.BeginTransa
 	if r.ReadOnly {
 		begin.Kind = pb.Transaction_KIND_READ_ONLY
 	}
-	return pl.decide(ctx, r.Namespace, &pb.Command{Request: r.RequestId, Op: &pb.Command_Begin{Begin: begin}})
+	command := &pb.Command{Request: r.RequestId, Op: &pb.Command_Begin{Begin: begin}}
+	if r.ForMirror {
+		return pl.beginForMirror(ctx, r.Namespace, command)
+	}
+	return pl.decide(ctx, r.Namespace, command)
 }
 
 // CommitTransaction makes one version of all that a transaction has written.

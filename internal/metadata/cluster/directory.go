@@ -35,7 +35,7 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 		return err
 	}
 	freed := readFreed(batch, create.Name)
-	if err := checkMirroredName(create, freed); err != nil {
+	if err := cmp.Or(checkMirroredName(create, freed), checkForgottenName(create, freed, m.state.Era())); err != nil {
 		return err
 	}
 	if freed.RestsUntil > m.state.restClock.GetNow() && !create.Reuse && !mirrorsAgain(create, freed) {

@@ -141,6 +141,17 @@ func TestARecoveredRootTakesTheVotersThatTheLostOneHadMoved(t *testing.T) {
 	}
 }
 
+func TestARecoveredRootGivesAMirrorANameOnlyOnItsAdminsWord(t *testing.T) {
+	r := newRoot(t)
+	r.grow(6, "abc")
+	r.beginEra(r.cache.Map())
+	mirror := create(recoveredID, "tiles", 3)
+	mirror.GetCreateNamespace().MirrorOf = 77
+	r.expect(errs.Conflict, mirror)
+	mirror.GetCreateNamespace().Reuse = true
+	r.expect("", mirror)
+}
+
 func TestAnUnfinishedMirrorThatWasRecoveredLeavesItsNameNoNumberThatItMayHaveShown(t *testing.T) {
 	r, mirror := newRoot(t), create(recoveredID, "tiles", 3)
 	r.grow(6, "abc")

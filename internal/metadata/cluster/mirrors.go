@@ -25,6 +25,15 @@ func checkMirroredName(create *clusterpb.CreateNamespace, freed *clusterpb.Freed
 	return nil
 }
 
+// checkForgottenName refuses a mirror whose numbers the name may have had before the root was recovered, unless the admin knows better.
+func checkForgottenName(create *clusterpb.CreateNamespace, freed *clusterpb.FreedName, rootEra uint32) *errs.Error {
+	if create.MirrorOf == 0 || create.Origin >= era.Start(rootEra) || create.Reuse || mirrorsAgain(create, freed) {
+		return nil
+	}
+	return errs.New(errs.Conflict, "the root has been recovered, and may have forgotten a deleted namespace named %s, whose versions the mirror would give again; "+
+		"give --reuse if there was none", create.Name)
+}
+
 // mirrorsAgain reports whether a mirror is begun anew. That need not wait for its name to rest, though S3's writes still do.
 func mirrorsAgain(create *clusterpb.CreateNamespace, freed *clusterpb.FreedName) bool {
 	return freed.Mirror != nil && freed.Mirror.SourceId == create.MirrorOf

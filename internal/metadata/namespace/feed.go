@@ -26,6 +26,10 @@ func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if err := names.CheckPrefix(from); err != nil {
 		return nil, err
 	}
+	if asked.GetDeletionsUpTo() != 0 {
+		deletions, err := q.feedDeletions(asked.DeletionsUpTo, asked.DeletionsFrom)
+		return &varvepb.FeedResponse{Deletions: deletions}, err
+	}
 	if asked.GetSkipTo() != "" {
 		return page.FeedResponse, q.feedSkipping(page, after, from, asked.SkipTo)
 	}

@@ -262,7 +262,7 @@ func rowOf(key []byte) fuzztest.Message {
 		tableStores: &pb.Store{}, tableLayouts: &pb.Layout{}, tableReplacements: &blockpb.PackId{}, tableLeases: &pb.Lease{}, tableFates: &pb.Fate{},
 		tableIntents: &pb.Intent{}, tablePins: &pb.Pin{}, tableKept: &pb.Changed{}, tableFallbacks: &pb.Fallback{},
 		tableRecodable: &pb.Contents{}, tableCleanups: &pb.Cleanup{}, tableOutcomes: &pb.Outcomes{}, tableSlowOutcomes: &pb.Result{}, tableKeys: &pb.Key{},
-		tableCalls: &pb.Key{}, tableForgotten: &pb.Forgotten{},
+		tableCalls: &pb.Key{}, tableForgotten: &pb.Forgotten{}, tablePlaces: &pb.Places{},
 	}[key[0]]
 	switch {
 	case key[0] == tableVersions && len(key) > numberedBytes && !isHistory(key):

@@ -95,7 +95,7 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 			row, owed := s.blocks.get(s.rows, b.Sha256), block.SchemeFor(s.header.Settings, commit.Protection, int(b.Size))
 			held := holder != 0 && row.GetSize() == b.Size && marked(s.rows, numberTextKey(tableHolds, holder, b.Sha256)) &&
 				s.stores.covers(s.blocks.pack(s.rows, row.Pack).Pack.GetScheme(), owed)
-			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.rows, &s.stores, b, owed) {
+			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.rows, &s.stores, b, owed) && !lostAtSource(s.header, row, b) {
 				err := errs.New(errs.Unavailable, "%q has a block that was not uploaded, and that the namespace cannot vouch for; nothing was applied", change.Change.Path)
 				err.SendBytes = true
 				return failed(err)

@@ -178,6 +178,7 @@ func (s step) newImportedVersion(changes uint64) {
 	entry := staged.Entry
 	if entry.Version != versionAfter(h, h.Head) {
 		h.Head, h.Oldest = entry.Version-1, entry.Version
+		h.Mirror.LacksDeletions, h.Mirror.DeletionsNext = true, nil
 		h.Changes += less(changes, entry.Changes)
 		changes = entry.Changes
 	}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -232,4 +233,51 @@ func TestADeletionOfNoKnownVersionIsNotListedWithinAGap(t *testing.T) {
 	if b.publish(staging); !proto.Equal(b.feed(next)[0], source.feed(next)[0]) {
 		t.Errorf("the mirror's feed has %v", b.feed(next))
 	}
+}
+
+func TestABlockThatTheSourceHasLostIsLostInTheMirrorUntilItIsUploaded(t *testing.T) {
+	source, b := newRig(t), newMirrorRig(t)
+	source.commit(put("a", "1", "lost"))
+	source.commit(put("b", "lost"))
+	versions := source.feed(&varvepb.FeedRequest{})
+	if !b.whole(versions[0]).Error.GetSendBytes() {
+		t.Fatal("a block that nobody has called lost is not asked for")
+	}
+	lost := &varvepb.ImportLost{Transaction: b.open(), Blocks: versions[0].Changes[0].File.Blocks}
+	b.wantVersion(b.step(&varvepb.ImportRequest{Step: &varvepb.ImportRequest_Lost{Lost: lost}}), 0)
+	b.wantVersion(b.whole(versions[0]), 1)
+	staging := b.open()
+	b.part(staging, versions[1], "", "")
+	b.wantVersion(b.publish(staging), 2)
+	b.wantVersion(b.finishAt(2), 2)
+
+	listed := b.ask(&pb.Query{Op: &pb.Query_ListLost{ListLost: &varvepb.ListLostRequest{}}}).Lost.GetFiles()
+	if len(listed) != 2 || listed[0].MayReturn || !b.machine.stores.whole(b.packOf("a")) {
+		t.Errorf("the lost files are %v, and the sound block lies in %v", listed, b.packOf("a"))
+	}
+	if !b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put("c", "lost")}}}}).Error.GetSendBytes() {
+		t.Error("a commit may name the lost block without its bytes")
+	}
+	b.wantCode(b.commit(put("c", "lost")).Error, "")
+	if b.wantRecount(t); !b.machine.stores.whole(b.packOf("b")) {
+		t.Errorf("after an upload the block lies in %v", b.packOf("b"))
+	}
+}
+
+func TestASourceGivesItsMirrorsPlacesFarFromEachOtherAndFromItsOwn(t *testing.T) {
+	const own, mirrors = 7, 40
+	b, begins := newRig(t), []uint64{era.AfterMirror(0, own), era.Start(2)}
+	for range mirrors {
+		begin := &pb.Begin{Kind: pb.Transaction_KIND_READ_ONLY, LifeMs: 1000, OwnPlace: new(uint32(own)), Salt: 5}
+		place := b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: begin}}).Outcome.MirrorPlace
+		begins = append(begins, era.AfterMirror(0, era.AtPlace(1<<40, *place)))
+		b.restart()
+	}
+	slices.Sort(begins)
+	for i := 1; i < len(begins); i++ {
+		if begins[i]-begins[i-1] < 1e12/mirrors {
+			t.Errorf("mirrors begin at %d and %d", begins[i-1], begins[i])
+		}
+	}
+	mirrorRig{b}.wantRecount(t)
 }

@@ -12,6 +12,7 @@ import (
 // The first byte of a key names its table. Numbers are 8 bytes, big-endian, and the rows are in rows.proto.
 const (
 	tableHeader = 'a'
+	tablePlaces = 'P' // → Places
 
 	// The tree and its history.
 	tableFiles     = 'f' // path → File, at the head

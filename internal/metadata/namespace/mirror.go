@@ -82,6 +82,10 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return s.importPart(step.Part)
 	case *varvepb.ImportRequest_Snapshots:
 		return s.importSnapshots(step.Snapshots.GetSnapshots())
+	case *varvepb.ImportRequest_Deletions:
+		return s.importDeletions(step.Deletions)
+	case *varvepb.ImportRequest_Lost:
+		return s.importLost(step.Lost)
 	case *varvepb.ImportRequest_Finish:
 		return s.finishMirror(step.Finish, command.NextVersion)
 	}
@@ -158,9 +162,23 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 		}
 	}
 	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.unixMs, Complete: true, Mirrored: true}})
+	h.DeletionsForgotten = deletionsForgotten(h)
 	h.Mirror, h.EraOffset = nil, era.Offset(next)
 	h.SnapshotsIndex = s.index // The source may be destroyed on this answer, so it waits for the backup as a snapshot does.
 	return withAwaited(succeeded(h.Head), &pb.Awaited{Made: s.index})
+}
+
+// givePlace is the one thing that a source does for a mirror. It is nil if none is left.
+func (s step) givePlace(own uint32, random uint64) *uint32 {
+	places := &pb.Places{}
+	s.rows.Get(tableKey(tablePlaces), places)
+	place, found := era.FreePlace(append(slices.Clone(places.Given), own), random)
+	if !found {
+		return nil
+	}
+	places.Given = append(places.Given, place)
+	s.batch.Put(tableKey(tablePlaces), places)
+	return &place
 }
 
 // resumeMirror ends a recovery without a version or a gap. What the lost log had beyond the head is the source's, and is imported again.

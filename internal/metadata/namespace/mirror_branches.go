@@ -100,8 +100,8 @@ func (s step) importBranchPart(lease *pb.Lease, whole *varvepb.FeedVersion) *pb.
 	for i, change := range changes {
 		intent, rules := importedIntent(change, part.Changes[i].File), part.Changes[i].Merge
 		intent.Conditional, intent.Moved = rules.GetConditional(), rules.GetMoved()
-		// Among expired versions a deletion may be listed too early, and so would seem answered.
-		if answered := rules.GetAnsweredAt(); answered >= s.header.Oldest {
+		// A skip may list a deletion too early, which would then seem answered.
+		if answered := rules.GetAnsweredAt(); answered >= s.header.Oldest || !s.header.Mirror.LacksDeletions {
 			intent.Base = min(answered, s.header.Head)
 		}
 		s.intendImported(lease, change.Change.Path, intent)

@@ -208,6 +208,9 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 			return true
 		}
 		row := p.known.get(p.rows, file.Blocks[i].Sha256)
+		if lostAtSource(p.header, row, file.Blocks[i]) {
+			continue
+		}
 		if row != nil && !p.known.unreadPack(nameOf(row.Pack)).examined {
 			p.known.unreadPack(nameOf(row.Pack)).examined = true
 			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, path)

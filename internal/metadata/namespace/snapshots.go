@@ -41,6 +41,9 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 				return replayed(version)
 			}
 		}
+		if s.header.EraOffset != 0 && earlier.Deleted { // A mirror may not have been told of which version.
+			return failed(errs.New(errs.Conflict, "the snapshot %q has been removed, and a snapshot's name is never used again", create.GetName()))
+		}
 		return failed(errs.New(errs.Conflict, "the name %q was given to version %d, and a snapshot's name is never used again",
 			create.GetName(), earlier.Version))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -100,7 +101,11 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	} else {
 		s.pin(base, !readOnly)
 	}
-	return s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped}, base)
+	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped}, base)
+	if begin.OwnPlace != nil && s.header.Level >= level.One {
+		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt)
+	}
+	return result
 }
 
 func (s step) open(lease *pb.Lease, base uint64) *pb.Result {

@@ -135,12 +135,17 @@ func (t tree) lastChange(path string) (*pb.File, uint64) {
 	if intent, l := t.intent(path); intent != nil && t.rows.Get(textKey(tableFiles, path), &pb.File{}) {
 		return nil, l.birth
 	}
-	dead := t.rows.Last(deadFileKey(path, 0), deadFileKey(path, t.at+1))
+	return nil, lastDeath(t.rows, path, t.at)
+}
+
+// lastDeath is 0 if no row has one up to that version.
+func lastDeath(rows *tables.Reader, path string, upTo uint64) uint64 {
+	dead := rows.Last(deadFileKey(path, 0), deadFileKey(path, upTo+1))
 	defer dead.Close()
 	if !dead.Valid() {
-		return nil, 0
+		return 0
 	}
-	return nil, deathOf(dead.Key())
+	return deathOf(dead.Key())
 }
 
 // changesTo returns how many paths the commits up to a retained version have changed.

@@ -121,7 +121,7 @@ func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
 	}
 	s.packsOf(intent.File, func(pack *blockpb.Pack) bool {
 		wanting := intent.Uploaded && !s.stores.whole(pack) || beyondParity(pack, s.stores.missing)
-		if wanting && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
+		if wanting && !neverStored(s.header, pack.Id) && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
 			l.Mend = append(l.Mend, pack.Id.CloneVT())
 		}
 		return len(l.Mend) < maxPacksToMend

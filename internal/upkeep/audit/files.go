@@ -52,10 +52,11 @@ func (p *pass) deadFile(key []byte, file *pb.File) {
 		}
 	}
 	passed, described := p.disposedOf(append(keyOf(tableVersions, death), path...)), deathKey(path, death, file.Birth, file.Size, hashes)
-	switch tombstone := file.Birth == tombstoneBirth && passed && len(file.Blocks) == 0; {
+	// An import's tombstone does not wait for expiry to come to its version.
+	switch tombstone := file.Birth == tombstoneBirth && death <= p.header.Oldest && len(file.Blocks) == 0; {
 	case !tombstone && (file.Birth == 0 || file.Birth >= death || death > p.header.Head):
 		p.fault("%s cannot have been born in version %d", describe(key), file.Birth)
-	case passed:
+	case passed || tombstone:
 		p.add(bookKept, described, 1)
 	default:
 		p.add(bookDeaths, described, 1)

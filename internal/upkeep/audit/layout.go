@@ -17,6 +17,7 @@ const (
 	tableFallbacks    = 'F' // entry; or the ID in some shards' names, entry
 	tableLayouts      = 'L' // varints: scheme; for each disk in order, its node and twice its incarnation, plus 1 if faulty
 	tableMembers      = 'M' // the same, lane, pack
+	tablePlaces       = 'P'
 	tableRecodable    = 'R' // logged time, pack: its contents, while it waits to be re-coded
 	tableBlocks       = 'b' // hash
 	tableContents     = 'c' // pack
@@ -60,7 +61,7 @@ const (
 // keyBytes returns how short and how long a table's keys may be, and 0 for a table that is not known.
 func keyBytes(table byte) (least, most int) {
 	switch table {
-	case tableHeader:
+	case tableHeader, tablePlaces:
 		return 1, 1
 	case tableBlocks:
 		return 1 + hashBytes, 1 + hashBytes

@@ -139,6 +139,8 @@ func (p *pass) row(key []byte, cursor *tables.Cursor) {
 		if row := decode[pb.Outcomes](cursor); len(row.Requests) != requestBytes*len(row.Results) {
 			p.fault("%s has not one outcome for each request", describe(key))
 		}
+	case tablePlaces:
+		decode[pb.Places](cursor)
 	case tableSlow:
 		decode[pb.Result](cursor)
 	case tableKeys, tableCalls:
