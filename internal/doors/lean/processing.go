@@ -39,7 +39,8 @@ func (s *Server) handleFully(w http.ResponseWriter, r *http.Request) {
 		p := &processing{ResponseWriter: w, header: http.Header{}}
 		p.timer = time.AfterFunc(lateAfter, p.announce)
 		defer p.begin()
-		w = p
+		// A door changes its request in place, while an interim reply reads net/http's own.
+		w, r = p, r.WithContext(r.Context())
 	}
 	s.handler.ServeHTTP(w, r)
 }
