@@ -21,7 +21,7 @@ build:
 PACKAGES = $$(go list ./... | grep -Ev "^$$(go list -m)/test(/|$$)")
 BUT_NODE = $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
 CORES = $(shell getconf _NPROCESSORS_ONLN)
-# Under the race detector these start first, so that the others do not end long before them.
+# These start first, so that the others do not end long before them.
 SLOWEST = ./internal/gateway/commit ./internal/metadata/namespace ./internal/storage/store ./internal/metadata/consensus
 LONGEST = ./test/endtoend ./test/promises ./test/ordeal
 
@@ -33,7 +33,7 @@ quick:
 	go test -parallel 8 -skip "^($$(grep '^Test' scripts/slow-tests.txt | paste -sd '|' -))$$" $(QUICK_PACKAGES)
 	$(MAKE) --no-print-directory simulate SEEDS=4
 
-# The packages' tests run twice: all at once, and a few at a time under the race detector, whose shadow memory
+# The packages' tests run twice: several at a time, since all at once starve each other, and fewer under the race detector, whose shadow memory
 # for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
 # Even the first time internal/node runs alone: its dozens of clusters share one process, and stall beside the compilers (journal 72).
 # Both take 200 seeds of the namespace's model. It has one goroutine, so its 10,000 are run without the race detector.
@@ -46,7 +46,7 @@ test:
 	scripts/need-spin.sh
 	$(MAKE) --no-print-directory --output-sync -j build lint model test-tools race-build histories
 	go test -timeout $(TEST_TIMEOUT) ./internal/node
-	go test -timeout $(TEST_TIMEOUT) $(BUT_NODE)
+	go test -timeout $(TEST_TIMEOUT) -p $$((2 + $(CORES) / 8)) -parallel 16 $(SLOWEST) $(BUT_NODE)
 	$(MAKE) --no-print-directory --output-sync -j race-node race-others
 	go test -count=1 -timeout $(TEST_TIMEOUT) -p 2 $(LONGEST) ./test/...
 
