@@ -56,6 +56,8 @@ With 4 ms, one generator's seconds had mostly 45 to 55 ms. The seconds in the ta
 **The checker's record of 713,800 calls is lost.** It writes it only after a last wait for full protection, and in all four stores were lost unplanned, one after another, before the machines had to go. `audit --all` had printed nothing after eight minutes, and by the end its audits were keeping the checker's own from a turn. Starting it beside the checker was our mistake.
 So "nothing wrong or lost" rests on the generators' checks and on `status` alone. The checker should write its record as soon as its load ends.
 
+Entries [302](302-a-zone-that-returns.md), [303](303-the-lag-was-not-the-dead-stores.md) and [304](304-a-verdict-and-an-audit.md) correct this: most moves were needless, and the lag had nothing to do with the stores.
+
 ## What it took
 
 218 core-hours for the first set and 753 for the second, of which about 140 went on the six minutes that each took to start. The second spent its last 14 minutes, or 180 core-hours, on the wait for a verdict.
