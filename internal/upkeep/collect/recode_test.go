@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
 
@@ -143,8 +144,10 @@ func TestNamespacesThatTrickleShareOneBatch(t *testing.T) {
 		ns, data := r.create(fmt.Sprint("tiles", i), 1<<20), random(1000)
 		r.commit(ns, files{"a": data})
 		pack := r.packOf(ns, "", "a")
+		// No row will name the stripe, so it is garbage as soon as its lease has ended.
+		lease := r.propose(ns, &pb.Command{Op: &pb.Command_Reserve{Reserve: &pb.Reserve{LifeMs: 600_000, NeedBytes: 1 << 10}}}).Lease
 		loads = append(loads, &upkeeppb.Move_Load{
-			Namespace: ns.Id, Id: &blockpb.PackId{Lease: pack.Id.Lease, Writer: 1, Number: 1}, Scheme: &block.Scheme{Data: 2, Parity: 2},
+			Namespace: ns.Id, Id: &blockpb.PackId{Lease: lease.Id, Writer: 1, Number: 1}, Scheme: &block.Scheme{Data: 2, Parity: 2},
 			Places: []*blockpb.Place{{Block: block.Describe(data), Pack: pack}},
 		})
 		shared, _ = m.batcher.join(loads[i:])
