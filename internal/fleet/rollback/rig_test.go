@@ -50,7 +50,11 @@ func must(t *testing.T, err error) {
 // newRig returns once every watcher of the subject has its first mark.
 func newRig(t *testing.T, nodes uint32) *rig {
 	t.Parallel()
-	r := &rig{t: t, mesh: transporttest.New(t, int(nodes)), maps: cluster.NewCache(), lives: map[uint32]*life{}}
+	return newRigOn(t, transporttest.New(t, int(nodes)), nodes)
+}
+
+func newRigOn(t *testing.T, mesh *transporttest.Mesh, nodes uint32) *rig {
+	r := &rig{t: t, mesh: mesh, maps: cluster.NewCache(), lives: map[uint32]*life{}}
 	delta := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1}
 	for id := uint32(1); id <= nodes; id++ {
 		delta.Nodes = append(delta.Nodes, &clusterpb.Node{Id: id, Incarnation: 1, Name: fmt.Sprint("n", id), Epoch: 1})

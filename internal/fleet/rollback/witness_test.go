@@ -3,17 +3,22 @@ package rollback
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 )
 
+// On simulated time the notary's first syncs, which count too, are over before the test's.
 func TestTheCounterRisesWithSyncedWritesAndNotWithout(t *testing.T) {
-	r := newRig(t, 4)
-	r.write()
-	count := r.lives[subject].Count()
-	r.throughout("an idle node's counter stands", func() bool { return r.lives[subject].Count() == count })
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOn(t, transporttest.InMemory(t, 4), 4)
+		r.write()
+		count := r.lives[subject].Count()
+		r.throughout("an idle node's counter stands", func() bool { return r.lives[subject].Count() == count })
+	})
 }
 
 func TestADiskThatLostOnlyUnsyncedWritesIsNeverBehind(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,13 +39,25 @@ const (
 func stripe() *block.Scheme { return &block.Scheme{Data: 6, Parity: 3} }
 func copies() *block.Scheme { return &block.Scheme{Data: 1, Parity: 2} }
 
-func everyKindOfPack(t *testing.T, test func(t *testing.T, s *block.Scheme, size int)) {
+type packTest func(t *testing.T, s *block.Scheme, size int)
+
+func everyKindOfPack(t *testing.T, test packTest) {
+	runForEveryKind(t, func(t *testing.T, s *block.Scheme, size int) {
+		t.Parallel()
+		test(t, s, size)
+	})
+}
+
+func everyKindOfPackOnSimulatedTime(t *testing.T, test packTest) {
+	runForEveryKind(t, func(t *testing.T, s *block.Scheme, size int) {
+		synctest.Test(t, func(t *testing.T) { test(t, s, size) })
+	})
+}
+
+func runForEveryKind(t *testing.T, test packTest) {
 	for _, s := range []*block.Scheme{stripe(), copies()} {
 		for _, size := range []int{small, large} {
-			t.Run(fmt.Sprint(block.FormatScheme(s), "/", size), func(t *testing.T) {
-				t.Parallel()
-				test(t, s, size)
-			})
+			t.Run(fmt.Sprint(block.FormatScheme(s), "/", size), func(t *testing.T) { test(t, s, size) })
 		}
 	}
 }

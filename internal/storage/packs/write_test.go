@@ -152,10 +152,9 @@ func TestAStoreWithAStalledDiskGetsASubstitute(t *testing.T) {
 }
 
 func TestASlowStoreWinsWhenItsOnlySubstituteDies(t *testing.T) {
-	t.Parallel()
-	everyKindOfPack(t, func(t *testing.T, s *block.Scheme, size int) {
+	everyKindOfPackOnSimulatedTime(t, func(t *testing.T, s *block.Scheme, size int) {
 		width := block.Width(s)
-		r := newRig(t, width+1)
+		r := newRigOn(t, transporttest.InMemory(t, width+3), width+1)
 		var order arrivals
 		release := r.holdDisks(func(node uint32, op errorfs.Op) bool { return isShardSync(op) && order.rank(node) >= width-1 })
 		p := r.newSample(s, size)

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -50,7 +51,7 @@ func TestNodesThatMissedATombstoneLetGoOfItsNamespaceAndOfNoOther(t *testing.T) 
 	r.maps.Merge(behind)
 	r.eventually("the shards are purged", func() bool {
 		r.collect(r.collectors())
-		return r.shardBytes() < 4096
+		return !slices.ContainsFunc(r.shards(), func(shard store.Shard) bool { return shard.Name.Namespace == gone.Id })
 	})
 	r.wantHolding(gone.Id, gonePack, holding{})
 	r.wantHolding(other.Id, otherPack, holding{kept: 3})

@@ -124,6 +124,7 @@ func TestTheStripeOfACopyThatIsDueTakesYoungerOnesWithIt(t *testing.T) {
 	r.commit(ns, old)
 	time.Sleep(recodeAfter / 2)
 	r.commit(ns, young)
+	time.Sleep(2 * recodeAfter / youngShare) // However long that commit took, its copy is now old enough to fill a stripe.
 	nodes := r.run(firstMeta, gatewayNode, func(c *Config) { c.RecodeAfter, c.LeaseLife = recodeAfter, time.Minute })
 	r.awaitRecodable(ns, 0)
 	maps.Copy(old, young)
