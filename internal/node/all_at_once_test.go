@@ -476,9 +476,7 @@ func TestEveryRefReadsRightAfterAllKindsOfWritesBesideUpkeepMovesAndLossesOfPowe
 		config.RepairAfter, config.ReplaceAfter, config.CompareEvery = time.Second, 2*time.Second, 3*time.Second
 		nodes, gateways = append(nodes, s.start(config)), append(gateways, config.Advertise)
 	}
-	var err error
-	s.id, err = s.client(nodes[0]).Init(ctx, client.InitOptions{})
-	must(t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
 	c, err := client.New(client.Config{Endpoints: gateways, Transport: s.transport()})
 	must(t, err)

@@ -52,11 +52,9 @@ func TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore(t *testing.T) {
 	defer disk.availableBytes.Store(3 << 30)
 	n1 := s.start(config)
 	c := s.client(n1)
-	var err error
-	s.id, err = c.Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	s.initAt(n1, client.InitOptions{})
 	s.awaitSettled([]*process{n1})
-	_, err = c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 1, KeepVersions: new(uint64(1000))}})
+	_, err := c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 1, KeepVersions: new(uint64(1000))}})
 	must(t, err)
 	// Their paths do not compress, and take more than the reserve.
 	for range 16 {

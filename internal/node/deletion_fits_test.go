@@ -18,13 +18,11 @@ func TestAClusterThatHasFilledItselfHasRoomToDeleteEveryFile(t *testing.T) {
 	defer disk.availableBytes.Store(3 << 30)
 	n1 := s.start(config)
 	c := s.client(n1)
-	var err error
-	s.id, err = c.Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	s.initAt(n1, client.InitOptions{})
 	s.awaitSettled([]*process{n1})
 	settings := client.Settings{Protection: "replicated", Copies: 1, KeepVersions: new(uint64(1000))}
 	for _, name := range []string{"tiles", "labels"} {
-		_, err = c.CreateNamespace(t.Context(), name, client.CreateOptions{Settings: settings})
+		_, err := c.CreateNamespace(t.Context(), name, client.CreateOptions{Settings: settings})
 		must(t, err)
 	}
 	publishFolder := func() {

@@ -21,11 +21,9 @@ func TestReplicasOnADiskWhoseSyncFailedMoveElsewhereAndNothingIsSetAside(t *test
 		s.await("the node listens", func() bool { return s.greet(nodes[i], "") != nil })
 	}
 	c := s.client(nodes[0])
-	var err error
-	s.id, err = c.Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
-	_, err = c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
+	_, err := c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
 	must(t, err)
 	ns, err := c.GetNamespace(t.Context(), "tiles")
 	must(t, err)

@@ -83,8 +83,20 @@ func TestInitOnTwoNodesAtOnceFoundsOneClusterAtMost(t *testing.T) {
 		both.Go(func() { _, results[i] = c.Init(t.Context(), client.InitOptions{}) })
 	}
 	both.Wait()
-	if !errs.Is(results[0], errs.Conflict) && !errs.Is(results[1], errs.Conflict) {
+	// A refusal that follows an attempt without an answer is unknown.
+	if !slices.ContainsFunc(results[:], func(err error) bool { return errs.Is(err, errs.Conflict) || errs.Is(err, errs.Unknown) }) {
 		t.Fatalf("neither was refused: %v", results)
+	}
+	var ids [2]string
+	for i, p := range nodes {
+		s.await("it has ended its founding", func() bool {
+			standing := s.greet(p, "")
+			ids[i] = standing.GetClusterId()
+			return standing != nil && !standing.Founding
+		})
+	}
+	if ids[0] != "" && ids[1] != "" && ids[0] != ids[1] {
+		t.Fatalf("there are two clusters, %v, after %v", ids, results)
 	}
 }
 

@@ -33,11 +33,9 @@ func (s *site) foundOnGauge() (c *client.Client, availableBytes *atomic.Uint64) 
 		nodes = append(nodes, s.start(config))
 	}
 	c = s.client(nodes[0])
-	var err error
-	s.id, err = c.Init(s.t.Context(), client.InitOptions{})
-	must(s.t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
-	_, err = c.CreateNamespace(s.t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}})
+	_, err := c.CreateNamespace(s.t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}})
 	must(s.t, err)
 	return c, availableBytes
 }

@@ -55,11 +55,9 @@ func fillAndEmpty(t *testing.T, fileBytes int) {
 		nodes = append(nodes, s.start(config))
 	}
 	c := s.client(nodes[0])
-	var err error
-	s.id, err = c.Init(ctx, client.InitOptions{})
-	must(t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
-	_, err = c.CreateNamespace(ctx, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}})
+	_, err := c.CreateNamespace(ctx, "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}})
 	must(t, err)
 
 	contentOf := func(i int) []byte {

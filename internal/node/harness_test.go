@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/node"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
@@ -212,6 +213,17 @@ func (s *site) greet(p *process, clusterID string) *membershippb.Standing {
 // mapAt returns a node's map, which is empty if the node does not answer.
 func (s *site) mapAt(p *process) *cluster.Map { return cluster.NewMap(s.greet(p, s.id).GetDelta()) }
 
+// initAt founds the cluster. If the answer is lost in a stall, it asks the node, as the error says.
+func (s *site) initAt(p *process, options client.InitOptions) {
+	s.t.Helper()
+	var err error
+	if s.id, err = s.client(p).Init(s.t.Context(), options); client.Code(err) != client.Unknown {
+		must(s.t, err)
+		return
+	}
+	s.await(fmt.Sprint("the node has a cluster, after: ", err), func() bool { s.id = s.greet(p, "").GetClusterId(); return s.id != "" })
+}
+
 // found starts a node in each of the zones, one letter each, and returns once the cluster has settled.
 func (s *site) found(zones string) []*process {
 	var nodes []*process
@@ -228,11 +240,18 @@ func (s *site) found(zones string) []*process {
 		nodes = append(nodes, s.start(config))
 		s.await("the node listens", func() bool { return s.greet(nodes[i], "") != nil })
 	}
-	var err error
-	s.id, err = s.client(nodes[0]).Init(s.t.Context(), client.InitOptions{})
-	must(s.t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
 	return nodes
+}
+
+// rootIsShort reports whether the root has fewer voters than it will have. It passes over a newcomer for a while if that was slow to catch up.
+func rootIsShort(m *cluster.Map) bool {
+	if slices.ContainsFunc(m.Members(), (*clusterpb.Node).GetDown) {
+		return false
+	}
+	metas := len(slices.DeleteFunc(m.Members(), func(member *clusterpb.Node) bool { return !member.Meta }))
+	return len(m.Root()) < min(metas-1+metas%2, 5)
 }
 
 // awaitSettled waits until these nodes agree that just they are up, and the root wants no change.
@@ -244,7 +263,7 @@ func (s *site) awaitSettled(nodes []*process) {
 			standing := s.greet(p, s.id)
 			m := cluster.NewMap(standing.GetDelta())
 			if self := m.NodeNamed(p.Name); int(standing.GetNodesUp()) != len(nodes) || self.GetDown() ||
-				self.GetAddress() != p.Advertise || self.DiskId != standing.DiskId {
+				self.GetAddress() != p.Advertise || self.DiskId != standing.DiskId || !p.SingleVoter && rootIsShort(m) {
 				return false
 			}
 			epochs[standing.Epoch], settled = true, settled || standing.LeadsSettledRoot

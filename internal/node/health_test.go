@@ -29,11 +29,9 @@ func newWatcher(t *testing.T, storeZones ...string) watcher {
 		w.add(fmt.Sprint("s", i+1), zone, "store", nil)
 	}
 	w.c = w.client(w.add("g", "g", "gateway", nil))
-	var err error
-	w.id, err = w.client(w.nodes["m1"]).Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	w.initAt(w.nodes["m1"], client.InitOptions{})
 	w.until("all have joined", func(s client.Status) bool { return s.NodesUp == len(w.nodes) && len(s.RootReplicas) == 3 })
-	_, err = w.c.CreateNamespace(t.Context(), "tiles", copiesOn(2))
+	_, err := w.c.CreateNamespace(t.Context(), "tiles", copiesOn(2))
 	must(t, err)
 	for i := range 8 {
 		_, err := w.c.Publish(t.Context(), "tiles", []client.Change{client.Put(fmt.Sprint(i), client.Bytes([]byte{byte(i)}))}, client.PublishOptions{})

@@ -58,9 +58,7 @@ func (s *site) foundOnDisks() (nodes []*process, disks map[*process]*stuckDisk, 
 		s.t.Cleanup(disk.release)
 		s.await("the node listens", func() bool { return s.greet(nodes[i], "") != nil })
 	}
-	var err error
-	s.id, err = s.client(nodes[0]).Init(s.t.Context(), client.InitOptions{})
-	must(s.t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
 	c = s.client(nodes[0])
 	s.publishCopies(c, 5)

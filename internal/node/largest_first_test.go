@@ -31,12 +31,10 @@ func TestANearlyFullClusterRefusesItsLargestNamespaceFirst(t *testing.T) {
 		nodes = append(nodes, s.start(config))
 	}
 	c := s.client(nodes[0])
-	var err error
-	s.id, err = c.Init(ctx, client.InitOptions{})
-	must(t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
 	for _, name := range []string{"large", "small"} {
-		_, err = c.CreateNamespace(ctx, name, client.CreateOptions{Settings: client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}})
+		_, err := c.CreateNamespace(ctx, name, client.CreateOptions{Settings: client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}})
 		must(t, err)
 	}
 	change := func(name string, change client.Change) error {
@@ -48,6 +46,7 @@ func TestANearlyFullClusterRefusesItsLargestNamespaceFirst(t *testing.T) {
 		_, _ = rand.Read(data) // It never fails.
 		return change(name, client.Put(fmt.Sprint(i), client.Bytes(data)))
 	}
+	var err error
 	stored := 0
 	for ; err == nil && stored <= roomBytes/fileBytes; stored++ {
 		// Disks this small would fill between two reports.

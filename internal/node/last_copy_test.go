@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,17 +16,19 @@ import (
 
 // foundWithStores starts a node that is all but a store, and three that are only stores, which get a copy each of one file.
 func (s *site) foundWithStores() (head *process, stores []*process, c *client.Client) {
+	return s.foundWithStoresIn("abc")
+}
+
+func (s *site) foundWithStoresIn(zones string) (head *process, stores []*process, c *client.Client) {
 	config := blank("n1", "a", "n1:1")
 	config.Roles = []string{"gateway", "meta"}
 	head = s.start(config)
-	for i, zone := range "abc" {
+	for i, zone := range zones {
 		stores = append(stores, s.addStores(string(zone), fmt.Sprint("s", i))...)
 	}
 	s.await("the node listens", func() bool { return s.greet(head, "") != nil })
 	c = s.client(head)
-	var err error
-	s.id, err = c.Init(s.t.Context(), client.InitOptions{})
-	must(s.t, err)
+	s.initAt(head, client.InitOptions{})
 	s.awaitSettled(append([]*process{head}, stores...))
 	s.publishCopies(c, 1)
 	return head, stores, c
@@ -105,12 +108,17 @@ func TestANodeWithTheLastCopyIsNotRemovedBecauseItsGroupsWaitForIt(t *testing.T)
 
 func TestOkToStopDoesNotCountOnStoresThatHaveYetToReportTheirStart(t *testing.T) {
 	s := newSite(t)
-	head, stores, c := s.foundWithStores()
-	s.addStores("d", "s3")
-	s.await("a spare store has joined", func() bool { return s.mapAt(head).NodeNamed("s3").GetFreeBytes() > 0 })
-	s.restartEmptied(head, stores[:2]...)
+	// The spare is there from the start, since one that joined later might be given a copy as its share.
+	head, stores, c := s.foundWithStoresIn("abcd")
+	for _, p := range stores {
+		s.await("the store has room", func() bool { return s.mapAt(head).NodeNamed(p.Name).GetFreeBytes() > 0 })
+	}
+	stat, err := c.Stat(t.Context(), client.Address{Namespace: "tiles", Path: "0"})
+	must(t, err)
+	holders := slices.DeleteFunc(stores, func(p *process) bool { return !slices.Contains(stat.Blocks[0].Nodes, p.Name) })
+	s.restartEmptied(head, holders[:2]...)
 	s.await("the stop is refused for the sake of the pack", func() bool {
-		verdict, err := c.OkToStop(t.Context(), "s2")
+		verdict, err := c.OkToStop(t.Context(), holders[2].Name)
 		if must(t, err); verdict.OK {
 			t.Fatal("the last copy may be stopped")
 		}

@@ -38,10 +38,8 @@ func newOneNode(t *testing.T, downAfter time.Duration, singleVoter bool) *outage
 	config.SingleVoter = singleVoter
 	o.run(config)
 	o.await("the node listens", func() bool { return o.greet(o.nodes["n1"], "") != nil })
-	var err error
-	o.id, err = o.client(o.nodes["n1"]).Init(t.Context(), client.InitOptions{Force: true})
-	must(t, err)
-	_, err = o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
+	o.initAt(o.nodes["n1"], client.InitOptions{Force: true})
+	_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
 	must(t, err)
 	o.commit("n1")
 	return o

@@ -15,8 +15,15 @@ func TestStatusIsNeverOKWhileStripesWaitToMoveIntoANewZone(t *testing.T) {
 		_, err := w.c.UpdateNamespace(ctx, "tiles", client.Settings{Protection: "erasure", Stripe: client.Stripe{Data: 2, Parity: 1}})
 		return err == nil
 	})
-	_, err := w.c.Publish(ctx, "tiles", []client.Change{client.Put("striped", client.Bytes(make([]byte, 1<<20)))}, client.PublishOptions{})
-	must(t, err)
+	// A write may be given two copies in its place, which are as strong.
+	data := make([]byte, 1<<20)
+	w.await("a stripe is written", func() bool {
+		data[0]++
+		must(t, w.change(w.c, client.Put("striped", client.Bytes(data))))
+		stat, err := w.c.Stat(ctx, client.Address{Namespace: "tiles", Path: "striped"})
+		must(t, err)
+		return stat.Blocks[0].Protection == "2+1"
+	})
 	w.sees("TOO_FEW_ZONES tiles")
 	w.add("s5", "z", "store", func(c *node.Config) { c.RepairBytesPerSecond = 1 })
 	// The namespace hears of the store a moment after the map does, so there is no pause between the questions.
@@ -25,7 +32,7 @@ func TestStatusIsNeverOKWhileStripesWaitToMoveIntoANewZone(t *testing.T) {
 		if must(t, err); status.Health == "ok" || time.Now().After(deadline) {
 			stat, err := w.c.Stat(ctx, client.Address{Namespace: "tiles", Path: "striped"})
 			if must(t, err); !slices.Contains(stat.Blocks[0].Nodes, "s5") {
-				t.Errorf("while a zone has two shards of a 2+1 stripe, status says %s, with %v", status.Health, status.Problems)
+				t.Errorf("while a zone has two shards of a 2+1 stripe, status says %s, with %v; the blocks are %+v", status.Health, status.Problems, stat.Blocks)
 			}
 			return
 		}

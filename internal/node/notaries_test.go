@@ -47,11 +47,9 @@ func TestAnImageOfAWholeMachineOfThreeLosesNoCommit(t *testing.T) {
 			o.await("the node listens", func() bool { return o.greet(o.nodes[config.Name], "") != nil })
 		}
 	}
-	var err error
-	o.id, err = o.client(o.nodes["n1"]).Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	o.initAt(o.nodes["n1"], client.InitOptions{})
 	o.awaitSettled(slices.Collect(maps.Values(o.nodes)))
-	_, err = o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "tiles", copiesOn(2))
+	_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "tiles", copiesOn(2))
 	must(t, err)
 	for range 5 {
 		o.commit("n1")

@@ -31,9 +31,7 @@ func (s *site) grow(nodes []*process, count int) []*process {
 
 func (s *site) foundAlone() []*process {
 	first := s.start(blank("n1", "n1"))
-	var err error
-	s.id, err = s.client(first).Init(s.t.Context(), client.InitOptions{})
-	must(s.t, err)
+	s.initAt(first, client.InitOptions{})
 	return []*process{first}
 }
 

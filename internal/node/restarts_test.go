@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -251,6 +252,9 @@ func TestOkToStopRefusesAVoterTogetherWithItsGroupsNotaries(t *testing.T) {
 // No node restarts, so no replica is in recovery.
 func TestAGroupThatLacksAVoterAndItsNotariesSaysSoAndGoesOnOnceTheVoterIsRemoved(t *testing.T) {
 	o := newOutage(t, "abcab")
+	// An idle group that kept its leader would have no cause to try its notaries.
+	leader := slices.Index(o.voters, o.leaderOfTiles(o.client(o.nodes["n1"]), slices.Collect(maps.Values(o.nodes))).Name)
+	o.voters[0], o.voters[leader] = o.voters[leader], o.voters[0]
 	for _, p := range o.nodes {
 		jamNotaries([]node.Config{p.Config})
 	}

@@ -271,6 +271,7 @@ func TestAChangeOfNamesIsNotAcknowledgedWhileOnlyTheRootHasIt(t *testing.T) {
 func TestARootThatHasLostAVoterAndItsNotariesIsRecoveredByForce(t *testing.T) {
 	s := newSalvaging(t, "abcdefg", 7)
 	voters, notaries := s.byRoot(s.nodes)
+	s.awaitRootNotaries(voters[0], notaries)
 	gone := append(notaries, voters[0])
 	s.partition(func(from, to string) bool {
 		return slices.ContainsFunc(gone, func(p *process) bool { return p.Advertise == from || p.Advertise == to })

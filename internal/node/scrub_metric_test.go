@@ -23,10 +23,8 @@ func TestTheMetricOfScrubPassesRisesOnceInEachPeriodAndNoFaster(t *testing.T) {
 	const period = 200 * time.Millisecond
 	s := newSite(t)
 	p := s.start(blank("n1", "a"))
-	var err error
-	s.id, err = s.client(p).Init(t.Context(), client.InitOptions{})
-	must(t, err)
-	_, err = s.client(p).CreateNamespace(t.Context(), "tiles", copiesOn(1))
+	s.initAt(p, client.InitOptions{})
+	_, err := s.client(p).CreateNamespace(t.Context(), "tiles", copiesOn(1))
 	must(t, err)
 	if passes := s.scrubPasses(p); passes != 0 {
 		t.Fatalf("%v passes have ended, though one takes days", passes)

@@ -78,9 +78,7 @@ func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
 		gauges[nodes[i]] = gauge
 	}
 	c := s.client(nodes[0])
-	var err error
-	s.id, err = c.Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
 	s.publishCopies(c, 1)
 	s.await("commits that add files are refused by a leader that has room, since its followers have none", func() bool {
@@ -92,7 +90,8 @@ func TestCommitsLeaveFollowersRoomForDeleting(t *testing.T) {
 				gauge.Store(1 << 20)
 			}
 		}
-		if err = s.change(c, client.Put("new", client.Bytes(nil))); client.Code(err) != client.Full {
+		err := s.change(c, client.Put("new", client.Bytes(nil)))
+		if client.Code(err) != client.Full {
 			must(t, err)
 		}
 		return err != nil && s.leaderOfTiles(c, nodes) == leader

@@ -31,9 +31,7 @@ func newBusyGroup(t *testing.T, replaceAfter time.Duration, logBytes int64, mess
 		g.nodes = append(g.nodes, g.start(config))
 		g.await("the node listens", func() bool { return g.greet(g.nodes[i], "") != nil })
 	}
-	var err error
-	g.id, err = g.client(g.nodes[0]).Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	g.initAt(g.nodes[0], client.InitOptions{})
 	g.awaitSettled(g.nodes)
 	g.publishCopies(g.client(g.nodes[0]), 1)
 	g.leader = g.leaderOfTiles(g.client(g.nodes[0]), g.nodes)

@@ -53,18 +53,26 @@ func (s *site) awaitReplicated(via *process) {
 
 // awaitNotaries waits until the leader of the namespace has these among its notaries.
 func (o *outage) awaitNotaries(via string, names []string) {
-	o.awaitNotariesOf(via, names, func(m *cluster.Map) (uint64, []uint64) { return m.Namespace("tiles").Id, m.Namespace("tiles").Replicas })
+	o.awaitNotariesOf(o.nodes[via], names, func(m *cluster.Map) (uint64, []uint64) { return m.Namespace("tiles").Id, m.Namespace("tiles").Replicas })
 }
 
-func (o *outage) awaitNotariesOf(via string, names []string, groupIn func(*cluster.Map) (id uint64, voters []uint64)) {
-	net, maps := o.linkFromOutside(o.nodes[via])
-	o.await("the notaries are named", func() bool {
-		maps.Merge(o.greet(o.nodes[via], o.id).GetDelta())
+func (s *site) awaitRootNotaries(via *process, notaries []*process) {
+	var names []string
+	for _, p := range notaries {
+		names = append(names, p.Name)
+	}
+	s.awaitNotariesOf(via, names, func(m *cluster.Map) (uint64, []uint64) { return cluster.RootGroup, m.Root() })
+}
+
+func (s *site) awaitNotariesOf(via *process, names []string, groupIn func(*cluster.Map) (id uint64, voters []uint64)) {
+	net, maps := s.linkFromOutside(via)
+	s.await("the notaries are named", func() bool {
+		maps.Merge(s.greet(via, s.id).GetDelta())
 		m := maps.Map()
 		group, voters := groupIn(m)
 		return slices.ContainsFunc(voters, func(voter uint64) bool {
 			answer := &fleetpb.Replicas{}
-			response, err := net.Call(o.t.Context(), consensus.ReplicaID(voter).Peer(), transport.Calls, transport.KindFleet, nil)
+			response, err := net.Call(s.t.Context(), consensus.ReplicaID(voter).Peer(), transport.Calls, transport.KindFleet, nil)
 			return err == nil && answer.UnmarshalVT(response) == nil && slices.ContainsFunc(answer.Replicas, func(r *fleetpb.Replica) bool {
 				return r.Group == group && !slices.ContainsFunc(names, func(name string) bool {
 					node := m.NodeNamed(name)

@@ -52,9 +52,7 @@ func TestAStoreThatCannotReadItsIndexRebuildsIt(t *testing.T) {
 		s.await("the node listens", func() bool { return s.greet(nodes[i], "") != nil })
 	}
 	c := s.client(nodes[0])
-	var err error
-	s.id, err = c.Init(ctx, client.InitOptions{})
-	must(t, err)
+	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
 	s.publishCopies(c, 5)
 

@@ -39,9 +39,7 @@ func newOutageWith(t *testing.T, zones string, downAfter time.Duration) *outage 
 		all = append(all, o.nodes[config.Name])
 		o.await("the node listens", func() bool { return o.greet(all[i], "") != nil })
 	}
-	var err error
-	o.id, err = o.client(all[0]).Init(t.Context(), client.InitOptions{})
-	must(t, err)
+	o.initAt(all[0], client.InitOptions{})
 	o.awaitSettled(all)
 	ns, err := o.client(all[0]).CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated"}})
 	must(t, err)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -31,12 +30,7 @@ func TestARootThatLosesTwoVotersAndAllOtherNodesSaysSoAndGoesOnWhenTheyReturn(t 
 	nodes := s.found("abcdabcdab")
 	before := s.mapAt(nodes[0])
 	voters, others := s.byRoot(nodes)
-	o := &outage{site: s, nodes: map[string]*process{voters[0].Name: voters[0]}}
-	var notaries []string
-	for _, p := range others {
-		notaries = append(notaries, p.Name)
-	}
-	o.awaitNotariesOf(voters[0].Name, notaries, func(m *cluster.Map) (uint64, []uint64) { return cluster.RootGroup, m.Root() })
+	s.awaitRootNotaries(voters[0], others)
 	living := voters[2:]
 	dead := without(nodes, living...)
 	for _, p := range dead {
