@@ -188,8 +188,9 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	memory.applying = applying{batch: batch, blocks: &memory.touched, index: index, unixMs: entry.UnixMs, loggedBy: formatOf(entry)}
 	s := step{Machine: m, scratch: memory, rows: &batch.Reader}
 	if s.header.Level < entry.Level {
-		s.takeUpOldRaises()
-		s.header.DeletionsForgotten = s.header.Oldest // Level 0 has noted none.
+		if s.takeUpOldRaises(); s.header.Level == level.Zero {
+			s.header.DeletionsForgotten = s.header.Oldest // That level has noted none.
+		}
 		s.header.Level = entry.Level
 	}
 	s.blocks.levelZero = s.header.Level == level.Zero
