@@ -145,6 +145,10 @@ func TestLoneSurvivorAppliesWhatItKnewCommitted(t *testing.T) {
 	applied := c.status(3, 1).Applied
 	c.stop(1)
 	c.stop(2)
+	c.eventually("a commit index that came by a heartbeat has had its tick", func() (given bool) {
+		c.inside(3, func(r *replica) { given = r.unsavedCommit.Term == 0 })
+		return given
+	})
 	must(t, c.host(3).log.Wait())
 	c.crash(3, 100, nil)
 	c.start(3)

@@ -33,6 +33,7 @@ func (s *stage) backUp() *keptBackup {
 	must(s.t, err)
 	defer base.Close()
 	s.commit(1, 5, 0)
+	s.verify(1, 1) // Another may lead by now.
 	must(s.t, base.Each(func(key, value []byte) error {
 		b.rows = append(b.rows, Row{bytes.Clone(key), bytes.Clone(value)})
 		return nil
