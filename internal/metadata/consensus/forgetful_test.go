@@ -21,7 +21,7 @@ func TestLeaderCatchesUpAFollowerThatForgotWithoutAnElection(t *testing.T) {
 			image := s.image(2)
 			s.commit(1, 20, 0)
 			s.verify(1, 1, 2, 3)
-			s.connect() // The leader has heard every acknowledgement.
+			s.awaitAllInStep() // The leader has heard every acknowledgement.
 			s.rollBack(2, image, recovery)
 			s.beat("it catches up", func() bool { return s.applied(2) == s.applied(1) })
 			s.inside(2, func(r *replica) {
@@ -44,7 +44,7 @@ func TestStartingAfreshWithAFollowerCommitsNothingOnAMinority(t *testing.T) {
 	image := s.image(2)
 	s.commit(1, 5, 0)
 	s.verify(1, 1, 2, 3, 4)
-	s.connect() // The leader has heard every acknowledgement.
+	s.awaitAllInStep() // The leader has heard every acknowledgement.
 	committed := s.status(1, 1).Applied
 	s.deliver(func(l letter) bool { return l.kind != raftpb.MsgApp || l.to == 3 })
 	s.begin(1, 1, 0)
