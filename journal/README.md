@@ -238,6 +238,17 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [281](281-hunting-tests-that-fail-now-and-then.md) Hunting tests that fail now and then
 - [282](282-the-promises-after-slow-nodes.md) The promises after the work on slow and idle nodes
 - [283](283-the-figures-a-third-time.md) The figures on 32 cores, a third time
+- [286](286-two-packages-of-clusters-at-a-time.md) Two packages of clusters at a time
+- [287](287-rare-failures-from-end-to-end.md) Rare failures from end to end
+- [290](290-rare-failures-in-the-packages.md) Rare failures in the packages' own tests
+- [292](292-files-that-came-and-went.md) A branch of an old snapshot, and files that came and went
+- [293](293-what-a-mirror-must-be-told.md) What a mirror must be told
+- [296](296-a-small-heaps-garbage.md) A small heap's garbage
+- [302](302-a-zone-that-returns.md) A zone that returns
+- [303](303-the-lag-was-not-the-dead-stores.md) The lag was not the dead stores
+- [304](304-a-verdict-and-an-audit.md) A verdict and an audit
+- [306](306-old-groups-mirrors-and-keys.md) Old groups that still run, a mirror that is finished twice, and limited keys
+- [309](309-a-hand-over-among-slow-disks.md) A hand-over among slow disks took several terms
 
 ## Bugs
 
