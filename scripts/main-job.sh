@@ -29,7 +29,7 @@ fi
 peak=$(jq -r '.nodes[] | "/proc/\(.pid)/status"' "$config" | xargs awk '/^VmHWM/ { print int($2 / 1024) }' | sort -n | tail -n 1)
 jq -r --arg peak "$peak" 'walk(if type == "number" then . * 100 | round / 100 else . end) |
 	(.groups | to_entries[] | .key + (.value | ": \(.ok_per_s)/s, \(.mib_per_s) MiB/s, p50 \(.p50_ms), p99 \(.p99_ms) ms, failed \(.refused + .unknown + .errors)")),
-	"servers, a commit: \(.per_commit | with_entries(select(.value != 0)))",
+	"servers, a commit: \(.per_commit // {} | with_entries(select(.value != 0)))",
 	"generator, a commit: \(.generator_per_commit)",
 	"\(.commits_per_s) commits/s, holds \(.holds), wrong \(.wrong), elections \(.elections), upkeep overdue \(.upkeep_overdue_s) s, " +
 		"\(.server_cpu_s * 1e6 / ([.commits_per_s * .duration_s, 1] | max) | round) us a commit, largest node \($peak) MiB"' "$work/report.json"
