@@ -21,7 +21,18 @@ func TestNoGroupStopsWithTheZoneThatHasTheOnlyNodeBesideItsVoters(t *testing.T) 
 	o := newOutage(t, "abca")
 	o.end(true, o.inZone("a")...)
 	o.commit("n2")
-	o.awaitRootCommit("n2", "later")
+	// Once the marks are made, two nodes are too few for a new namespace, so the root is given another change.
+	o.await("the root marks both down", func() bool {
+		m := o.mapAt(o.nodes["n2"])
+		return m.NodeNamed("n1").GetDown() && m.NodeNamed("n4").GetDown()
+	})
+	o.commit("n2")
+	c := o.client(o.nodes["n2"])
+	go func() { _ = c.DeleteNamespace(t.Context(), "tiles") }() // It stays pending, since the dead voter cannot be told.
+	o.await("the root commits the deletion", func() bool {
+		all, err := c.ListNamespaces(t.Context())
+		return err == nil && len(all) == 0
+	})
 }
 
 func TestAfterAPowerCutAGroupGoesOnWithoutOneOfTheTwoNodesOfThatZone(t *testing.T) {
