@@ -71,11 +71,21 @@ func TestNodesAreMarkedDownEvenIfMostWatchersDieWithThemAndUpWhenTheyReturn(t *t
 	s.expectUntouched(before, living)
 }
 
+func (s *site) leaderOfRoot(nodes []*process) *process {
+	s.t.Helper()
+	var i int
+	s.await("the root has a leader", func() bool {
+		i = slices.IndexFunc(nodes, func(p *process) bool { return s.greet(p, "").GetLeadsSettledRoot() })
+		return i >= 0
+	})
+	return nodes[i]
+}
+
 func TestACutOffRootLeaderIsMarkedDownAndMarksNobody(t *testing.T) {
 	s := newSite(t)
 	nodes := s.found("abcdab")
 	before := s.mapAt(nodes[0])
-	leader := nodes[slices.IndexFunc(nodes, func(p *process) bool { return s.greet(p, "").GetLeadsSettledRoot() })]
+	leader := s.leaderOfRoot(nodes)
 	s.partition(func(from, to string) bool { return (from == leader.Advertise) != (to == leader.Advertise) })
 	s.awaitSettled(without(nodes, leader))
 	s.heal()
@@ -185,12 +195,7 @@ func TestANodeThatReturnsFromAMoveWhichTheRootNeverRecordedIsDialledAgain(t *tes
 func TestTheRootPassesOverANodeThatIsUpButCannotCatchUp(t *testing.T) {
 	s := newSite(t)
 	nodes := s.found("abc")
-	var leader string
-	s.await("the root has a leader", func() bool {
-		i := slices.IndexFunc(nodes, func(p *process) bool { return s.greet(p, "").GetLeadsSettledRoot() })
-		leader = nodes[max(i, 0)].Advertise
-		return i >= 0
-	})
+	leader := s.leaderOfRoot(nodes).Advertise
 	s.partition(func(from, to string) bool { return from == leader && to == "n4:1" })
 	nodes = append(nodes, s.start(blank("n4", "d", "n1:1")))
 	s.awaitSettled(nodes)
