@@ -201,6 +201,9 @@ func (j *job) finish(ctx context.Context) (Report, error) {
 	if finish.BranchIds, err = j.bringBranches(ctx, named.branches, mirror.Head); err != nil {
 		return Report{}, err
 	}
+	if err := j.bringHealed(ctx, source, &named); err != nil {
+		return Report{}, err
+	}
 	if source, mirror, err = j.describe(ctx); err != nil {
 		return Report{}, err
 	}

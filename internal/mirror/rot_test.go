@@ -115,3 +115,35 @@ func TestAFileThatTheSourceHasLostComesAsLostAndHeals(t *testing.T) {
 		t.Errorf("after an upload of what was lost, a read gives %d bytes and %v", len(data), err)
 	}
 }
+
+func TestFilesThatTheSourceHealsBeforeTheMirrorIsFinishedAreNotLostThere(t *testing.T) {
+	contents := map[string]string{"paper": "cited bytes", "v3": "retained bytes", "": "newest bytes", "draft": "drafted bytes"}
+	from, to := newPair(t)
+	from.commit(put("a", contents["paper"]))
+	from.commit(put("b", "b"))
+	from.snapshot("paper")
+	from.commit(put("a", contents["v3"]))
+	from.commit(put("a", contents[""]))
+	from.branch("draft", put("a", contents["draft"]))
+	from.keep(2)
+	for _, content := range contents {
+		must(t, from.disk.rot([]byte(content)))
+	}
+	from.disk.spoilWritesOf(nil)
+	var healed atomic.Bool
+	report := to.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
+		if method == "ListLost" && !healed.Swap(true) {
+			healing, err := from.Begin(t.Context(), "tiles", client.BeginOptions{})
+			must(t, err)
+			for _, content := range contents {
+				must(t, healing.Hold(t.Context(), [][]byte{[]byte(content)}))
+			}
+		}
+		return send()
+	}).bring(from)
+	for ref, content := range contents {
+		if data, _, err := to.Read(t.Context(), at(ref, "a"), client.ReadOptions{}); string(data) != content || report.LostFiles != 0 {
+			t.Errorf("at %q a read gives %q and %v, and %d files are called lost", ref, data, err, report.LostFiles)
+		}
+	}
+}
