@@ -134,7 +134,7 @@ func explainDoubt(t *pb.Transaction) string {
 	case ours:
 		advice = `"ours" does not override a condition, so write the path again without one`
 	case theirs:
-		advice = `So "theirs" cannot tell what to leave out; write the path again, or use "ours"`
+		advice = `So "theirs" cannot tell what to leave out; write the path again to keep it, or else delete it`
 	}
 	return fmt.Sprintf("not all deletions since version %d are remembered, and a file may have come and gone. %s", t.Base, advice)
 }

@@ -157,3 +157,19 @@ func TestNotedDeletionsGoWithTheLastPinThatIsOlder(t *testing.T) {
 		}
 	}
 }
+
+// True conflicts are not reported under "theirs", so "ours" would overwrite just what the owner has asked to keep.
+func TestADoubtUnderTheirsIsAnsweredWithoutOverridingAnotherCommit(t *testing.T) {
+	b := newRig(t)
+	b.machine.maxTombstones = 0
+	b.cite()
+	b.commit(put("old/a"))
+	b.comeAndGo("gone")
+	branch := b.branchAt("paper", put("old/a"), put("new"), put("unwanted"))
+	err := b.mergeBranch(branch, theirs)
+	if b.wantLost(err, inDoubt, "new", "unwanted"); strings.Contains(err.Message, `"ours"`) {
+		t.Errorf("the advice is: %v", err)
+	}
+	b.writeTo(branch, put("new"), del("unwanted"))
+	b.wantCode(b.mergeBranch(branch, theirs), "")
+}
