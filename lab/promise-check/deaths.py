@@ -3,8 +3,8 @@ import functools
 import time
 from signal import SIGKILL, SIGTERM
 
-from cluster import together
-from faults import fault, stop
+from cluster import together, tries
+from faults import HEAL_WITHIN, fault, stop
 from machines import MachineFault
 from model import BUSY, SPACES
 
@@ -61,7 +61,7 @@ class DeathFault(MachineFault):
         enough = len(out) < PARITY or len({node.zone for node in out}) == 1
         asks = [(ns, commits) for ns in spaces] + [(ns, has_bytes) for ns in spaces if enough and ns in BUSY] + [(None, root_answers)] * root_too
         began = time.monotonic()
-        together(*[functools.partial(self.run.probe, "P127", node, *ask, SERVE_WITHIN) for node in self.gateways_but(out, 2) for ask in asks])
+        together(*[functools.partial(self.run.keep_on, "P127", node, *ask, SERVE_WITHIN) for node in self.gateways_but(out, 2) for ask in asks])
         return time.monotonic() - began
 
     def stop_some(self, dead):
@@ -93,6 +93,22 @@ class DeathFault(MachineFault):
     def each_spare_zone(self):
         assert self.spare, "every zone has the majority of some group"
         return [[node for node in self.everyone if node.zone == zone] for zone in self.spare]
+
+    @fault
+    def healed_beside_dead(self):
+        """A voter dies, and is neither started nor removed. Its replicas and shards must be rebuilt without it. Its disk never returns."""
+        self.cut_power([dead := self.rng.choice(self.group)])
+        self.others_go_on([dead])
+        for _ in tries(HEAL_WITHIN, 1):
+            (spaces, root), status = self.voters(), self.admin.insist("Status")
+            left = [name for name, voters in (spaces | {"the root": root}).items() if dead.name in voters]
+            left += [p["message"] for p in status["problems"] if p["code"].startswith(("PACKS_", "GROUP_"))]
+            if not left:
+                break
+        self.run.observe("P41", "groups and packs become whole while a node stays dead", left, [[]], dead.name)
+        self.run.await_clean_audits("P41")
+        self.lose_disk(dead, old=False)
+        return dead.name
 
     @fault
     def power_cut_leaves_dead(self):

@@ -159,13 +159,16 @@ class Fault:
             together(*[functools.partial(self.run.probe, "P37", node, self.ns, lambda c: all(c.browse(ref, "k/") for ref in refs)) for node in left])
         return f"{'froze' if freeze else 'killed'} {out}"
 
+    def await_ok_to_stop(self, node):
+        """Returns whether the node may stop. On a whole cluster, a refusal that lasts is a breach."""
+        allowed = any((verdict := self.admin.rpc("OkToStop", names=[node.name])[1] or {}).get("ok") for _ in tries(60, .5))
+        self.run.observe("P40", "a whole cluster lets each node stop in its turn", allowed, [True], [node.name, verdict])
+        return allowed
+
     @fault
     def rolling_restart(self):
         for node in self.rng.sample(self.group, 3):
-            verdict = {}
-            allowed = any((verdict := self.admin.rpc("OkToStop", names=[node.name])[1] or {}).get("ok") for _ in tries(60, .5))
-            self.run.observe("P40", "a whole cluster lets each node stop in its turn", allowed, [True], [node.name, verdict])
-            if not allowed:
+            if not self.await_ok_to_stop(node):
                 return
             node.stop(SIGTERM)
             self.run.carry_on("P40", self.rng.sample(self.net.rest([node]), 3))

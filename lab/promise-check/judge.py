@@ -2,12 +2,14 @@
 import bisect
 import collections
 import itertools
+import re
 import signal
+from pathlib import Path
 
 from model import NEVER, SPACES, TXN_LIFE, Model, expected
 from wire import DOUBT, NO_ANSWER, REFUSALS, is_pending
 
-PROMISES = [f"P{n}" for n in [*range(1, 144), *range(150, 156), *range(160, 168), *range(175, 181), *range(185, 188), 190]]
+PROMISES = sorted(re.findall(r"^\| (P\d+) \|", (Path(__file__).resolve().parents[2] / "docs" / "promise-list.md").read_text(), re.M), key=lambda p: int(p[1:]))
 REFUSE_WITHIN, ANSWER_WITHIN, MEMORY = 20, 75, 1536 << 20
 OLD_DISK_BREACHES = {"P1", "P12", "P13", "P15", "P33"}
 POWER_BREACHES = {"P1", "P2", "P3", "P6", "P13", "P16"}

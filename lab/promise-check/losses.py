@@ -12,7 +12,7 @@ from signal import SIGTERM
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob
 from faults import HEAL_WITHIN, fault, stop
-from load import Client, Job, put
+from load import Client, Job, changes, put
 from model import KIB, MIB, content
 from rare import RareFault, rot
 from s3 import S3Job
@@ -232,7 +232,7 @@ class LossFault(RareFault):
 
         def restart():
             for node in self.group[:3]:
-                if any((self.admin.rpc("OkToStop", names=[node.name])[1] or {}).get("ok") for _ in tries(40, .5)):
+                if self.await_ok_to_stop(node):
                     node.stop(SIGTERM)
                     node.start()
             time.sleep(3)
@@ -268,6 +268,30 @@ class LossFault(RareFault):
         client.expect("P113", "S3 writes nothing under a name that rests", client.s3("DELETE", "", "f")[0], "denied")
         call, _ = CommandJob(self.run, client.ns).varve("stat", str(url))
         client.expect("P29", "a pinned address does not read the name's successor", call, "not_found")
+
+    @fault
+    def came_and_went(self):
+        """A file comes and goes after a snapshot, those versions expire, and all nodes crash. Branches of the snapshot then create that file, and another."""
+        client, name = Client(self.run, "stripe"), f"old{next(self.run.serial)}"
+
+        def commit(write, branch=None):
+            any(client.attempt(write, txn=branch)["code"] not in NO_ANSWER for _ in tries(60))
+            return write["tries"][-1]
+        base = int(client.insist("CreateSnapshot", name=name, request_id=client.request_id())["version"])
+        came, went = (commit(client.plan(op, keyed=True))["version"] for op in (["put", f"g/{name}", "came:9"], ["delete", f"g/{name}"]))
+        assert came and went and any(int(client.insist("GetNamespace")["oldest"]) > went for _ in tries(60)), "no deletion expired"
+        time.sleep(5)  # for expiry to pass over its rows
+        stop(self.everyone)
+        for node in self.everyone:
+            node.start()
+        for path, want in (f"g/{name}", "conflict"), (f"g/{name}-untouched", "ok"):
+            client.insist("BeginTransaction", branch=(branch := f"b{next(self.run.serial)}"), ref=name, request_id=client.request_id())
+            write = client.plan(["put", path, "again:9"], base=base, via="P75")
+            client.insist("Commit", transaction=branch, changes=changes(write["ops"], {}))
+            merged = commit(write, branch)
+            self.run.observe("P25", "a branch of an old snapshot conflicts with just the files that came and went", merged["code"], [want], merged)
+            client.until_answered("AbortTransaction", transaction=branch)
+        client.until_answered("DeleteSnapshot", name=name)
 
     @fault
     def cut_after_revoking(self):

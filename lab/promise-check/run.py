@@ -179,16 +179,17 @@ class Run:
         self.rec["probes"].append({"promise": promise, "ns": ns, "node": node.name, "t0": t0, "t1": now(), "ok": ok, "last": last})
         return ok
 
+    def keep_on(self, promise, node, ns, succeeds, within=GO_ON_WITHIN, sync_delay=0):
+        """Once is not going on, so what has succeeded in the promised time must then keep doing so."""
+        again_within = KEEP_ON_WITHIN + KEEP_ON_TIMES * SYNCS_WAITED_FOR * sync_delay
+        return self.probe(promise, node, ns, succeeds, within) and self.probe(promise, node, ns, succeeds, again_within, KEEP_ON_TIMES)
+
     def carry_on(self, promise, gateways, spaces=BUSY, read=True, sync_delay=0):
-        """Each gateway must take new bytes for each namespace, and give a fresh answer. Once is not going on, so it must then keep doing so."""
+        """Each gateway must take new bytes for each namespace, and give fresh answers."""
         def succeeds(client):
             write = client.plan(["put", "d/b", f"{client.rng.getrandbits(48):x}:3000"])
             return client.attempt(write)["code"] == "ok" and (client.get("", "d/b") if read else client.list())["code"] in ("ok", "not_found")
-
-        def goes_on(node, ns):
-            within = KEEP_ON_WITHIN + KEEP_ON_TIMES * SYNCS_WAITED_FOR * sync_delay
-            return self.probe(promise, node, ns, succeeds) and self.probe(promise, node, ns, succeeds, within, KEEP_ON_TIMES)
-        together(*[functools.partial(goes_on, node, ns) for node in gateways for ns in spaces])
+        together(*[functools.partial(self.keep_on, promise, node, ns, succeeds, sync_delay=sync_delay) for node in gateways for ns in spaces])
 
     def mend(self):
         self.cut_packets += self.net.mend()
