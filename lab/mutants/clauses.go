@@ -52,7 +52,7 @@ func notaryClauses() []clause {
 		without("note-before-sync", "TestANotaryAnswersOnlyWhatItsDiskHas",
 			"notary.go", "if n.saved == n.changes {", "if true {"),
 		without("pass-over-beyond-the-notes", "TestAnOldDiskWaitsForTheOnlyHolderOfWhatTheNotariesNoted",
-			"passover.go", " && !r.newestOfThoseWhoAnswer().before(q.noted.last)", ""),
+			"passover.go", "!r.newestOfThoseWhoAnswer().before(q.noted.last)", "(true || §)"),
 		without("forget-the-noted-term", "TestAVoterThatPassesOverALeaderDoesNotVoteInItsTermAgain",
 			"probe.go", ", q.noted.term)", ")"),
 		without("pass-over-with-no-notaries", "TestAGroupWithNoNotariesWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts",
