@@ -12,7 +12,7 @@ from signal import SIGTERM
 from cluster import together, tries
 from doors import CommandJob, Locksmith, PythonJob
 from faults import HEAL_WITHIN, fault, stop
-from load import Client, Job, changes, put
+from load import Client, Job, put
 from model import KIB, MIB, content
 from rare import RareFault, rot
 from s3 import S3Job
@@ -271,27 +271,30 @@ class LossFault(RareFault):
 
     @fault
     def came_and_went(self):
-        """A file comes and goes after a snapshot, those versions expire, and all nodes crash. Branches of the snapshot then create that file, and another."""
-        client, name = Client(self.run, "stripe"), f"old{next(self.run.serial)}"
+        """A file comes and goes after a snapshot, those versions expire, and all nodes crash. Branches of the snapshot then create that file, and another.
 
-        def commit(write, branch=None):
-            any(client.attempt(write, txn=branch)["code"] not in NO_ANSWER for _ in tries(60))
-            return write["tries"][-1]
-        base = int(client.insist("CreateSnapshot", name=name, request_id=client.request_id())["version"])
-        came, went = (commit(client.plan(op, keyed=True))["version"] for op in (["put", f"g/{name}", "came:9"], ["delete", f"g/{name}"]))
-        assert came and went and any(int(client.insist("GetNamespace")["oldest"]) > went for _ in tries(60)), "no deletion expired"
+        It needs a namespace of its own, since any older transaction that is still open would keep the deletion.
+        """
+        client = self.scratch(keep_versions=1)
+        self.store(client, "stays", b"0")
+        client.insist("CreateSnapshot", name="old")
+        self.store(client, "went", b"1")
+        went = int(client.insist("Commit", changes=[{"path": "went", "delete": {}}], options={"idempotency_key": "went"})["version"])
+        self.store(client, "stays", b"2")
+        assert any(int(client.insist("GetNamespace")["oldest"]) > went for _ in tries(60)), "the deletion did not expire"
         time.sleep(5)  # for expiry to pass over its rows
         stop(self.everyone)
         for node in self.everyone:
             node.start()
-        for path, want in (f"g/{name}", "conflict"), (f"g/{name}-untouched", "ok"):
-            client.insist("BeginTransaction", branch=(branch := f"b{next(self.run.serial)}"), ref=name, request_id=client.request_id())
-            write = client.plan(["put", path, "again:9"], base=base, via="P75")
-            client.insist("Commit", transaction=branch, changes=changes(write["ops"], {}))
-            merged = commit(write, branch)
-            self.run.observe("P25", "a branch of an old snapshot conflicts with just the files that came and went", merged["code"], [want], merged)
-            client.until_answered("AbortTransaction", transaction=branch)
-        client.until_answered("DeleteSnapshot", name=name)
+        client.insist("GetNamespace")
+        for name, want in ("went", "conflict"), ("untouched", "ok"):
+            client.insist("BeginTransaction", branch=name, ref="old", request_id=client.request_id())
+            client.insist("Commit", transaction=name, changes=[put(name, "again:9")])
+            merged = client.until_answered("CommitTransaction", transaction=name)[0][-1]
+            for promise in "P25", "P75":
+                self.run.observe(promise, "a branch of an old snapshot conflicts with just the files that came and went", merged["code"], [want], merged)
+            client.until_answered("AbortTransaction", transaction=name)
+        client.until_answered("DeleteSnapshot", name="old")
 
     @fault
     def cut_after_revoking(self):
