@@ -126,8 +126,10 @@ func (r *replica) namingsToWire() map[uint64]*consensuspb.Naming {
 	return byIndex
 }
 
-// notarised reports whether the group's decisions need backing, as far as this replica knows.
-func (r *replica) notarised() bool { return len(r.seen.Notaries) > 0 || len(r.unappliedNamings()) > 0 }
+// notarised reports whether the group's decisions need backing, as far as this replica knows. Empty sets ask for none.
+func (r *replica) notarised() bool {
+	return len(r.seen.Notaries) > 0 || slices.ContainsFunc(r.unappliedNamings(), func(n naming) bool { return len(n.notaries) > 0 })
+}
 
 // notarySets returns those that are in force. Some may be empty.
 func (r *replica) notarySets() [][]uint64 {
