@@ -210,8 +210,17 @@ func (s *site) greet(p *process, clusterID string) *membershippb.Standing {
 	return membership.NewGreeter(s.dialler(tester)).GreetAll(s.t.Context(), []string{p.Advertise}, greeting)[0]
 }
 
-// mapAt returns a node's map, which is empty if the node does not answer.
-func (s *site) mapAt(p *process) *cluster.Map { return cluster.NewMap(s.greet(p, s.id).GetDelta()) }
+// mapAt returns a node's map, which is empty if the node does not answer. A greeting that a stall has cut short is
+// repeated, since callers would take the empty map for the node's word.
+func (s *site) mapAt(p *process) *cluster.Map {
+	const greetTimeout = 2 * time.Second
+	for deadline := time.Now().Add(patience); ; {
+		sent := time.Now()
+		if standing := s.greet(p, s.id); standing != nil || time.Since(sent) < greetTimeout || time.Now().After(deadline) {
+			return cluster.NewMap(standing.GetDelta())
+		}
+	}
+}
 
 // initAt founds the cluster. If the answer is lost in a stall, it asks the node, as the error says.
 func (s *site) initAt(p *process, options client.InitOptions) {
