@@ -37,7 +37,12 @@ func (h *Host) answerFor(m *consensuspb.Message) *consensuspb.Answer {
 func (l *loop) answerForAbsent(m *consensuspb.Message) {
 	if h := l.host; h.stopped() == nil {
 		if a := h.answerFor(m); a != nil {
-			l.enqueue(&consensuspb.Message{Group: m.Group, From: m.To, To: m.From, Answer: a}, nil)
+			answer := &consensuspb.Message{Group: m.Group, From: m.To, To: m.From, Answer: a}
+			// The end of a stopped replica's log may become the asker's floor, which nobody else could help it to reach.
+			if r := h.replica(m.Group); a.LastIndex > 0 && r != nil && r.id == ReplicaID(m.To) {
+				r.guard(func() { r.lend(m, answer) })
+			}
+			l.enqueue(answer, nil)
 		}
 	}
 }

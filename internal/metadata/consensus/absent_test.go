@@ -3,6 +3,9 @@ package consensus
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 )
 
 func (c *cluster) condemn(n int) {
@@ -51,6 +54,30 @@ func TestEntriesThatOnlyStoppedReplicasHaveAreNotPassedOver(t *testing.T) {
 		return !status.Recovering && len(status.WaitingFor) == 1 && status.WaitingFor[0] >= id(4)
 	})
 	s.staysLeaderless(3, 1, 2)
+}
+
+// The others restart, and so vote for no log older than the stopped leader's.
+func TestAStoppedVoterLendsTheEntriesThatItAloneHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := stageOn(newClusterOn(t, transporttest.InMemory(t, 3), 3, Config{}), 1, 2, 3)
+		s.commit(1, 3, 0)
+		leader := s.leader(1)
+		a, b := others(leader)
+		s.stop(a)
+		s.stop(b)
+		s.inside(leader, func(r *replica) {
+			if err := r.raft.Propose(nil); err != nil {
+				t.Error(err)
+			}
+			r.drain()
+			panic("a read of the log failed")
+		})
+		s.eventually("the leader stops", func() bool { return s.status(leader, 1).Stopped != nil })
+		s.restart(a, true)
+		s.restart(b, true)
+		s.commit(1, 1, 0, leader)
+		s.verify(1, a, b)
+	})
 }
 
 // With a majority of disks lost, the group must stop: node 3 lacks what nodes 1 and 2 had committed.

@@ -60,14 +60,17 @@ func (r *replica) hearCommit(m *consensuspb.Message) {
 // lend adds to an answer what follows the asker's log, if this replica cannot lead and so has no other way to pass it on.
 // A leaver's last entries may be committed, and nobody else's.
 func (r *replica) lend(probe, answer *consensuspb.Message) {
-	if probe.Index == 0 || r.mayLead() {
+	if probe.Index == 0 || r.raft == nil || r.stopped() == nil && r.mayLead() {
 		return
 	}
-	last, _ := r.entries.LastIndex()
+	// Until an append is written, the log has the entries that it replaces, and the commit index is not about those.
+	if term, err := r.entries.Term(r.last); err != nil || term != r.lastTerm {
+		return
+	}
 	if term, err := r.entries.Term(probe.Index); err != nil || term != probe.LogTerm {
 		return
 	}
-	entries, err := r.entries.Entries(probe.Index+1, last+1, maxAppendBytes)
+	entries, err := r.entries.Entries(probe.Index+1, r.last+1, maxAppendBytes)
 	if err == nil {
 		answer.Index, answer.LogTerm, answer.Entries, answer.Commit = probe.Index, probe.LogTerm, appendEntries(nil, entries), r.commit
 	}
