@@ -11,6 +11,9 @@
  * check: holds -DCRASHES=2 -DLOSERS=1
  * check: holds -DCRASHES=2 -DLOSERS=2
  * check: holds -DCRASHES=1 -DLOSERS=2 -DUNMOUNTED
+ * check: holds -DLENDING
+ * check: holds -DLENDING -DCRASHES=2 -DLOSERS=1
+ * check: holds -DLENDING -DCRASHES=2 -DLOSERS=2
  * check: holds -DVOTERS=5 -DLOSERS=3
  * check: holds -DVOTERS=5 -DLOSERS=5
  * check: holds -DVOTERS=5 -DCRASHES=1 -DCRASHERS=4 -DROLLED=0 -DEMPTIED=3
@@ -280,10 +283,20 @@ inline acknowledge(n) {
 	:: d_step { n != self && asking && !has(me.heard | emptied, n) && (VOTERS == 3 || me.heard != 0) -> hear(n) } \
 	:: d_step { n != self && asking && !has(me.known, n) && seemsLost(n) -> me.known = me.known | 1 << n }
 
+/* Below its floor, this voter takes what follows its log in voter n's, and acknowledges nothing. Voter n may have stopped. */
+#define surplus(n) (v[n].log & ~me.log)
+#define BORROW(n) \
+	:: d_step { !me.recovering && me.log < me.floor && !has(emptied, n) && within(me.log, v[n].log) && \
+			(surplus(n) & ~(surplus(n) - 1)) > me.log && v[n].log < first(me.term + 1) -> \
+		follow(me.term); me.log = v[n].log; dropFloorIfReached() }
+
 proctype voter(byte self) {
 	do
 	MEET(0) MEET(1) MEET(2)
 	ASK(0) ASK(1) ASK(2)
+#ifdef LENDING
+	BORROW(0) BORROW(1) BORROW(2)
+#endif
 #if VOTERS == 5
 	:: d_step { asking && me.heard == 0 -> hear(3); hear(4) }
 #endif
