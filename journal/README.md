@@ -249,6 +249,8 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [304](304-a-verdict-and-an-audit.md) A verdict and an audit
 - [306](306-old-groups-mirrors-and-keys.md) Old groups that still run, a mirror that is finished twice, and limited keys
 - [309](309-a-hand-over-among-slow-disks.md) A hand-over among slow disks took several terms
+- [314](314-a-review-of-the-last-fixes.md) A review of the last fixes
+- [319](319-a-stopped-voter-lends.md) A stopped voter lends its entries
 
 ## Bugs
 
