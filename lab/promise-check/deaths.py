@@ -57,11 +57,16 @@ class DeathFault(MachineFault):
             return client.attempt(client.plan(["put", "d/b", f"{client.rng.getrandbits(48):x}:3000"]))["code"] == "ok" and client.browse("cited", "k/")
 
         def root_answers(client):
+            return client.rpc("ListKeys")[1]
+
+        def root_has_leader(client):
             return (client.rpc("Status")[1] or {}).get("root_leader")
         enough = len(out) < PARITY or len({node.zone for node in out}) == 1
         asks = [(ns, commits) for ns in spaces] + [(ns, has_bytes) for ns in spaces if enough and ns in BUSY] + [(None, root_answers)] * root_too
-        began = time.monotonic()
-        together(*[functools.partial(self.run.keep_on, "P127", node, *ask, SERVE_WITHIN) for node in self.gateways_but(out, 2) for ask in asks])
+        began, gateways = time.monotonic(), self.gateways_but(out, 2)
+        # A status waits 3 s for any group that has no majority, so it cannot show that the root keeps answering.
+        together(*[functools.partial(self.run.keep_on, "P127", node, *ask, SERVE_WITHIN) for node in gateways for ask in asks],
+                 *[functools.partial(self.run.probe, "P127", node, None, root_has_leader, SERVE_WITHIN) for node in gateways if root_too])
         return time.monotonic() - began
 
     def stop_some(self, dead):

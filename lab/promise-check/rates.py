@@ -34,13 +34,16 @@ class RateFault(DeathFault):
 
     @fault
     def hot_at_rate(self):
-        """One namespace is offered the 10,000 conditional commits a second that the promise speaks of."""
+        """One namespace is offered twice the 10,000 conditional commits a second that the promise speaks of.
+
+        A job waits for its answer, so half as many jobs would send under 10,000 as soon as a commit took 80 ms.
+        """
         leaders, older = [], self.namespaces()
 
         def watch():  # The generator's count of elections has the first of each namespace that other jobs create.
             client = Client(self.run, next(name for name in self.namespaces() - older if name.startswith("lab-") and name.endswith("-7")))
             leaders.extend((client.rpc("GetNamespace")[1] or {}).get("leader") for _ in tries(20, .5))
-        report = self.under_load("hot.json", "--duration 20s", lambda: together(watch, lambda: self.run.carry_on("P55", self.rng.sample(self.everyone, 3))))
+        report = self.under_load("hot.json", "--duration 20s --load 2", lambda: together(watch, lambda: self.run.carry_on("P55", self.rng.sample(self.everyone, 3))))
         hot, others = report["groups"]["hot"], report["groups"]["neighbours"]
         self.run.observe("P55", "a flood is refused, and not left waiting", hot["unknown"] + hot["errors"], [0], report.get("failed_with"))
         self.run.observe("P55", "elections do not cascade", len(list(itertools.groupby(filter(None, leaders)))) - 1, [0, 1, 2], leaders)
