@@ -48,6 +48,7 @@ The delays held about 4% of the reads and writes between nodes for up to 50 ms, 
 | with delays, and the process stopped for up to 2 s every few seconds | 917 | 1 |
 | under `-race` | 185 | 0 |
 | the whole package in one process, beside those | 2 | 1 |
+| the same with the changes of this entry, beside other load | 1 | 0 |
 | all of `internal/cli` | 4 | 0 |
 | the new tests of `test/upgrade`, and three new or changed ones of `test/endtoend` | 4 each | 0 |
 | the recipes, once their Python packages were installed | 2 | 0 |
@@ -61,6 +62,14 @@ Two more changes to tests came of it. `mapAt` gave an empty map when its greetin
   and `OkToStopCountsNoNotary…` was told that only two voters were needed. The cause of the last was not shown.
 - `WithoutNotariesAClusterThatStopped…` failed under the longest delays with pauses. Its removal was `unknown`, since the root took over 4 s to go on.
 - `UploadsDoNotTakeTheRoom…` had failed once, with no log. It passed 35 runs by name, and reading showed no cause.
-- Simulation seed 318000056 fails at 5f3445f7, with the same log as with the fix above. It was the only one of over 300. A namespace had no leader for over 200 s with all nodes up, and then went on and read back right.
-  In a replay with more logging, which took another course later, the two voters with the shorter log took turns as candidates, and no note of theirs was ever enough. Very likely their notary was the node that had just been wiped.
-  Then only the third voter can win, with every vote, and the election's time-out had grown sixteenfold.
+
+## An election that only one voter can win
+
+Simulation seed 318000056 was the only one of over 300 to fail. Its log is the same with and without the fix above, and it still fails at c49d6c44.
+A namespace had no leader for over 200 s with all five nodes up. It then went on, and read back right.
+
+Logging from the start made the seed pass, so a replay logged each voter's state only from second 180 on. The group's one notary was a disk that had been wiped, just as the leader was cut off.
+Without a notary a candidate needs every vote, and only a leader can name another. The old leader had one entry more than the other two, so it alone could win.
+But the other two grant each other's pre-votes, and each of their terms restarts its time-out. Every term without a leader also doubles that, and by then it stood at its limit of 128 to 256 s.
+
+It is not mended. A voter that refuses a candidate for its shorter log could stand sooner, or a candidate whose notaries have all failed could give up. Neither was tried.
