@@ -49,6 +49,14 @@ One wrong guess: that bytes spoiled on the way would pass for a loss. The read t
 | 2e2db6a8 | the same condition, now counted. [238](238-five-disks-for-four-copies.md) has the earlier easing. | none |
 | eb05a686 with d9e1c2b5 | easier in one respect, which nothing promises: `--if-head` need not win against rivals within 6 s. Stricter about each such conflict. | none |
 | 9f89cacc, c3815f22, aa88cf3f | Fewer tests run at once, and none has another load or limit. | none |
-| 4e93aad8, 770bc22f, 8f0ada14, b77e9568 | as strict, or stricter | none |
+| 4e93aad8, 770bc22f, 8f0ada14, b77e9568, ff3690b3, 11f1de2a | as strict, or stricter | none |
 
 Of ten bugs, three passed the test that they were aimed at, and passed its old form as often. Other tests of `consensus` catch those of the beat and of the sick. None there catches that of the commit index, which a leader tells its follower again.
+
+## Two later changes to consensus
+
+edf8afe6 is sound by reading. With only empty sets of notaries in force, a group acts as it does before and after that naming, and nobody passes over a voter.
+
+21396ba3 is sound by reading: a log that has the replica's last index and term has all its earlier entries too. Its guard closes a fault that was real, and that f68191e's code has as well.
+With its log's write held up, a replica that may not lead lent an entry of term 3 as committed, where that of term 4 was. The borrower would have applied it.
+`TestAnEntryThatIsAboutToBeReplaced…` failed 10 of 10 before, and 10 of 10 without the guard, and passed 200 of 200 with it. It stages the lender alone.
