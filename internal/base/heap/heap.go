@@ -6,7 +6,6 @@ package heap
 
 import (
 	"context"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -85,7 +84,7 @@ func Collect(ctx context.Context, spareBytes, ballastBytes int64) {
 			now.scanned = last.scanned // The runtime adds all that has been allocated since the last collection.
 		}
 		if now.roomBytes(spareBytes) <= 0 && now.used-now.live >= leastGarbageBytes/8 {
-			runtime.GC()
+			collectByTurns()
 			last = look()
 			continue
 		}
