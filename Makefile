@@ -16,7 +16,7 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
 build:
-	CGO_ENABLED=0 go build -pgo=cmd/varve/cpu.pgo -ldflags '-checklinkname=0 -X github.com/tidewater-imaging/varve/internal/base/build.version=$(VERSION)' -o bin/ ./cmd/varve ./cmd/varve-lab
+	CGO_ENABLED=0 go build -pgo=cmd/varve/cpu.pgo -ldflags '-X github.com/tidewater-imaging/varve/internal/base/build.version=$(VERSION)' -o bin/ ./cmd/varve ./cmd/varve-lab
 
 PACKAGES = $$(go list ./... | grep -Ev "^$$(go list -m)/test(/|$$)")
 BUT_NODE = $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')

@@ -33,7 +33,3 @@ jq -r --arg peak "$peak" 'walk(if type == "number" then . * 100 | round / 100 el
 	"generator, a commit: \(.generator_per_commit)",
 	"\(.commits_per_s) commits/s, holds \(.holds), wrong \(.wrong), elections \(.elections), upkeep overdue \(.upkeep_overdue_s) s, " +
 		"\(.server_cpu_s * 1e6 / ([.commits_per_s * .duration_s, 1] | max) | round) us a commit, largest node \($peak) MiB"' "$work/report.json"
-jq -r '(.started_unix_ms / 1000) as $t | def q: sort | [.[length / 4 | floor], .[length / 2 | floor], .[length * 3 / 4 | floor], .[length * 0.9 | floor]] | map(round | tostring) | join(",");
-	[.seconds[] | select(.second > 5 and .groups.small.due > 0) | ((.second + $t) / 5 | floor) as $turn | select($turn == ((.second + $t + 1) / 5 | floor)) | .groups + {turn: $turn}] |
-	(1, 2, 4) as $bit | group_by((.turn / $bit | floor) % 2)[] |
-	"bit \($bit)=\((.[0].turn / $bit | floor) % 2) n \(length) p50 \(map(.small.p50_ms) | q) p99 \(map(.small.p99_ms) | q) copies \(map(.copies.p99_ms) | q)"' "$work/report.json"

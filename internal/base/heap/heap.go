@@ -6,6 +6,7 @@ package heap
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -84,7 +85,7 @@ func Collect(ctx context.Context, spareBytes, ballastBytes int64) {
 			now.scanned = last.scanned // The runtime adds all that has been allocated since the last collection.
 		}
 		if now.roomBytes(spareBytes) <= 0 && now.used-now.live >= leastGarbageBytes/8 {
-			collectByTurns()
+			runtime.GC()
 			last = look()
 			continue
 		}

@@ -3,6 +3,7 @@ package hugepages
 import (
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"strings"
 	"time"
 	"unsafe"
@@ -29,7 +30,7 @@ func Gather() {
 	}
 	for gatheredBytes, tries := uint64(0), 0; ; {
 		time.Sleep(pulse.Next(gatherEvery))
-		if bytes := runtimeSize(); bytes >= gatheredBytes+hugeBytes {
+		if bytes := runtimeBytes(); bytes >= gatheredBytes+hugeBytes {
 			if tries++; gatherAll() || tries >= mostTries {
 				gatheredBytes = bytes
 			}
@@ -37,9 +38,15 @@ func Gather() {
 	}
 }
 
-// runtimeSize grows with the heap.
-func runtimeSize() uint64 {
-	return sizeOf("metadata/mspan/inuse", "metadata/mspan/free", "metadata/other")
+// runtimeBytes grows with the heap.
+func runtimeBytes() (bytes uint64) {
+	const class = "/memory/classes/metadata/"
+	samples := []metrics.Sample{{Name: class + "mspan/inuse:bytes"}, {Name: class + "mspan/free:bytes"}, {Name: class + "other:bytes"}}
+	metrics.Read(samples)
+	for _, s := range samples {
+		bytes += s.Value.Uint64()
+	}
+	return bytes
 }
 
 // gatherAll reports false if another try may do more. A kernel that cannot do it at all refuses at once.
@@ -48,7 +55,7 @@ func gatherAll() (done bool) {
 	program, _ := os.Executable()
 	done = true
 	for _, m := range parseMappings(string(maps), program) {
-		for at := roundUp(m.from); at+hugeBytes <= m.to; at += hugeBytes {
+		for at := (m.from + hugeBytes - 1) &^ (hugeBytes - 1); at+hugeBytes <= m.to; at += hugeBytes {
 			if m.program || mostlyResident(at) {
 				_, _, errno := unix.Syscall(unix.SYS_MADVISE, at, hugeBytes, unix.MADV_COLLAPSE)
 				done = done && errno != unix.EAGAIN

@@ -32,7 +32,8 @@ func TestMemoryThatIsMostlyUntouchedIsNotGathered(t *testing.T) {
 	defer func() { _ = unix.Munmap(memory) }()
 	_ = unix.Madvise(memory, unix.MADV_NOHUGEPAGE) // A kernel that refuses has none.
 	at := uintptr(unsafe.Pointer(&memory[0]))
-	if mostlyResident(at) {
+	var first byte
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, at, 1, uintptr(unsafe.Pointer(&first))); errno == 0 && first&1 == 1 {
 		t.Skip("this kernel calls every page resident")
 	}
 	if memory[0] = 1; mostlyResident(at) {
