@@ -17,6 +17,7 @@ A voter whose whole host has failed still lends nothing, nor does one that could
 
 **A second fault, found by reading.** A lender sent entries from its log together with Raft's commit index. But an append reaches the log only when it is written. Until then the log has the entries that the append replaces,
 and the commit index is already that of their replacements. A borrower could so have applied entries that were never committed. Now a replica lends only once its log has the last entry that Raft has.
+The test in `lend_test.go` stages it: 10 runs of 10 failed without that rule, and none of 600 with it. f68191e has the fault too.
 
 **The model.** `recovery.pml` had no lending. The code was tried on the seed first, and the model was extended before it was merged. With `LENDING`, its three searches with three voters hold, in 4.4 to 7.2 million states.
 Two with five voters held when run by hand, in 9.1 and 14.7 million. The model's voters have no commit index, so it cannot show the second fault.

@@ -250,6 +250,9 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [306](306-old-groups-mirrors-and-keys.md) Old groups that still run, a mirror that is finished twice, and limited keys
 - [309](309-a-hand-over-among-slow-disks.md) A hand-over among slow disks took several terms
 - [314](314-a-review-of-the-last-fixes.md) A review of the last fixes
+- [315](315-the-figures-a-fourth-time.md) The figures on 32 cores, a fourth time
+- [316](316-trials-on-garbage-collection.md) Two trials on garbage collection, without results
+- [318](318-a-flaky-test-that-hid-a-stall.md) A flaky test that hid a stall
 - [319](319-a-stopped-voter-lends.md) A stopped voter lends its entries
 
 ## Bugs
