@@ -50,6 +50,7 @@ The delays held about 4% of the reads and writes between nodes for up to 50 ms, 
 | the whole package in one process, beside those | 2 | 1 |
 | the same with the changes of this entry, beside other load | 1 | 0 |
 | all of `internal/cli` | 4 | 0 |
+| all of `consensus` after c49d6c44, plain and under `-race` | 20 and 5 | 0 |
 | the new tests of `test/upgrade`, and three new or changed ones of `test/endtoend` | 4 each | 0 |
 | the recipes, once their Python packages were installed | 2 | 0 |
 
