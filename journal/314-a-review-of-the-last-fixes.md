@@ -50,6 +50,7 @@ One wrong guess: that bytes spoiled on the way would pass for a loss. The read t
 | eb05a686 with d9e1c2b5 | easier in one respect, which nothing promises: `--if-head` need not win against rivals within 6 s. Stricter about each such conflict. | none |
 | 9f89cacc, c3815f22, aa88cf3f | Fewer tests run at once, and none has another load or limit. | none |
 | 4e93aad8, 770bc22f, 8f0ada14, b77e9568, ff3690b3, 11f1de2a | as strict, or stricter | none |
+| 89dfbfb6 | as strict about the root: `ListKeys` fails without its fresh word, and the bounds are the same. P55 gets twice the load, under the same checks. | none |
 
 Of ten bugs, three passed the test that they were aimed at, and passed its old form as often. Other tests of `consensus` catch those of the beat and of the sick. None there catches that of the commit index, which a leader tells its follower again.
 
