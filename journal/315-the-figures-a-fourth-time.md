@@ -4,7 +4,7 @@ The published figures came from several builds, none with the changes to the hea
 **On a quiet host `publish.json` holds load 3.8, which is 36,900 commits a second. On a busy one it missed 3.3. On the disk it holds 5,900, and not 11,800.**
 
 The method is that of [journal 283](283-the-figures-a-third-time.md). Three virtual machines, A to C, each had 32 cores (AMD EPYC) and 128 GiB, of which 111 were touched first.
-A and B ran e2be141b. C ran 5f3445f7, which differs in a mirror's ending and one message. Two mends of stalls after faults, edf8afe6 and 21396ba3, came later and were not timed.
+A and B ran e2be141b. C ran 5f3445f7, which differs in a mirror's ending and one message. Two mends of stalls after faults, edf8afe6 and 21396ba3, came later, and only [machine D](#five-minutes-at-the-floor) ran them.
 
 Each machine's order was fixed beforehand, with short runs at the best load after the long ones.
 
@@ -88,7 +88,21 @@ Each column is 30 s. The host's cores and the memory count from the cluster's st
 - **The tail follows the host.** Journal 283 could only guess that. In A's run at 3.3 the median second fell from 55 ms to 35 just as the host stopped withholding cores. That run still counts as a miss.
 - **No regression shows in short runs.** In three pairs a2c50625 took 558 to 565 µs, with a p99 of 26 to 35 ms, and today's code 559 to 565, with 26 to 33.
 - **The step from 32,300 to 36,900 is not shown to be the code's.** a2c50625 never had five minutes above 3.3 on a quiet host.
-- **Five minutes at 4.15 were not run.** We guessed that 3.8 would be marginal and ended C's ladder there, but its tail was no worse than that of 3.5. That run is the next to make; memory will be nearly full.
+- **C had no five minutes at 4.15.** We guessed that 3.8 would be marginal and ended C's ladder there, but its tail was no worse than that of 3.5.
 - **The disk fails by stalls at 1.2, and not by its mean rate**: the median second is as good as at 0.6. What stalls was not traced. No load between the two was tried.
 - **The stall after an import is gone with 30 million files too** ([243](243-the-first-minute-after-an-import.md)): the worst second had 221 ms, where it had 8.6 s. The host withheld over three cores in the timed part, so the miss says little.
 - **`bulk.json`'s bystanders are later than before**, when they had 48 to 58 ms. This disk also took blocks more slowly than journal 226's. No older build ran beside it, so a regression is not ruled out.
+
+## Five minutes at the floor
+
+C's tail at 3.8 made us guess that 4.15 would hold too. **It did not.** A fourth machine, D, ran c49d6c44 and f8f57ed0, whose programs have the same source. No run showed a wrong answer, a failed request or an election.
+
+| workload, load, s | commits/s | p50; p99, ms | p99 of reads, copies, deletes | holds | µs: servers; generator | allocations; messages | largest node, MiB | host |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| publish, 4.15, 300 | 39,856 | 31; 132 | 72, 242, 93 | **no** | 541; 113 | 164; 1.20 | 2,796 | 0.30 |
+| publish, 4.15, 30 | 40,344 | 18; 33 | 29, 37, 29 | yes | 471; 112 | 167; 1.39 | 1,219 | 0.02 |
+| the same | 40,318 | 19; 34 | 29, 37, 30 | yes | 474; 112 | 166; 1.39 | 1,226 | 0.06 |
+| hot, 4, 30 | 41,953 | 17; 30 | | yes | 205; 78 | 30; 0.61 | 1,115 | 0.01 |
+
+By 30 s, the long run's median second had a p99 of 48, 56, 67, 49, 43, 55, 61, 75, 63 and 58 ms. The host withheld a core for one early minute, and at most a quarter of one after that.
+So the second half missed on a nearly quiet host, as the nodes went from 20 cores to 23 and the available memory fell to 3 GiB. That is what [journal 245](245-five-minutes-at-forty-thousand.md) saw, so the garbage that was cut since has not mended it.

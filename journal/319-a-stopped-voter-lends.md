@@ -22,5 +22,8 @@ The test in `lend_test.go` stages it: 10 runs of 10 failed without that rule, an
 **The model.** `recovery.pml` had no lending. The code was tried on the seed first, and the model was extended before it was merged. With `LENDING`, its three searches with three voters hold, in 4.4 to 7.2 million states.
 Two with five voters held when run by hand, in 9.1 and 14.7 million. The model's voters have no commit index, so it cannot show the second fault.
 
+**Seeds and mutants.** With this and the mend of [entry 318](318-a-flaky-test-that-hid-a-stall.md), 2,999 of the seeds 7320001 to 7323000 passed, and all 132 mutants were caught.
+Seed 7322363 breached nothing but was inconclusive: a disk was wiped twice in its last round, and no shard was counted as repaired. Why was not traced. Seed 318000056, of that entry, still fails.
+
 **A mutant that did not compile.** `make mutants` ended at once, since one of its edits left a variable unused. `make test` compiles only the mutants that seeds catch.
 A test that compiled the other 112 took about 14 minutes of CPU from a cold cache, beside tests that watch the clock. It found no other, and was not kept.

@@ -249,6 +249,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [304](304-a-verdict-and-an-audit.md) A verdict and an audit
 - [306](306-old-groups-mirrors-and-keys.md) Old groups that still run, a mirror that is finished twice, and limited keys
 - [309](309-a-hand-over-among-slow-disks.md) A hand-over among slow disks took several terms
+- [313](313-the-promises-after-the-last-fixes.md) The promises after the last fixes
 - [314](314-a-review-of-the-last-fixes.md) A review of the last fixes
 - [315](315-the-figures-a-fourth-time.md) The figures on 32 cores, a fourth time
 - [316](316-trials-on-garbage-collection.md) Two trials on garbage collection, without results
