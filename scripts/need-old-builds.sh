@@ -7,8 +7,8 @@ mkdir -p .tools/old
 exec 9>.tools/old/lock
 flock 9
 
-# They wrote the data formats 1, 2.10, 3.10 and 4.10.
-for commit in c3c69dd ac70e00 8a9f8f0 f68191e; do
+# They wrote the data formats 1, 2.10, 3.10, 4.10 and 5.10.
+for commit in c3c69dd ac70e00 8a9f8f0 f68191e de1d3e55; do
 	built=$PWD/.tools/old/$commit
 	if [ -x "$built/varve" ]; then
 		continue

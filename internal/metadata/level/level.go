@@ -15,11 +15,13 @@ import "fmt"
 const (
 	// Zero has the rules of data format 4.10, whose entries and rows name no level.
 	Zero = iota
-	// One has those of 5.10.
+	// One has those of de1d3e55, the first release of data format 5.10.
 	One
+	// Two has those of this build.
+	Two
 
 	// Newest is the highest that this build can apply.
-	Newest = One
+	Newest = Two
 	// Oldest is the lowest at which it serves a cluster. It applies the logs of all levels, since an idle one never rises.
 	Oldest = max(One, Newest-1)
 )
