@@ -14,3 +14,13 @@ func Expect(t testing.TB, bug string, seen bool, symptom string) {
 	}
 	t.Logf("expected failure, known bug %s: %s", bug, symptom)
 }
+
+// ExpectSometimes is Expect for a bug that rests on a race. A run that misses the race proves nothing, and so does not fail.
+func ExpectSometimes(t testing.TB, bug string, seen bool, symptom string) {
+	t.Helper()
+	if !seen {
+		t.Logf("known bug %s did not show this time (%s)", bug, symptom)
+		return
+	}
+	Expect(t, bug, seen, symptom)
+}
