@@ -823,7 +823,9 @@ type Commit struct {
 	// Likewise for a copy within a branch: the last entry that had made it, or written a file there.
 	CopiesWritten *uint64 `protobuf:"varint,510,opt,name=copies_written,json=copiesWritten,proto3,oneof" json:"copies_written,omitempty"`
 	// It has been overtaken before. If it takes a later file again, the writers of its sources wait for its next attempt.
-	Freezes       bool `protobuf:"varint,511,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	Freezes bool `protobuf:"varint,511,opt,name=freezes,proto3" json:"freezes,omitempty"`
+	// Which branch of that name the transaction must be. It needs level 2.
+	BranchId      uint64 `protobuf:"varint,585,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +970,13 @@ func (x *Commit) GetFreezes() bool {
 		return x.Freezes
 	}
 	return false
+}
+
+func (x *Commit) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
 }
 
 // Batch is many clients' commits in one entry. They apply in order, and each has its own outcome.
@@ -6348,7 +6357,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\tbegin_era\x18P \x01(\v2\x12.varve.v1.RecoveryH\x00R\bbeginEra\x12.\n" +
 	"\x05fence\x18\xab\x04 \x01(\v2\x15.varve.namespace.TurnH\x00R\x05fence\x12.\n" +
 	"\x05batch\x18\x1f \x01(\v2\x16.varve.namespace.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"\xb6\x05\n" +
+	"\x02op\"\xd4\x05\n" +
 	"\x06Commit\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.varve.namespace.ChangeR\achanges\x12'\n" +
 	"\x05packs\x18\x02 \x03(\v2\x11.varve.block.PackR\x05packs\x12\x1e\n" +
@@ -6370,7 +6379,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\vcopies_head\x18\xea\x03 \x01(\x04H\x02R\n" +
 	"copiesHead\x88\x01\x01\x12+\n" +
 	"\x0ecopies_written\x18\xfe\x03 \x01(\x04H\x03R\rcopiesWritten\x88\x01\x01\x12\x19\n" +
-	"\afreezes\x18\xff\x03 \x01(\bR\afreezesB\x0f\n" +
+	"\afreezes\x18\xff\x03 \x01(\bR\afreezes\x12\x1c\n" +
+	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchIdB\x0f\n" +
 	"\r_seek_versionB\r\n" +
 	"\v_asked_headB\x0e\n" +
 	"\f_copies_headB\x11\n" +

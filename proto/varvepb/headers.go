@@ -32,6 +32,7 @@ const HeaderCluster = "Varve-Cluster"
 
 // HeaderNamespace tells a namespace from an earlier or later one of its name, as NAME=ID. The reply to a read has the one
 // that it read. A request may list some, with spaces between, and is not_found if it meets another under such a name.
+// It may also list branches, as NAME@BRANCH=ID. A write to such a name is then not_found unless that very branch is open.
 const HeaderNamespace = "Varve-Namespace"
 
 // HeaderBusy is in the replies of a gateway whose answers are late, and keep coming. A second attempt elsewhere would only add to the queue.

@@ -92,6 +92,59 @@ func (Right) EnumDescriptor() ([]byte, []int) {
 	return file_varvepb_varve_proto_rawDescGZIP(), []int{0}
 }
 
+// One branch may be listed in two roles.
+type EndedBranch_Role int32
+
+const (
+	// It is remembered by its ID.
+	EndedBranch_FORMER EndedBranch_Role = 0
+	// It is the last that had its name.
+	EndedBranch_LAST EndedBranch_Role = 1
+	// It is the one before the last, which may be open.
+	EndedBranch_PREVIOUS EndedBranch_Role = 2
+)
+
+// Enum value maps for EndedBranch_Role.
+var (
+	EndedBranch_Role_name = map[int32]string{
+		0: "FORMER",
+		1: "LAST",
+		2: "PREVIOUS",
+	}
+	EndedBranch_Role_value = map[string]int32{
+		"FORMER":   0,
+		"LAST":     1,
+		"PREVIOUS": 2,
+	}
+)
+
+func (x EndedBranch_Role) Enum() *EndedBranch_Role {
+	p := new(EndedBranch_Role)
+	*p = x
+	return p
+}
+
+func (x EndedBranch_Role) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (EndedBranch_Role) Descriptor() protoreflect.EnumDescriptor {
+	return file_varvepb_varve_proto_enumTypes[1].Descriptor()
+}
+
+func (EndedBranch_Role) Type() protoreflect.EnumType {
+	return &file_varvepb_varve_proto_enumTypes[1]
+}
+
+func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use EndedBranch_Role.Descriptor instead.
+func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98, 0}
+}
+
 type Deletion_Scope int32
 
 const (
@@ -128,11 +181,11 @@ func (x Deletion_Scope) String() string {
 }
 
 func (Deletion_Scope) Descriptor() protoreflect.EnumDescriptor {
-	return file_varvepb_varve_proto_enumTypes[1].Descriptor()
+	return file_varvepb_varve_proto_enumTypes[2].Descriptor()
 }
 
 func (Deletion_Scope) Type() protoreflect.EnumType {
-	return &file_varvepb_varve_proto_enumTypes[1]
+	return &file_varvepb_varve_proto_enumTypes[2]
 }
 
 func (x Deletion_Scope) Number() protoreflect.EnumNumber {
@@ -141,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100, 0}
 }
 
 type Failure struct {
@@ -7162,6 +7215,8 @@ type FeedRequest struct {
 	// Gives instead a page of the deletions up to this version, which may have expired. The second is the last page's `next`.
 	DeletionsUpTo uint64 `protobuf:"varint,290,opt,name=deletions_up_to,json=deletionsUpTo,proto3" json:"deletions_up_to,omitempty"`
 	DeletionsFrom []byte `protobuf:"bytes,291,opt,name=deletions_from,json=deletionsFrom,proto3" json:"deletions_from,omitempty"`
+	// Gives instead a page of the branches that have ended, with the last page's `next` as `from`. It is invalid below level 2.
+	EndedBranches bool `protobuf:"varint,600,opt,name=ended_branches,json=endedBranches,proto3" json:"ended_branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7245,11 +7300,19 @@ func (x *FeedRequest) GetDeletionsFrom() []byte {
 	return nil
 }
 
+func (x *FeedRequest) GetEndedBranches() bool {
+	if x != nil {
+		return x.EndedBranches
+	}
+	return false
+}
+
 type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the first and the last can be parts.
 	Versions      []*FeedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	Deletions     *Deletions     `protobuf:"bytes,290,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	EndedBranches *EndedBranches `protobuf:"bytes,600,opt,name=ended_branches,json=endedBranches,proto3" json:"ended_branches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7298,6 +7361,146 @@ func (x *FeedResponse) GetDeletions() *Deletions {
 	return nil
 }
 
+func (x *FeedResponse) GetEndedBranches() *EndedBranches {
+	if x != nil {
+		return x.EndedBranches
+	}
+	return nil
+}
+
+// EndedBranches are what a namespace remembers of those that were merged or deleted, so that a repeat of that meets no later one.
+type EndedBranches struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	Listed []*EndedBranch `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	// Empty in the last page.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedBranches) Reset() {
+	*x = EndedBranches{}
+	mi := &file_varvepb_varve_proto_msgTypes[97]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedBranches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedBranches) ProtoMessage() {}
+
+func (x *EndedBranches) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[97]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
+func (*EndedBranches) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+}
+
+func (x *EndedBranches) GetListed() []*EndedBranch {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *EndedBranches) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type EndedBranch struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	BranchId uint64                 `protobuf:"varint,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	// The version that its merge made, or 0 if it was deleted.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// For how much longer a later branch of its name is ended only by its ID.
+	RestMs        uint64           `protobuf:"varint,4,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
+	Role          EndedBranch_Role `protobuf:"varint,5,opt,name=role,proto3,enum=varve.v1.EndedBranch_Role" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedBranch) Reset() {
+	*x = EndedBranch{}
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedBranch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedBranch) ProtoMessage() {}
+
+func (x *EndedBranch) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
+func (*EndedBranch) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+}
+
+func (x *EndedBranch) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EndedBranch) GetBranchId() uint64 {
+	if x != nil {
+		return x.BranchId
+	}
+	return 0
+}
+
+func (x *EndedBranch) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EndedBranch) GetRestMs() uint64 {
+	if x != nil {
+		return x.RestMs
+	}
+	return 0
+}
+
+func (x *EndedBranch) GetRole() EndedBranch_Role {
+	if x != nil {
+		return x.Role
+	}
+	return EndedBranch_FORMER
+}
+
 // Deletions are what a namespace remembers of them in expired versions and its oldest. Merges and logs go by those, and a skip lacks them.
 type Deletions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7315,7 +7518,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7327,7 +7530,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7340,7 +7543,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -7389,7 +7592,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7401,7 +7604,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7414,7 +7617,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Deletion) GetPath() string {
@@ -7457,7 +7660,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7469,7 +7672,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7482,7 +7685,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -7542,7 +7745,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7554,7 +7757,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7567,7 +7770,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -7617,7 +7820,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7629,7 +7832,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7642,7 +7845,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -7698,7 +7901,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7710,7 +7913,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7723,7 +7926,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -7780,7 +7983,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7792,7 +7995,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7805,7 +8008,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -7845,6 +8048,7 @@ type ImportRequest struct {
 	//	*ImportRequest_Finish
 	//	*ImportRequest_Deletions
 	//	*ImportRequest_Lost
+	//	*ImportRequest_EndedBranches
 	Step          isImportRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7852,7 +8056,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7864,7 +8068,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7877,7 +8081,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -7980,6 +8184,15 @@ func (x *ImportRequest) GetLost() *ImportLost {
 	return nil
 }
 
+func (x *ImportRequest) GetEndedBranches() *EndedBranches {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_EndedBranches); ok {
+			return x.EndedBranches
+		}
+	}
+	return nil
+}
+
 type isImportRequest_Step interface {
 	isImportRequest_Step()
 }
@@ -8018,6 +8231,11 @@ type ImportRequest_Lost struct {
 	Lost *ImportLost `protobuf:"bytes,291,opt,name=lost,proto3,oneof"`
 }
 
+type ImportRequest_EndedBranches struct {
+	// The pages must come in order, after the open branches. It is invalid below level 2.
+	EndedBranches *EndedBranches `protobuf:"bytes,600,opt,name=ended_branches,json=endedBranches,proto3,oneof"`
+}
+
 func (*ImportRequest_Source) isImportRequest_Step() {}
 
 func (*ImportRequest_Versions) isImportRequest_Step() {}
@@ -8034,6 +8252,8 @@ func (*ImportRequest_Deletions) isImportRequest_Step() {}
 
 func (*ImportRequest_Lost) isImportRequest_Step() {}
 
+func (*ImportRequest_EndedBranches) isImportRequest_Step() {}
+
 // ImportVersions makes whole versions, whose numbers follow the head one by one, of blocks that the mirror has. It may make only the
 // first few. If the first is refused with send_alone, send that as an ImportPart.
 type ImportVersions struct {
@@ -8046,7 +8266,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8058,7 +8278,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8071,7 +8291,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -8092,7 +8312,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8104,7 +8324,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8117,7 +8337,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -8140,7 +8360,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8152,7 +8372,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8165,7 +8385,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -8201,7 +8421,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8213,7 +8433,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8226,7 +8446,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -8253,7 +8473,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8265,7 +8485,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8278,7 +8498,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -8295,14 +8515,17 @@ type ImportFinish struct {
 	Head      uint64   `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
 	BranchIds []uint64 `protobuf:"varint,2,rep,packed,name=branch_ids,json=branchIds,proto3" json:"branch_ids,omitempty"`
 	// Limits that would have hindered the import, such as retention.
-	Settings      *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *Settings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
+	// It is a conflict unless this transaction is still open. A recovery ends it, and may have lost what was compared since it began.
+	// It is invalid below level 2.
+	Witness       string `protobuf:"bytes,600,opt,name=witness,proto3" json:"witness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8314,7 +8537,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8327,7 +8550,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -8351,6 +8574,13 @@ func (x *ImportFinish) GetSettings() *Settings {
 	return nil
 }
 
+func (x *ImportFinish) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
 type GetUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -8359,7 +8589,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8371,7 +8601,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8384,7 +8614,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 type FinishUpgradeRequest struct {
@@ -8395,7 +8625,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8407,7 +8637,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8420,7 +8650,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 type Upgrade struct {
@@ -8438,7 +8668,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8450,7 +8680,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8463,7 +8693,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -8506,7 +8736,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8518,7 +8748,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8531,7 +8761,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -9176,7 +9406,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"shardBytes\x12%\n" +
 	"\x0emissing_shards\x18\v \x01(\x04R\rmissingShards\x12%\n" +
 	"\x0egarbage_shards\x18\f \x01(\x04R\rgarbageShards\x12#\n" +
-	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\xd4\x01\n" +
+	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\xfc\x01\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
@@ -9184,10 +9414,26 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05up_to\x18\x04 \x01(\x04R\x04upTo\x12\x17\n" +
 	"\askip_to\x18\x05 \x01(\tR\x06skipTo\x12'\n" +
 	"\x0fdeletions_up_to\x18\xa2\x02 \x01(\x04R\rdeletionsUpTo\x12&\n" +
-	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\"u\n" +
+	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\x12&\n" +
+	"\x0eended_branches\x18\xd8\x04 \x01(\bR\rendedBranches\"\xb6\x01\n" +
 	"\fFeedResponse\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
-	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\"\x9c\x01\n" +
+	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12?\n" +
+	"\x0eended_branches\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesR\rendedBranches\"R\n" +
+	"\rEndedBranches\x12-\n" +
+	"\x06listed\x18\x01 \x03(\v2\x15.varve.v1.EndedBranchR\x06listed\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xcd\x01\n" +
+	"\vEndedBranch\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tbranch_id\x18\x02 \x01(\x04R\bbranchId\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x17\n" +
+	"\arest_ms\x18\x04 \x01(\x04R\x06restMs\x12.\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x1a.varve.v1.EndedBranch.RoleR\x04role\"*\n" +
+	"\x04Role\x12\n" +
+	"\n" +
+	"\x06FORMER\x10\x00\x12\b\n" +
+	"\x04LAST\x10\x01\x12\f\n" +
+	"\bPREVIOUS\x10\x02\"\x9c\x01\n" +
 	"\tDeletions\x12\x13\n" +
 	"\x05up_to\x18\x01 \x01(\x04R\x04upTo\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x12\n" +
@@ -9234,7 +9480,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\rStagedVersion\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\x83\x04\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xc6\x04\n" +
 	"\rImportRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x122\n" +
 	"\n" +
@@ -9247,7 +9493,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\tsnapshots\x18\b \x01(\v2\x19.varve.v1.ImportSnapshotsH\x00R\tsnapshots\x120\n" +
 	"\x06finish\x18\t \x01(\v2\x16.varve.v1.ImportFinishH\x00R\x06finish\x124\n" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsH\x00R\tdeletions\x12+\n" +
-	"\x04lost\x18\xa3\x02 \x01(\v2\x14.varve.v1.ImportLostH\x00R\x04lostB\x06\n" +
+	"\x04lost\x18\xa3\x02 \x01(\v2\x14.varve.v1.ImportLostH\x00R\x04lost\x12A\n" +
+	"\x0eended_branches\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesH\x00R\rendedBranchesB\x06\n" +
 	"\x04step\"C\n" +
 	"\x0eImportVersions\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
@@ -9263,12 +9510,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12'\n" +
 	"\x06blocks\x18\x02 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"C\n" +
 	"\x0fImportSnapshots\x120\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"q\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x12.varve.v1.SnapshotR\tsnapshots\"\x8c\x01\n" +
 	"\fImportFinish\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x1d\n" +
 	"\n" +
 	"branch_ids\x18\x02 \x03(\x04R\tbranchIds\x12.\n" +
-	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\"\x13\n" +
+	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x19\n" +
+	"\awitness\x18\xd8\x04 \x01(\tR\awitness\"\x13\n" +
 	"\x11GetUpgradeRequest\"\x16\n" +
 	"\x14FinishUpgradeRequest\"\x8e\x01\n" +
 	"\aUpgrade\x12\x14\n" +
@@ -9344,314 +9592,321 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 	return file_varvepb_varve_proto_rawDescData
 }
 
-var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 121)
+var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 123)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
-	(Deletion_Scope)(0),              // 1: varve.v1.Deletion.Scope
-	(*Failure)(nil),                  // 2: varve.v1.Failure
-	(*Error)(nil),                    // 3: varve.v1.Error
-	(*PathVersion)(nil),              // 4: varve.v1.PathVersion
-	(*RequestId)(nil),                // 5: varve.v1.RequestId
-	(*Outcome)(nil),                  // 6: varve.v1.Outcome
-	(*InitRequest)(nil),              // 7: varve.v1.InitRequest
-	(*InitResponse)(nil),             // 8: varve.v1.InitResponse
-	(*ListLostRequest)(nil),          // 9: varve.v1.ListLostRequest
-	(*ListLostResponse)(nil),         // 10: varve.v1.ListLostResponse
-	(*LostFile)(nil),                 // 11: varve.v1.LostFile
-	(*Grant)(nil),                    // 12: varve.v1.Grant
-	(*Key)(nil),                      // 13: varve.v1.Key
-	(*CreateKeyRequest)(nil),         // 14: varve.v1.CreateKeyRequest
-	(*UpdateKeyRequest)(nil),         // 15: varve.v1.UpdateKeyRequest
-	(*RevokeKeyRequest)(nil),         // 16: varve.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),          // 17: varve.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),         // 18: varve.v1.ListKeysResponse
-	(*SetPublicRequest)(nil),         // 19: varve.v1.SetPublicRequest
-	(*SetPublicResponse)(nil),        // 20: varve.v1.SetPublicResponse
-	(*StatusRequest)(nil),            // 21: varve.v1.StatusRequest
-	(*StatusResponse)(nil),           // 22: varve.v1.StatusResponse
-	(*Zone)(nil),                     // 23: varve.v1.Zone
-	(*Margin)(nil),                   // 24: varve.v1.Margin
-	(*RepairProgress)(nil),           // 25: varve.v1.RepairProgress
-	(*Backlog)(nil),                  // 26: varve.v1.Backlog
-	(*HotNamespace)(nil),             // 27: varve.v1.HotNamespace
-	(*Home)(nil),                     // 28: varve.v1.Home
-	(*Problem)(nil),                  // 29: varve.v1.Problem
-	(*Node)(nil),                     // 30: varve.v1.Node
-	(*ListNodesRequest)(nil),         // 31: varve.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 32: varve.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),         // 33: varve.v1.DrainNodeRequest
-	(*GetDrainRequest)(nil),          // 34: varve.v1.GetDrainRequest
-	(*Drain)(nil),                    // 35: varve.v1.Drain
-	(*RemoveNodeRequest)(nil),        // 36: varve.v1.RemoveNodeRequest
-	(*NodeToRemove)(nil),             // 37: varve.v1.NodeToRemove
-	(*RemoveNodeResponse)(nil),       // 38: varve.v1.RemoveNodeResponse
-	(*Recovery)(nil),                 // 39: varve.v1.Recovery
-	(*RecoverNamespaceRequest)(nil),  // 40: varve.v1.RecoverNamespaceRequest
-	(*RecoverNamespaceResponse)(nil), // 41: varve.v1.RecoverNamespaceResponse
-	(*RecoverRootRequest)(nil),       // 42: varve.v1.RecoverRootRequest
-	(*RecoverRootResponse)(nil),      // 43: varve.v1.RecoverRootResponse
-	(*OkToStopRequest)(nil),          // 44: varve.v1.OkToStopRequest
-	(*OkToStopResponse)(nil),         // 45: varve.v1.OkToStopResponse
-	(*Scheme)(nil),                   // 46: varve.v1.Scheme
-	(*Settings)(nil),                 // 47: varve.v1.Settings
-	(*Namespace)(nil),                // 48: varve.v1.Namespace
-	(*CreateNamespaceRequest)(nil),   // 49: varve.v1.CreateNamespaceRequest
-	(*GetNamespaceRequest)(nil),      // 50: varve.v1.GetNamespaceRequest
-	(*ListNamespacesRequest)(nil),    // 51: varve.v1.ListNamespacesRequest
-	(*ListNamespacesResponse)(nil),   // 52: varve.v1.ListNamespacesResponse
-	(*UpdateNamespaceRequest)(nil),   // 53: varve.v1.UpdateNamespaceRequest
-	(*DeleteNamespaceRequest)(nil),   // 54: varve.v1.DeleteNamespaceRequest
-	(*DeleteNamespaceResponse)(nil),  // 55: varve.v1.DeleteNamespaceResponse
-	(*Change)(nil),                   // 56: varve.v1.Change
-	(*Seen)(nil),                     // 57: varve.v1.Seen
-	(*Put)(nil),                      // 58: varve.v1.Put
-	(*Delete)(nil),                   // 59: varve.v1.Delete
-	(*Copy)(nil),                     // 60: varve.v1.Copy
-	(*Restore)(nil),                  // 61: varve.v1.Restore
-	(*CommitOptions)(nil),            // 62: varve.v1.CommitOptions
-	(*CommitRequest)(nil),            // 63: varve.v1.CommitRequest
-	(*PublishPart)(nil),              // 64: varve.v1.PublishPart
-	(*SettleRequest)(nil),            // 65: varve.v1.SettleRequest
-	(*StatRequest)(nil),              // 66: varve.v1.StatRequest
-	(*StatResponse)(nil),             // 67: varve.v1.StatResponse
-	(*File)(nil),                     // 68: varve.v1.File
-	(*Block)(nil),                    // 69: varve.v1.Block
-	(*ListRequest)(nil),              // 70: varve.v1.ListRequest
-	(*ListResponse)(nil),             // 71: varve.v1.ListResponse
-	(*ReadFilesRequest)(nil),         // 72: varve.v1.ReadFilesRequest
-	(*ReadFilesResponse)(nil),        // 73: varve.v1.ReadFilesResponse
-	(*Content)(nil),                  // 74: varve.v1.Content
-	(*CreateSnapshotRequest)(nil),    // 75: varve.v1.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),    // 76: varve.v1.DeleteSnapshotRequest
-	(*ListSnapshotsRequest)(nil),     // 77: varve.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),    // 78: varve.v1.ListSnapshotsResponse
-	(*Snapshot)(nil),                 // 79: varve.v1.Snapshot
-	(*LogRequest)(nil),               // 80: varve.v1.LogRequest
-	(*LogResponse)(nil),              // 81: varve.v1.LogResponse
-	(*LogEntry)(nil),                 // 82: varve.v1.LogEntry
-	(*DiffRequest)(nil),              // 83: varve.v1.DiffRequest
-	(*DiffResponse)(nil),             // 84: varve.v1.DiffResponse
-	(*Difference)(nil),               // 85: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 86: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 87: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 88: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 89: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 90: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 91: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 92: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 93: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 94: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 95: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 96: varve.v1.AuditResponse
-	(*FeedRequest)(nil),              // 97: varve.v1.FeedRequest
-	(*FeedResponse)(nil),             // 98: varve.v1.FeedResponse
-	(*Deletions)(nil),                // 99: varve.v1.Deletions
-	(*Deletion)(nil),                 // 100: varve.v1.Deletion
-	(*FeedVersion)(nil),              // 101: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 102: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 103: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 104: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 105: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 106: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 107: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 108: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 109: varve.v1.ImportPart
-	(*ImportLost)(nil),               // 110: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),          // 111: varve.v1.ImportSnapshots
-	(*ImportFinish)(nil),             // 112: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 113: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 114: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 115: varve.v1.Upgrade
-	(*NodeBuild)(nil),                // 116: varve.v1.NodeBuild
-	nil,                              // 117: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 118: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 119: varve.v1.Put.MetadataEntry
-	nil,                              // 120: varve.v1.Put.S3HeadersEntry
-	nil,                              // 121: varve.v1.File.MetadataEntry
-	nil,                              // 122: varve.v1.File.S3HeadersEntry
+	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
+	(Deletion_Scope)(0),              // 2: varve.v1.Deletion.Scope
+	(*Failure)(nil),                  // 3: varve.v1.Failure
+	(*Error)(nil),                    // 4: varve.v1.Error
+	(*PathVersion)(nil),              // 5: varve.v1.PathVersion
+	(*RequestId)(nil),                // 6: varve.v1.RequestId
+	(*Outcome)(nil),                  // 7: varve.v1.Outcome
+	(*InitRequest)(nil),              // 8: varve.v1.InitRequest
+	(*InitResponse)(nil),             // 9: varve.v1.InitResponse
+	(*ListLostRequest)(nil),          // 10: varve.v1.ListLostRequest
+	(*ListLostResponse)(nil),         // 11: varve.v1.ListLostResponse
+	(*LostFile)(nil),                 // 12: varve.v1.LostFile
+	(*Grant)(nil),                    // 13: varve.v1.Grant
+	(*Key)(nil),                      // 14: varve.v1.Key
+	(*CreateKeyRequest)(nil),         // 15: varve.v1.CreateKeyRequest
+	(*UpdateKeyRequest)(nil),         // 16: varve.v1.UpdateKeyRequest
+	(*RevokeKeyRequest)(nil),         // 17: varve.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),          // 18: varve.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),         // 19: varve.v1.ListKeysResponse
+	(*SetPublicRequest)(nil),         // 20: varve.v1.SetPublicRequest
+	(*SetPublicResponse)(nil),        // 21: varve.v1.SetPublicResponse
+	(*StatusRequest)(nil),            // 22: varve.v1.StatusRequest
+	(*StatusResponse)(nil),           // 23: varve.v1.StatusResponse
+	(*Zone)(nil),                     // 24: varve.v1.Zone
+	(*Margin)(nil),                   // 25: varve.v1.Margin
+	(*RepairProgress)(nil),           // 26: varve.v1.RepairProgress
+	(*Backlog)(nil),                  // 27: varve.v1.Backlog
+	(*HotNamespace)(nil),             // 28: varve.v1.HotNamespace
+	(*Home)(nil),                     // 29: varve.v1.Home
+	(*Problem)(nil),                  // 30: varve.v1.Problem
+	(*Node)(nil),                     // 31: varve.v1.Node
+	(*ListNodesRequest)(nil),         // 32: varve.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 33: varve.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),         // 34: varve.v1.DrainNodeRequest
+	(*GetDrainRequest)(nil),          // 35: varve.v1.GetDrainRequest
+	(*Drain)(nil),                    // 36: varve.v1.Drain
+	(*RemoveNodeRequest)(nil),        // 37: varve.v1.RemoveNodeRequest
+	(*NodeToRemove)(nil),             // 38: varve.v1.NodeToRemove
+	(*RemoveNodeResponse)(nil),       // 39: varve.v1.RemoveNodeResponse
+	(*Recovery)(nil),                 // 40: varve.v1.Recovery
+	(*RecoverNamespaceRequest)(nil),  // 41: varve.v1.RecoverNamespaceRequest
+	(*RecoverNamespaceResponse)(nil), // 42: varve.v1.RecoverNamespaceResponse
+	(*RecoverRootRequest)(nil),       // 43: varve.v1.RecoverRootRequest
+	(*RecoverRootResponse)(nil),      // 44: varve.v1.RecoverRootResponse
+	(*OkToStopRequest)(nil),          // 45: varve.v1.OkToStopRequest
+	(*OkToStopResponse)(nil),         // 46: varve.v1.OkToStopResponse
+	(*Scheme)(nil),                   // 47: varve.v1.Scheme
+	(*Settings)(nil),                 // 48: varve.v1.Settings
+	(*Namespace)(nil),                // 49: varve.v1.Namespace
+	(*CreateNamespaceRequest)(nil),   // 50: varve.v1.CreateNamespaceRequest
+	(*GetNamespaceRequest)(nil),      // 51: varve.v1.GetNamespaceRequest
+	(*ListNamespacesRequest)(nil),    // 52: varve.v1.ListNamespacesRequest
+	(*ListNamespacesResponse)(nil),   // 53: varve.v1.ListNamespacesResponse
+	(*UpdateNamespaceRequest)(nil),   // 54: varve.v1.UpdateNamespaceRequest
+	(*DeleteNamespaceRequest)(nil),   // 55: varve.v1.DeleteNamespaceRequest
+	(*DeleteNamespaceResponse)(nil),  // 56: varve.v1.DeleteNamespaceResponse
+	(*Change)(nil),                   // 57: varve.v1.Change
+	(*Seen)(nil),                     // 58: varve.v1.Seen
+	(*Put)(nil),                      // 59: varve.v1.Put
+	(*Delete)(nil),                   // 60: varve.v1.Delete
+	(*Copy)(nil),                     // 61: varve.v1.Copy
+	(*Restore)(nil),                  // 62: varve.v1.Restore
+	(*CommitOptions)(nil),            // 63: varve.v1.CommitOptions
+	(*CommitRequest)(nil),            // 64: varve.v1.CommitRequest
+	(*PublishPart)(nil),              // 65: varve.v1.PublishPart
+	(*SettleRequest)(nil),            // 66: varve.v1.SettleRequest
+	(*StatRequest)(nil),              // 67: varve.v1.StatRequest
+	(*StatResponse)(nil),             // 68: varve.v1.StatResponse
+	(*File)(nil),                     // 69: varve.v1.File
+	(*Block)(nil),                    // 70: varve.v1.Block
+	(*ListRequest)(nil),              // 71: varve.v1.ListRequest
+	(*ListResponse)(nil),             // 72: varve.v1.ListResponse
+	(*ReadFilesRequest)(nil),         // 73: varve.v1.ReadFilesRequest
+	(*ReadFilesResponse)(nil),        // 74: varve.v1.ReadFilesResponse
+	(*Content)(nil),                  // 75: varve.v1.Content
+	(*CreateSnapshotRequest)(nil),    // 76: varve.v1.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),    // 77: varve.v1.DeleteSnapshotRequest
+	(*ListSnapshotsRequest)(nil),     // 78: varve.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 79: varve.v1.ListSnapshotsResponse
+	(*Snapshot)(nil),                 // 80: varve.v1.Snapshot
+	(*LogRequest)(nil),               // 81: varve.v1.LogRequest
+	(*LogResponse)(nil),              // 82: varve.v1.LogResponse
+	(*LogEntry)(nil),                 // 83: varve.v1.LogEntry
+	(*DiffRequest)(nil),              // 84: varve.v1.DiffRequest
+	(*DiffResponse)(nil),             // 85: varve.v1.DiffResponse
+	(*Difference)(nil),               // 86: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 87: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 88: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 89: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 90: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 91: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 92: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 93: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 94: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 95: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 96: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 97: varve.v1.AuditResponse
+	(*FeedRequest)(nil),              // 98: varve.v1.FeedRequest
+	(*FeedResponse)(nil),             // 99: varve.v1.FeedResponse
+	(*EndedBranches)(nil),            // 100: varve.v1.EndedBranches
+	(*EndedBranch)(nil),              // 101: varve.v1.EndedBranch
+	(*Deletions)(nil),                // 102: varve.v1.Deletions
+	(*Deletion)(nil),                 // 103: varve.v1.Deletion
+	(*FeedVersion)(nil),              // 104: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 105: varve.v1.FeedChange
+	(*MergeRules)(nil),               // 106: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 107: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 108: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 109: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 110: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 111: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 112: varve.v1.ImportPart
+	(*ImportLost)(nil),               // 113: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),          // 114: varve.v1.ImportSnapshots
+	(*ImportFinish)(nil),             // 115: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 116: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 117: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 118: varve.v1.Upgrade
+	(*NodeBuild)(nil),                // 119: varve.v1.NodeBuild
+	nil,                              // 120: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 121: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 122: varve.v1.Put.MetadataEntry
+	nil,                              // 123: varve.v1.Put.S3HeadersEntry
+	nil,                              // 124: varve.v1.File.MetadataEntry
+	nil,                              // 125: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
-	3,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
-	4,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
-	11,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
-	69,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
+	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
+	5,   // 1: varve.v1.Error.paths:type_name -> varve.v1.PathVersion
+	12,  // 2: varve.v1.ListLostResponse.files:type_name -> varve.v1.LostFile
+	70,  // 3: varve.v1.LostFile.blocks:type_name -> varve.v1.Block
 	0,   // 4: varve.v1.Grant.right:type_name -> varve.v1.Right
-	12,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
-	12,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
-	12,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
-	13,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
-	29,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
-	30,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
-	28,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
-	23,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	117, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
-	24,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
-	24,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
-	25,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
-	26,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
-	27,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	118, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
-	30,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
-	37,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
-	39,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
-	46,  // 23: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
-	46,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
-	47,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
-	39,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	104, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
-	47,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	48,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
-	47,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
-	5,   // 31: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
-	47,  // 32: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
-	58,  // 33: varve.v1.Change.put:type_name -> varve.v1.Put
-	59,  // 34: varve.v1.Change.delete:type_name -> varve.v1.Delete
-	60,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
-	61,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
-	57,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	119, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	120, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
-	5,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
-	56,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
-	62,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
-	56,  // 43: varve.v1.PublishPart.change:type_name -> varve.v1.Change
-	62,  // 44: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
-	69,  // 45: varve.v1.PublishPart.known:type_name -> varve.v1.Block
-	5,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
-	68,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
-	69,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	121, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
-	69,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	122, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
-	68,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
-	74,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
-	68,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
-	3,   // 55: varve.v1.Content.error:type_name -> varve.v1.Error
-	5,   // 56: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	5,   // 57: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
-	79,  // 58: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
-	82,  // 59: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	85,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	69,  // 61: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	5,   // 62: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	62,  // 63: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	5,   // 64: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	94,  // 65: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	101, // 66: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	99,  // 67: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	100, // 68: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	1,   // 69: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	82,  // 70: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	102, // 71: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	39,  // 72: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	68,  // 73: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	103, // 74: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	105, // 75: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	82,  // 76: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	39,  // 77: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	5,   // 78: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	107, // 79: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	108, // 80: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	109, // 81: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	111, // 82: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	112, // 83: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	99,  // 84: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	110, // 85: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	101, // 86: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	94,  // 87: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	101, // 88: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	69,  // 89: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	79,  // 90: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	47,  // 91: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	116, // 92: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	7,   // 93: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	21,  // 94: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	31,  // 95: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	33,  // 96: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	34,  // 97: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	36,  // 98: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	44,  // 99: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	113, // 100: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	114, // 101: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	40,  // 102: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	42,  // 103: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	14,  // 104: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	15,  // 105: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	16,  // 106: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	17,  // 107: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	19,  // 108: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	49,  // 109: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	50,  // 110: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	51,  // 111: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	53,  // 112: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	54,  // 113: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	63,  // 114: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	65,  // 115: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	66,  // 116: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	70,  // 117: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	72,  // 118: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	80,  // 119: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	83,  // 120: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	86,  // 121: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	95,  // 122: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	9,   // 123: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	88,  // 124: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	89,  // 125: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	90,  // 126: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	90,  // 127: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	92,  // 128: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	75,  // 129: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	76,  // 130: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	77,  // 131: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	97,  // 132: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	106, // 133: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	8,   // 134: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	22,  // 135: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	32,  // 136: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	30,  // 137: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	35,  // 138: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	38,  // 139: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	45,  // 140: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	115, // 141: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	115, // 142: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	41,  // 143: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	43,  // 144: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	13,  // 145: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	13,  // 146: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	13,  // 147: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	18,  // 148: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	20,  // 149: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	48,  // 150: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	48,  // 151: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	52,  // 152: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	48,  // 153: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	55,  // 154: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	6,   // 155: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	6,   // 156: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	67,  // 157: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	71,  // 158: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	73,  // 159: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	81,  // 160: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	84,  // 161: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	87,  // 162: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	96,  // 163: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	10,  // 164: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	6,   // 165: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	6,   // 166: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	91,  // 167: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	94,  // 168: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	93,  // 169: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	6,   // 170: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	6,   // 171: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	78,  // 172: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	98,  // 173: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	6,   // 174: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	134, // [134:175] is the sub-list for method output_type
-	93,  // [93:134] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	13,  // 5: varve.v1.Key.grants:type_name -> varve.v1.Grant
+	13,  // 6: varve.v1.CreateKeyRequest.grants:type_name -> varve.v1.Grant
+	13,  // 7: varve.v1.UpdateKeyRequest.grants:type_name -> varve.v1.Grant
+	14,  // 8: varve.v1.ListKeysResponse.keys:type_name -> varve.v1.Key
+	30,  // 9: varve.v1.StatusResponse.problems:type_name -> varve.v1.Problem
+	31,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
+	29,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
+	24,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
+	120, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	25,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
+	25,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
+	26,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
+	27,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
+	28,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
+	121, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	31,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
+	38,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
+	40,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
+	47,  // 23: varve.v1.Settings.copies:type_name -> varve.v1.Scheme
+	47,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
+	48,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
+	40,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
+	107, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	48,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	49,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
+	48,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
+	6,   // 31: varve.v1.UpdateNamespaceRequest.request_id:type_name -> varve.v1.RequestId
+	48,  // 32: varve.v1.UpdateNamespaceRequest.if_retention:type_name -> varve.v1.Settings
+	59,  // 33: varve.v1.Change.put:type_name -> varve.v1.Put
+	60,  // 34: varve.v1.Change.delete:type_name -> varve.v1.Delete
+	61,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
+	62,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
+	58,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
+	122, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	123, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	6,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
+	57,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
+	63,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
+	57,  // 43: varve.v1.PublishPart.change:type_name -> varve.v1.Change
+	63,  // 44: varve.v1.PublishPart.commit:type_name -> varve.v1.CommitOptions
+	70,  // 45: varve.v1.PublishPart.known:type_name -> varve.v1.Block
+	6,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
+	69,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
+	70,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
+	124, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	70,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
+	125, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	69,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
+	75,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
+	69,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
+	4,   // 55: varve.v1.Content.error:type_name -> varve.v1.Error
+	6,   // 56: varve.v1.CreateSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	6,   // 57: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
+	80,  // 58: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
+	83,  // 59: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
+	86,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	70,  // 61: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 62: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	63,  // 63: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 64: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	95,  // 65: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	104, // 66: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	102, // 67: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	100, // 68: varve.v1.FeedResponse.ended_branches:type_name -> varve.v1.EndedBranches
+	101, // 69: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 70: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	103, // 71: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 72: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	83,  // 73: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	105, // 74: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	40,  // 75: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	69,  // 76: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	106, // 77: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	108, // 78: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	83,  // 79: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	40,  // 80: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 81: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	110, // 82: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	111, // 83: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	112, // 84: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	114, // 85: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	115, // 86: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	102, // 87: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	113, // 88: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	100, // 89: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	104, // 90: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	95,  // 91: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	104, // 92: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	70,  // 93: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	80,  // 94: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	48,  // 95: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	119, // 96: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	8,   // 97: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	22,  // 98: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	32,  // 99: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	34,  // 100: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	35,  // 101: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	37,  // 102: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	45,  // 103: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	116, // 104: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	117, // 105: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	41,  // 106: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	43,  // 107: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 108: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 109: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 110: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 111: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 112: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	50,  // 113: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	51,  // 114: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	52,  // 115: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	54,  // 116: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	55,  // 117: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	64,  // 118: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	66,  // 119: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	67,  // 120: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	71,  // 121: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	73,  // 122: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	81,  // 123: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	84,  // 124: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	87,  // 125: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	96,  // 126: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 127: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	89,  // 128: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	90,  // 129: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	91,  // 130: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	91,  // 131: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	93,  // 132: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	76,  // 133: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	77,  // 134: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	78,  // 135: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	98,  // 136: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	109, // 137: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 138: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	23,  // 139: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	33,  // 140: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	31,  // 141: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	36,  // 142: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	39,  // 143: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	46,  // 144: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	118, // 145: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	118, // 146: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	42,  // 147: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	44,  // 148: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 149: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 150: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 151: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 152: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 153: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	49,  // 154: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	49,  // 155: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	53,  // 156: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	49,  // 157: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	56,  // 158: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 159: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 160: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	68,  // 161: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	72,  // 162: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	74,  // 163: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	82,  // 164: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	85,  // 165: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	88,  // 166: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	97,  // 167: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 168: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 169: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 170: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	92,  // 171: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	95,  // 172: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	94,  // 173: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 174: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 175: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	79,  // 176: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	99,  // 177: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	7,   // 178: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	138, // [138:179] is the sub-list for method output_type
+	97,  // [97:138] is the sub-list for method input_type
+	97,  // [97:97] is the sub-list for extension type_name
+	97,  // [97:97] is the sub-list for extension extendee
+	0,   // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -9681,7 +9936,7 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Known)(nil),
 	}
 	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[104].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[106].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -9690,14 +9945,15 @@ func file_varvepb_varve_proto_init() {
 		(*ImportRequest_Finish)(nil),
 		(*ImportRequest_Deletions)(nil),
 		(*ImportRequest_Lost)(nil),
+		(*ImportRequest_EndedBranches)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   121,
+			NumEnums:      3,
+			NumMessages:   123,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
