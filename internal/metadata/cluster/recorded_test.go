@@ -14,19 +14,26 @@ import (
 
 func TestTheRootsLogsOfLevel0ApplyAsTheyDid(t *testing.T) {
 	t.Parallel()
-	recorded.Replay(t, "testdata/level0.logs", foundRecorded)
+	recorded.Replay(t, "testdata/level0.logs", foundedAt(level.Zero))
 }
 
-func foundRecorded(batch *tables.Batch, seed []byte) (recorded.Apply, error) {
-	first := &clusterpb.Node{}
-	if err := first.UnmarshalVT(seed); err != nil {
-		return nil, err
+func TestTheRootsLogsOfLevel1ApplyAsTheyDid(t *testing.T) {
+	t.Parallel()
+	recorded.Replay(t, "testdata/level1.logs", foundedAt(level.One))
+}
+
+func foundedAt(atLevel uint32) recorded.Found {
+	return func(batch *tables.Batch, log recorded.Log) (recorded.Apply, error) {
+		first := &clusterpb.Node{}
+		if err := first.UnmarshalVT(log.Seed); err != nil {
+			return nil, err
+		}
+		cluster.SeedAt(batch, atLevel, "c", first)
+		m, err := cluster.Open(&batch.Reader)
+		return func(batch *tables.Batch, entry recorded.Entry) (fmt.Stringer, []byte) {
+			before := m.Map().Epoch()
+			result := m.Apply(batch, entry.Index, entry.Data).(*clusterpb.Result)
+			return result, append(fuzztest.Encode(result), fuzztest.Encode(m.Map().Since(before))...)
+		}, err
 	}
-	cluster.SeedAt(batch, level.Zero, "c", first)
-	m, err := cluster.Open(&batch.Reader)
-	return func(batch *tables.Batch, entry recorded.Entry) (fmt.Stringer, []byte) {
-		before := m.Map().Epoch()
-		result := m.Apply(batch, entry.Index, entry.Data).(*clusterpb.Result)
-		return result, append(fuzztest.Encode(result), fuzztest.Encode(m.Map().Since(before))...)
-	}, err
 }

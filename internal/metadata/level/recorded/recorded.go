@@ -22,8 +22,10 @@ var otherFile = flag.String("recorded", "", "replay this recording in place of t
 // Log is the life of one group. A recording is a list of them, in gob and zstd.
 type Log struct {
 	// Seed is the message from which the machine's package makes the first rows.
-	Seed    []byte
-	Entries []Entry
+	Seed []byte
+	// Origin and MirrorOf go with a namespace's Seed.
+	Origin, MirrorOf uint64
+	Entries          []Entry
 	// Rows is the hash of all rows after the last entry.
 	Rows uint64
 }
@@ -34,13 +36,18 @@ type Entry struct {
 	Data      []byte
 	PieceWork int
 	Sum       uint16
+	// MaxTombstones is 0 for the machine's own.
+	MaxTombstones uint64
+	// IsQuery says that Data is a query, which was asked at logged time AskedMs.
+	IsQuery bool
+	AskedMs uint64
 }
 
 // Apply runs an entry, and writes all that it has changed. It returns its result, and all the bytes that must not change.
 type Apply func(batch *tables.Batch, entry Entry) (result fmt.Stringer, outcome []byte)
 
 // Found writes a group's first rows, and opens its machine.
-type Found func(batch *tables.Batch, seed []byte) (Apply, error)
+type Found func(batch *tables.Batch, log Log) (Apply, error)
 
 // Replay fails the test for each log of a recording that comes to anything else than it did.
 func Replay(t *testing.T, path string, found Found) {
@@ -81,7 +88,7 @@ func (l Log) replay(found Found) error {
 	defer db.Close()
 	batch := db.Batch(1)
 	defer batch.Close()
-	apply, err := found(batch, l.Seed)
+	apply, err := found(batch, l)
 	if err != nil {
 		return err
 	}
@@ -90,7 +97,11 @@ func (l Log) replay(found Found) error {
 		if err := batch.Err(); err != nil {
 			return err
 		}
-		if uint16(xxh3.Hash(outcome)) != entry.Sum {
+		switch {
+		case uint16(xxh3.Hash(outcome)) == entry.Sum:
+		case entry.IsQuery:
+			return fmt.Errorf("a query after entry %d is not answered as it was: %.1000v", entry.Index, result)
+		default:
 			return fmt.Errorf("entry %d does not apply as it did: %.1000v", entry.Index, result)
 		}
 	}
