@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/build"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -18,6 +19,7 @@ import (
 
 // An upgrade is finished in two steps. Every node records on its disk that it needs the new level, and only then does the root rise to it.
 // So no build that lacks a level ever opens what was written at it. model/upgrade.pml checks this.
+// It is acknowledged once every node has saved the map that says so, so that no recovery of the root undoes it.
 
 const kindLevel = transport.KindFleet + 15 // LevelQuery, answered by a NodeBuild
 
@@ -56,22 +58,35 @@ func (f *Fleet) FinishUpgrade(ctx context.Context, _ *varvepb.FinishUpgradeReque
 		return nil, err
 	}
 	upgrade := f.askLevels(m, 0)
-	switch {
-	case len(upgrade.WaitingFor) > 0:
+	if len(upgrade.WaitingFor) > 0 {
 		return nil, errs.New(errs.Conflict, "these nodes do not answer, or their build lacks level %d: %s; start them with the new build, or remove them",
 			upgrade.NewestLevel, strings.Join(upgrade.WaitingFor, " "))
-	case upgrade.NewestLevel == upgrade.Level:
-		return upgrade, nil
 	}
-	if failed := f.askLevels(m, upgrade.NewestLevel).WaitingFor; len(failed) > 0 {
-		return nil, halfFinished("these nodes could not record the new level: " + strings.Join(failed, " "))
+	if upgrade.Level < upgrade.NewestLevel {
+		if err := f.raiseLevel(ctx, m, upgrade.NewestLevel); err != nil {
+			return nil, err
+		}
+		upgrade.Level = upgrade.NewestLevel
 	}
-	raise := &clusterpb.RaiseLevel{Level: upgrade.NewestLevel, SeenFatesEpoch: m.FatesEpoch()}
-	if _, err := f.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_RaiseLevel{RaiseLevel: raise}}); err != nil {
-		return nil, halfFinished(errs.From(err, errs.Unknown).Message)
+	// A repeat comes here too, since the first call may have ended just after the rise.
+	if m = f.maps.Map(); m.ClusterLevel() < upgrade.Level {
+		return nil, halfFinished("this node has not got the new map")
 	}
-	upgrade.Level = raise.Level
+	if unsaved := membership.DepositEverywhere(ctx, f.net, m); len(unsaved) > 0 {
+		return nil, halfFinished("these nodes have not saved the new map: " + strings.Join(unsaved, " "))
+	}
 	return upgrade, nil
+}
+
+func (f *Fleet) raiseLevel(ctx context.Context, m *cluster.Map, to uint32) error {
+	if failed := f.askLevels(m, to).WaitingFor; len(failed) > 0 {
+		return halfFinished("these nodes could not record the new level: " + strings.Join(failed, " "))
+	}
+	raise := &clusterpb.RaiseLevel{Level: to, SeenFatesEpoch: m.FatesEpoch()}
+	if _, err := f.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_RaiseLevel{RaiseLevel: raise}}); err != nil {
+		return halfFinished(errs.From(err, errs.Unknown).Message)
+	}
+	return nil
 }
 
 func halfFinished(why string) error {

@@ -103,7 +103,7 @@ func (a *agenda) take() (replicas []*replica) {
 func (s *Server) lead(ctx context.Context) {
 	ticker := pulse.NewTicker(leadInterval)
 	defer ticker.Stop()
-	for fates := uint64(0); ; {
+	for fates, atLevel := uint64(0), uint32(0); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -112,8 +112,8 @@ func (s *Server) lead(ctx context.Context) {
 				s.advance(r, nil)
 			}
 		case <-ticker.C:
-			if epoch := s.maps.Map().FatesEpoch(); epoch != fates {
-				fates = epoch
+			if m := s.maps.Map(); m.FatesEpoch() != fates || m.ClusterLevel() != atLevel {
+				fates, atLevel = m.FatesEpoch(), m.ClusterLevel()
 				s.eachLed(s.agenda.add)
 			}
 			var slice background.Slice
@@ -147,11 +147,12 @@ func (s *Server) attend(r *replica) {
 	if now.LeasesDueMs <= now.LoggedMs {
 		idle = s.idleLeases(r, now.LoggedMs)
 	}
-	if len(idle) > 0 || now.Urgent || now.Mending || now.Paused || now.AdvanceMs <= now.LoggedMs {
+	waits := now.Urgent || now.Mending || now.Paused || now.AwaitsRise(s.maps.Map().ClusterLevel())
+	if len(idle) > 0 || waits || now.AdvanceMs <= now.LoggedMs {
 		s.advance(r, idle)
 	}
 	switch dueMs := min(now.AdvanceMs, now.LeasesDueMs); {
-	case dueMs <= now.LoggedMs || now.Urgent || now.Mending || now.Paused || concerned:
+	case dueMs <= now.LoggedMs || waits || concerned:
 		s.agenda.add(r)
 	case dueMs != math.MaxUint64:
 		wait := time.Duration(min(dueMs-now.LoggedMs, uint64(longestAlarm.Milliseconds()))) * time.Millisecond

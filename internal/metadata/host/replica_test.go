@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -113,10 +114,13 @@ func TestLoggedTimeDoesNotLeapAfterALeaderThatHadRestarted(t *testing.T) {
 	}
 }
 
-func TestALeadersEntriesAskForTheNewestLevel(t *testing.T) {
+func TestALeadersEntriesAskForTheClustersLevel(t *testing.T) {
 	withClocks(t, func(_ clocks, a, _ *replica) {
-		if entry := new(pb.Entry); entry.UnmarshalVT(a.stamp(nil)) != nil || entry.Level != level.Newest {
-			t.Fatalf("the entry is %v", entry)
+		for atLevel := uint32(level.One); atLevel <= level.Newest; atLevel++ {
+			a.server.maps.Merge(cluster.NewMap(&clusterpb.Delta{ClusterId: "c", Epoch: uint64(atLevel), Level: atLevel}).Since(0))
+			if entry := new(pb.Entry); entry.UnmarshalVT(a.stamp(nil)) != nil || entry.Level != atLevel {
+				t.Fatalf("at level %d, the entry is %v", atLevel, entry)
+			}
 		}
 	})
 }

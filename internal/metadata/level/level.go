@@ -22,7 +22,7 @@ const (
 
 	// Newest is the highest that this build can apply.
 	Newest = Two
-	// Oldest is the lowest at which it serves a cluster. It applies the logs of all levels, since an idle one never rises.
+	// Oldest is the lowest at which it serves a cluster. It applies the logs of all levels, since each begins at level 0.
 	Oldest = max(One, Newest-1)
 )
 

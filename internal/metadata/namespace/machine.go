@@ -86,6 +86,8 @@ func readHeader(rows *tables.Reader) *pb.Header {
 // Progress is what a leader needs to know of the state to prepare its next entries.
 type Progress struct {
 	LoggedMs, NodesEpoch, Head uint64
+	// Level is that of the rules by which the last entry was applied.
+	Level uint32
 	// No lease falls idle before logged time LeasesDueMs.
 	LeasesDueMs uint64
 	// Applied is the last entry, and Clock the one that stamped it. OtherClockIndex is the last that another stamped.
@@ -129,11 +131,16 @@ func (p Progress) NeedsUpkeep() bool {
 		p.TroubleIndex > p.MendedIndex || p.FaultyPacks > 0 || p.CrashIndex != 0
 }
 
+// AwaitsRise reports whether the namespace needs an entry only to reach a level, whose rules may mend what it has stored.
+func (p Progress) AwaitsRise(to uint32) bool {
+	return p.Level < to && p.Applied != 0 && p.SealIndex == 0
+}
+
 // Progress must not be called during Apply.
 func (m *Machine) Progress() Progress {
 	h := m.header
 	p := Progress{
-		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head,
+		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head, Level: h.Level,
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
 		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
 	}
