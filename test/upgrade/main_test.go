@@ -18,6 +18,7 @@ const (
 	format2   build = "ac70e00"
 	format3   build = "8a9f8f0"
 	format4   build = "f68191e"
+	format5   build = "de1d3e55"
 	thisBuild build = "this-build"
 )
 

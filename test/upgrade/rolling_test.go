@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -11,31 +12,38 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
-func TestARollingUpgradeToTheNextLevelFailsNoCallAndCanGoBackUntilItIsFinished(t *testing.T) {
+func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinished(t *testing.T) {
 	t.Parallel()
-	old, next := thisBuild.path(), nextBuild(t)
-	s := start(t, thisBuild, 5)
+	old, next := format5.path(), thisBuild.path()
+	s := start(t, format5, 5)
 	s.StopDev()
-	s.startAs(thisBuild) // From now on the replicas compare their rows all the time.
+	s.launch(format5, "--compare-every=1s") // From now on the replicas compare their rows all the time.
+	s.AwaitRecovery()
 	c := s.Client()
-	for _, name := range []string{"tiles", "idle"} {
-		_, err := c.CreateNamespace(t.Context(), name, client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 3}})
-		must(t, err)
-	}
+	_, err := c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 3}})
+	must(t, err)
+	idle := s.stock("idle", striped())
+	source := s.stockToMirror("source")
 	roll := func(binary, want string, nodes ...string) {
 		t.Helper()
 		if output := s.drill("A rolling upgrade", "BINARY="+binary, "NAMES="+strings.Join(nodes, " ")); !strings.Contains(output, want) {
 			t.Fatalf("want %q in\n%s", want, output)
 		}
+		if s.Metric("varve_digest_mismatches_total") > 0 {
+			t.Fatal("the replicas' digests differ")
+		}
 	}
 	stop := s.keepCiting(c)
 	defer stop()
 
-	roll(next, "`varve upgrade finish` takes it to level 2", s.Names()...)
-	s.wantRules(c, "tiles", 1)
+	roll(next, "level 2 waits for n3 n4 n5", "n1", "n2")
+	s.wantFacts()
+	source.wantMirroredByBothBuilds("mixed")
+	roll(next, "`varve upgrade finish` takes it to level 2", "n3", "n4", "n5")
 	ns, err := c.GetNamespace(t.Context(), "tiles")
 	must(t, err)
 	back := ns.Replicas[0]
@@ -45,9 +53,9 @@ func TestARollingUpgradeToTheNextLevelFailsNoCallAndCanGoBackUntilItIsFinished(t
 	if output := s.drill("Finishing an upgrade"); !strings.Contains(output, "the cluster is at level 2") {
 		t.Fatal(output)
 	}
-	s.AwaitMap()
-	s.wantRules(c, "tiles", 2)
-	s.wantRules(c, "idle", 2)
+	s.wantFacts()
+	source.wantMirroredByBothBuilds("finished")
+	idle.finish()
 	stop()
 	s.wantSound()
 
@@ -99,22 +107,36 @@ func cite(ctx context.Context, c *client.Client, name string) error {
 	if err == nil && string(got) != name {
 		return fmt.Errorf("%s reads as %q", name, got)
 	}
-	return err
+	return errors.Join(err, refuse(ctx, c, name))
 }
 
-// wantRules makes a snapshot, to see by which level's rules that goes.
-func (s *site) wantRules(c *client.Client, namespace string, level int) {
-	s.t.Helper()
-	_, err := c.CreateSnapshot(s.t.Context(), namespace, "", fmt.Sprint("at-level-", level))
-	must(s.t, err)
-	snapshots, err := c.ListSnapshots(s.t.Context(), namespace)
-	must(s.t, err)
-	for _, snapshot := range snapshots {
-		if snapshot.Name == fmt.Sprint("at-level-", level) && (snapshot.Created.UnixMilli() == levelTwoUnixMs) == (level == 2) {
-			return
+// refuse makes writes that the log refuses. It records their errors, which both builds must word alike.
+func refuse(ctx context.Context, c *client.Client, name string) error {
+	for code, change := range map[string]client.Change{
+		errs.Conflict: client.Put(name, client.Bytes(nil)).IfVersion(0),
+		errs.NotFound: client.Delete("never-there"),
+	} {
+		if _, err := c.Publish(ctx, "tiles", []client.Change{change}, client.PublishOptions{}); !errs.Is(err, code) {
+			return fmt.Errorf("a write ends with %v, want %s", err, code)
 		}
 	}
-	s.t.Fatalf("%s does not go by the rules of level %d", namespace, level)
+	return nil
+}
+
+// wantMirroredByBothBuilds runs the release's `mirror create` and this build's, within the cluster.
+func (n namespace) wantMirroredByBothBuilds(stage string) {
+	n.t.Helper()
+	for _, by := range []build{format5, thisBuild} {
+		operator, mirror := *n.site, namespace{n.site, fmt.Sprint(stage, "-", by)}
+		operator.build = by
+		operator.command("mirror", "create", mirror.name, "--source", n.name, "--from", n.ConfigFile(), "--once")
+		for _, snapshot := range []string{"paper", "wide-again"} {
+			got, want := n.command("snapshot", "cite", mirror.name, snapshot)["digest"], n.command("snapshot", "cite", n.name, snapshot)["digest"]
+			if got != want || got == nil {
+				n.t.Errorf("%s@%s has the digest %v, and its source %v", mirror.name, snapshot, got, want)
+			}
+		}
+	}
 }
 
 func (s *site) wantShutOut(binary, node, words string) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -42,7 +43,7 @@ func (s *site) noteDirectory() {
 	s.noteCall("ListKeys", object{})
 }
 
-// wantWhole checks the facts, finishes the open work, and checks after one more crash that the outcome lasts.
+// wantWhole checks the facts, finishes the open work, and checks that the outcome outlasts one more crash, and the rise to the newest level.
 func (s *site) wantWhole(stocks ...*stock) {
 	s.t.Helper()
 	s.wantFacts()
@@ -55,6 +56,16 @@ func (s *site) wantWhole(stocks ...*stock) {
 	s.crashInto(thisBuild)
 	s.wantFacts()
 	s.wantSound()
+	s.finishUpgrade()
+	s.wantFacts()
+	s.wantSound()
+}
+
+func (s *site) finishUpgrade() {
+	s.t.Helper()
+	if upgrade := s.call("FinishUpgrade", object{}); upgrade["level"] != float64(level.Newest) {
+		s.t.Fatalf("the upgrade ends with %v", upgrade)
+	}
 }
 
 func TestWhatTheLastReleaseStoredOpensWholeAfterACleanStop(t *testing.T) {
@@ -84,6 +95,22 @@ func TestWhatTheLastReleaseHadUpgradedOpensWhole(t *testing.T) {
 			s.noteDirectory()
 			s.crashInto(thisBuild)
 			s.wantWhole(older, newer)
+		})
+	}
+}
+
+func TestWorkThatWasOpenAtAnEarlierLevelEndsAtTheNewest(t *testing.T) {
+	t.Parallel()
+	for _, first := range []build{format4, format5} {
+		t.Run(string(first), func(t *testing.T) {
+			t.Parallel()
+			s := start(t, first, 4)
+			k := s.stock("tiles", striped())
+			s.expiring("scratch")
+			s.noteDirectory()
+			s.crashInto(thisBuild)
+			s.finishUpgrade()
+			s.wantWhole(k)
 		})
 	}
 }

@@ -2,49 +2,13 @@ package upgrade
 
 import (
 	"bufio"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
-	"testing"
-
-	"github.com/tidewater-imaging/varve/test/harness"
 )
-
-// levelTwoUnixMs is when every snapshot is made, by the rules of nextBuild's level.
-const levelTwoUnixMs = 2000
-
-// nextBuild returns what the next release could be: this build with a further level, at which a snapshot has another row.
-func nextBuild(t *testing.T) string {
-	dir, replaced := t.TempDir(), map[string]string{}
-	for file, edit := range map[string][2]string{
-		"level/level.go": {"Newest = One", " + 1"},
-		"namespace/cited.go": {
-			"putSnapshot(name string, snapshot *pb.Snapshot) {",
-			fmt.Sprintf("\nif s.header.Level > level.One { snapshot.UnixMs = %d }", levelTwoUnixMs),
-		},
-	} {
-		path, err := filepath.Abs("../../internal/metadata/" + file)
-		must(t, err)
-		source, err := os.ReadFile(path)
-		if must(t, err); strings.Count(string(source), edit[0]) != 1 {
-			t.Fatalf("%s no longer has %q", file, edit[0])
-		}
-		replaced[path] = filepath.Join(dir, filepath.Base(file))
-		must(t, os.WriteFile(replaced[path], []byte(strings.Replace(string(source), edit[0], edit[0]+edit[1], 1)), 0o600))
-	}
-	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "varve")
-	text, err := json.Marshal(object{"Replace": replaced})
-	must(t, err)
-	must(t, os.WriteFile(overlay, text, 0o600))
-	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, fmt.Sprint("-race=", harness.Race()), "-o", binary, "../../cmd/varve").CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	return binary
-}
 
 // standIns take the place of the programs that would reach other machines. Each has the test do its work.
 const standIns = `
