@@ -243,6 +243,8 @@ type Message struct {
 	LagTicks uint64 `protobuf:"varint,275,opt,name=lag_ticks,json=lagTicks,proto3" json:"lag_ticks,omitempty"`
 	// Likewise: the sender's disk is full, so it takes no commands.
 	Full bool `protobuf:"varint,435,opt,name=full,proto3" json:"full,omitempty"`
+	// On a heartbeat: the leader can have nothing decided just now.
+	Outage bool `protobuf:"varint,19,opt,name=outage,proto3" json:"outage,omitempty"`
 	// On an append: it only tells of the commit index, and wants no answer unless it is rejected.
 	Announcement bool `protobuf:"varint,16,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	// On a heartbeat: it only asks whether its sender still leads, for this round of fresh reads. On the response: it does.
@@ -402,6 +404,13 @@ func (x *Message) GetLagTicks() uint64 {
 func (x *Message) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *Message) GetOutage() bool {
+	if x != nil {
+		return x.Outage
 	}
 	return false
 }
@@ -618,8 +627,10 @@ type Answer struct {
 	// Its disk has lost it, so the term and the last entry are left out.
 	NoLog bool `protobuf:"varint,10,opt,name=no_log,json=noLog,proto3" json:"no_log,omitempty"`
 	// Voters that entries which it has not applied remove, and notaries that they name. The key is the index.
-	Removals      map[uint64]uint64  `protobuf:"bytes,11,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Namings       map[uint64]*Naming `protobuf:"bytes,12,rep,name=namings,proto3" json:"namings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Removals map[uint64]uint64  `protobuf:"bytes,11,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Namings  map[uint64]*Naming `protobuf:"bytes,12,rep,name=namings,proto3" json:"namings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The sender is neither in recovery nor below its floor, so its log lacks nothing that was decided on its word.
+	Settled       bool `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +747,13 @@ func (x *Answer) GetNamings() map[uint64]*Naming {
 		return x.Namings
 	}
 	return nil
+}
+
+func (x *Answer) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
 }
 
 // Naming is the entry by which a group takes other notaries, or none.
@@ -1798,7 +1816,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x06R\x06number\"H\n" +
 	"\x06Starts\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x12,\n" +
-	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xaf\x05\n" +
+	"\x05peers\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x05peers\"\xc7\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1818,7 +1836,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05nudge\x18\x0e \x01(\bR\x05nudge\x12#\n" +
 	"\rtrouble_ticks\x18\x0f \x01(\x04R\ftroubleTicks\x12\x1c\n" +
 	"\tlag_ticks\x18\x93\x02 \x01(\x04R\blagTicks\x12\x13\n" +
-	"\x04full\x18\xb3\x03 \x01(\bR\x04full\x12\"\n" +
+	"\x04full\x18\xb3\x03 \x01(\bR\x04full\x12\x16\n" +
+	"\x06outage\x18\x13 \x01(\bR\x06outage\x12\"\n" +
 	"\fannouncement\x18\x10 \x01(\bR\fannouncement\x12\x14\n" +
 	"\x05round\x18\x12 \x01(\x04R\x05round\x12)\n" +
 	"\x04sums\x18\x11 \x01(\v2\x15.varve.consensus.SumsR\x04sums\x12,\n" +
@@ -1835,7 +1854,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
-	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xa5\x05\n" +
+	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xbf\x05\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1852,7 +1871,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06no_log\x18\n" +
 	" \x01(\bR\x05noLog\x12A\n" +
 	"\bremovals\x18\v \x03(\v2%.varve.consensus.Answer.RemovalsEntryR\bremovals\x12>\n" +
-	"\anamings\x18\f \x03(\v2$.varve.consensus.Answer.NamingsEntryR\anamings\x1a=\n" +
+	"\anamings\x18\f \x03(\v2$.varve.consensus.Answer.NamingsEntryR\anamings\x12\x18\n" +
+	"\asettled\x18\r \x01(\bR\asettled\x1a=\n" +
 	"\x0fPromotionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a;\n" +

@@ -484,7 +484,9 @@ type Wait struct {
 	Group   uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
 	Missing []*Peer                `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
 	// It may well end by itself.
-	Early         bool `protobuf:"varint,3,opt,name=early,proto3" json:"early,omitempty"`
+	Early bool `protobuf:"varint,3,opt,name=early,proto3" json:"early,omitempty"`
+	// The notaries know of commits that no voter has, so only a recovery or a newer disk ends the wait.
+	LacksCommits  bool `protobuf:"varint,4,opt,name=lacks_commits,json=lacksCommits,proto3" json:"lacks_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +538,13 @@ func (x *Wait) GetMissing() []*Peer {
 func (x *Wait) GetEarly() bool {
 	if x != nil {
 		return x.Early
+	}
+	return false
+}
+
+func (x *Wait) GetLacksCommits() bool {
+	if x != nil {
+		return x.LacksCommits
 	}
 	return false
 }
@@ -633,11 +642,12 @@ const file_witnesspb_witness_proto_rawDesc = "" +
 	"\x05Waits\x12)\n" +
 	"\x05waits\x18\x01 \x03(\v2\x13.varve.witness.WaitR\x05waits\"\x1e\n" +
 	"\x06Absent\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"a\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x86\x01\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12-\n" +
 	"\amissing\x18\x02 \x03(\v2\x13.varve.witness.PeerR\amissing\x12\x14\n" +
-	"\x05early\x18\x03 \x01(\bR\x05early\"[\n" +
+	"\x05early\x18\x03 \x01(\bR\x05early\x12#\n" +
+	"\rlacks_commits\x18\x04 \x01(\bR\flacksCommits\"[\n" +
 	"\x06GiveUp\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1b\n" +

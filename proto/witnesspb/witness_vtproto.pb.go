@@ -196,6 +196,7 @@ func (m *Wait) CloneVT() *Wait {
 	r := new(Wait)
 	r.Group = m.Group
 	r.Early = m.Early
+	r.LacksCommits = m.LacksCommits
 	if rhs := m.Missing; rhs != nil {
 		tmpContainer := make([]*Peer, len(rhs))
 		for k, v := range rhs {
@@ -692,6 +693,16 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksCommits {
+		i--
+		if m.LacksCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Early {
 		i--
 		if m.Early {
@@ -950,6 +961,9 @@ func (m *Wait) SizeVT() (n int) {
 		}
 	}
 	if m.Early {
+		n += 2
+	}
+	if m.LacksCommits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2010,6 +2024,26 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Early = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
