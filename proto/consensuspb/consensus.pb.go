@@ -819,7 +819,9 @@ type Note struct {
 	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// To a notary: the starts that the note rests on. From one: the later starts for which it refuses the note.
-	Starts        []*Start `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
+	Starts []*Start `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
+	// From a notary: it cannot save, so it only tells what it knows, and promises nothing.
+	Unsaved       bool `protobuf:"varint,6,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *Note) GetStarts() []*Start {
 	return nil
 }
 
+func (x *Note) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
+}
+
 // Notes are sent to a notary, which answers each with what it holds of that group. They are also its file.
 type Notes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -898,7 +907,9 @@ type Notes struct {
 	// If set, the receiver only passes them on to this notary, which the sender cannot reach.
 	PassTo uint64 `protobuf:"fixed64,3,opt,name=pass_to,json=passTo,proto3" json:"pass_to,omitempty"`
 	// The notary saves its file before it answers, even if nothing has changed.
-	Trial         bool `protobuf:"varint,4,opt,name=trial,proto3" json:"trial,omitempty"`
+	Trial bool `protobuf:"varint,4,opt,name=trial,proto3" json:"trial,omitempty"`
+	// The sender would rather have unsaved answers than an error.
+	EvenUnsaved   bool `protobuf:"varint,5,opt,name=even_unsaved,json=evenUnsaved,proto3" json:"even_unsaved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -957,6 +968,13 @@ func (x *Notes) GetPassTo() uint64 {
 func (x *Notes) GetTrial() bool {
 	if x != nil {
 		return x.Trial
+	}
+	return false
+}
+
+func (x *Notes) GetEvenUnsaved() bool {
+	if x != nil {
+		return x.EvenUnsaved
 	}
 	return false
 }
@@ -1884,19 +1902,21 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.varve.consensus.NamingR\x05value:\x028\x01\"<\n" +
 	"\x06Naming\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
-	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\x9c\x01\n" +
+	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\xb6\x01\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12.\n" +
-	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\"\x93\x01\n" +
+	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\x12\x18\n" +
+	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\xb6\x01\n" +
 	"\x05Notes\x12+\n" +
 	"\x05notes\x18\x01 \x03(\v2\x15.varve.consensus.NoteR\x05notes\x12.\n" +
 	"\x06starts\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x06starts\x12\x17\n" +
 	"\apass_to\x18\x03 \x01(\x06R\x06passTo\x12\x14\n" +
-	"\x05trial\x18\x04 \x01(\bR\x05trial\"o\n" +
+	"\x05trial\x18\x04 \x01(\bR\x05trial\x12!\n" +
+	"\feven_unsaved\x18\x05 \x01(\bR\vevenUnsaved\"o\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +

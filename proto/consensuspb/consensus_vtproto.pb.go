@@ -270,6 +270,7 @@ func (m *Note) CloneVT() *Note {
 	r.Term = m.Term
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
+	r.Unsaved = m.Unsaved
 	if rhs := m.Starts; rhs != nil {
 		tmpContainer := make([]*Start, len(rhs))
 		for k, v := range rhs {
@@ -295,6 +296,7 @@ func (m *Notes) CloneVT() *Notes {
 	r := new(Notes)
 	r.PassTo = m.PassTo
 	r.Trial = m.Trial
+	r.EvenUnsaved = m.EvenUnsaved
 	if rhs := m.Notes; rhs != nil {
 		tmpContainer := make([]*Note, len(rhs))
 		for k, v := range rhs {
@@ -1403,6 +1405,16 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unsaved {
+		i--
+		if m.Unsaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Starts) > 0 {
 		for iNdEx := len(m.Starts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Starts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1468,6 +1480,16 @@ func (m *Notes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EvenUnsaved {
+		i--
+		if m.EvenUnsaved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Trial {
 		i--
@@ -2639,6 +2661,9 @@ func (m *Note) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Unsaved {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2665,6 +2690,9 @@ func (m *Notes) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Trial {
+		n += 2
+	}
+	if m.EvenUnsaved {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5005,6 +5033,26 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5154,6 +5202,26 @@ func (m *Notes) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Trial = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvenUnsaved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EvenUnsaved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
