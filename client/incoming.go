@@ -8,8 +8,8 @@ import (
 	"net/textproto"
 	"strconv"
 	"strings"
-	"sync"
 
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -23,7 +23,7 @@ type incoming struct {
 
 func (a *incoming) close() { _ = a.body.Close() }
 
-var spentReplies = sync.Pool{New: func() any { return new(incoming) }}
+var spentReplies = poison.Pool{New: func() any { return new(incoming) }}
 
 // release is close for a caller that is done with the head too.
 func (a *incoming) release() {

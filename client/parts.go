@@ -3,8 +3,8 @@ package client
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -19,7 +19,7 @@ type partEncoder struct {
 	options varvepb.CommitOptions
 }
 
-var partEncoders = sync.Pool{New: func() any { return new(partEncoder) }}
+var partEncoders = poison.Pool{New: func() any { return new(partEncoder) }}
 
 func appendChangePart(body []byte, change *Change) []byte {
 	return appendPart(body, func(e *partEncoder) { e.part.Part, e.change.Change = &e.change, change.encodeIn(&e.encoded) })

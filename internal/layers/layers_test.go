@@ -50,7 +50,7 @@ func layers() [][]string {
 		{"internal/base/admission", "internal/base/arena", "internal/base/block", "internal/base/cite", "internal/base/names", "internal/base/trust"},
 		{"internal/base/socket"},
 		{"internal/base/errs", "internal/base/era", "internal/base/background", "internal/base/build", "internal/base/compaction", "internal/base/heap", "internal/base/hugepages", "internal/base/machine", "internal/base/prefetch", "internal/base/recycle", "internal/base/textfile", "internal/base/fuzztest", "internal/base/knownbug", "internal/base/trust/trusttest"},
-		{"internal/base/pulse"},
+		{"internal/base/poison", "internal/base/pulse"},
 		{"proto/"},
 	}
 }
@@ -60,7 +60,7 @@ func layers() [][]string {
 // Nor must the audit.
 func only() map[string][]string {
 	return map[string][]string{
-		"client": {"internal/base/errs", "internal/base/era", "internal/base/names", "internal/base/prefetch", "internal/base/recycle", "internal/base/socket", "internal/base/textfile", "proto/varvepb"},
+		"client": {"internal/base/errs", "internal/base/era", "internal/base/names", "internal/base/poison", "internal/base/prefetch", "internal/base/recycle", "internal/base/socket", "internal/base/textfile", "proto/varvepb"},
 		"lab/":   {"client", "internal/base/errs", "internal/base/hugepages", "internal/base/names", "internal/base/prefetch", "internal/base/textfile", "internal/base/trust", "internal/cli/dev", "proto/"},
 		"internal/upkeep/audit": {
 			"internal/metadata/cluster", "internal/metadata/consensus", "internal/storage/store", "internal/base/transport", "internal/metadata/tables", "internal/base/block", "internal/base/errs",

@@ -8,6 +8,7 @@ package arena
 import (
 	"bytes"
 
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
@@ -91,6 +92,7 @@ func (a *Arena) Reset() {
 	a.loads.Reset()
 	a.movedLoads.Reset()
 	a.parts.reset()
+	poison.Fill(a.brief)
 	a.into, a.brief = into{}, a.brief[:0]
 }
 

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 )
 
 const (
@@ -112,6 +113,7 @@ func (b *Buffers) Put(buffer []byte) {
 		return
 	}
 	first := &buffer[:1][0]
+	poison.Fill(buffer[:cap(buffer)])
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	whole, ok := b.lent[first]

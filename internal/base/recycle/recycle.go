@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"sync"
 	"unsafe"
+
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 )
 
 const (
@@ -49,7 +51,9 @@ func Get(bytes int) []byte {
 	}
 	pool := poolFor(bytes)
 	if first, ok := pools[pool].Get().(*byte); ok {
-		return unsafe.Slice(first, sizeOf(pool))[:bytes]
+		buffer := unsafe.Slice(first, sizeOf(pool))
+		poison.Lend(buffer)
+		return buffer[:bytes]
 	}
 	return make([]byte, bytes, sizeOf(pool))
 }
@@ -57,6 +61,7 @@ func Get(bytes int) []byte {
 // Put takes back a buffer to which nothing points any longer, up to its capacity.
 func Put(buffer []byte) {
 	if pool := poolFor(cap(buffer)); pool < sizes && sizeOf(pool) == cap(buffer) {
+		poison.TakeBack(buffer[:cap(buffer)])
 		pools[pool].Put(unsafe.SliceData(buffer))
 	}
 }

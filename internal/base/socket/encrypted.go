@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 )
 
 // The library makes a system call for each record of 16 KiB, and those cost more than the cipher does.
@@ -21,7 +23,7 @@ const (
 
 type buffer = [gatherBytes + framingBytes]byte
 
-var buffers = sync.Pool{New: func() any { return new(buffer) }}
+var buffers = poison.Pool{New: func() any { return new(buffer) }}
 
 // Encrypted is a TLS connection that writes up to gatherBytes with one call.
 type Encrypted struct {

@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -20,6 +19,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
@@ -46,8 +46,8 @@ type door struct {
 	methods     map[string]endpoint
 	commitBytes *admission.Shares
 	replies     *patient.Replies
-	bodies      sync.Pool // of *parts
-	arenas      sync.Pool // of *arena.Arena
+	bodies      poison.Pool // of *parts
+	arenas      poison.Pool // of *arena.Arena
 }
 
 // New returns the handler of everything under /v1/ except Init and RecoverRoot, which a node answers without a gateway.

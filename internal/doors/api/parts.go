@@ -6,10 +6,10 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
-	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -26,7 +26,7 @@ const (
 type parts struct {
 	*bufio.Reader
 	known  *shape
-	arenas *sync.Pool
+	arenas *poison.Pool
 	part   varvepb.PublishPart
 	file   fileParts
 }

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/base/socket"
 )
 
@@ -31,8 +32,8 @@ type Server struct {
 	prefix      string
 	returns     *returns
 	started     time.Time
-	exchanges   sync.Pool // of *exchange
-	headers     sync.Pool // of replies
+	exchanges   poison.Pool // of *exchange
+	headers     poison.Pool // of replies
 	lateness    lateness
 	date        atomic.Pointer[date]
 	poller      socket.Poller

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
@@ -47,7 +48,7 @@ type Pipeline struct {
 	asker      confirm.Asker
 	readings   readings
 	batches    batcher
-	released   sync.Pool // of empty publishes
+	released   poison.Pool // of empty publishes
 
 	transactionLife, readingPatience time.Duration
 	// askedAgain, if set, is called between the question and the next attempt of a write that was overtaken. It is for tests.

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
@@ -51,7 +52,7 @@ type Uploader struct {
 	Cores int
 	Busy  func() bool
 
-	closed sync.Pool // of empty uploads
+	closed poison.Pool // of empty uploads
 }
 
 // Target is what an upload is for. Transaction is empty for a commit, and Protection for the namespace's own.

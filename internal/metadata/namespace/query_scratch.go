@@ -3,9 +3,9 @@ package namespace
 import (
 	"bytes"
 	"errors"
-	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -29,7 +29,7 @@ type foundRoom struct {
 	file    varvepb.File
 }
 
-var queryScratches = sync.Pool{New: func() any { return &QueryScratch{} }}
+var queryScratches = poison.Pool{New: func() any { return &QueryScratch{} }}
 
 // TakeQueryScratch returns one that has been used before, and so is likely to be in the processor's cache.
 func TakeQueryScratch() *QueryScratch { return queryScratches.Get().(*QueryScratch) }

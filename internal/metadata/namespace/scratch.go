@@ -1,10 +1,9 @@
 package namespace
 
 import (
-	"sync"
-
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -41,7 +40,7 @@ type applying struct {
 }
 
 // scratches are shared by all namespaces, so that the one which an entry gets is in the processor's cache.
-var scratches = sync.Pool{New: func() any { return &scratch{arena: arena.Arena{Brief: true}} }}
+var scratches = poison.Pool{New: func() any { return &scratch{arena: arena.Arena{Brief: true}} }}
 
 func (s *scratch) giveBack() {
 	s.touched.reset()

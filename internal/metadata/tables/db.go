@@ -22,6 +22,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/compaction"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 )
 
 // DefaultMemoryBytes holds the rows of a million files or so.
@@ -59,9 +60,9 @@ type DB struct {
 	writer   *writer
 	newFiles atomic.Uint64 // names the files of write-backs and imports
 
-	groups      sync.Map  // ID → *group
-	scratch     sync.Pool // of *scratch
-	lookups     sync.Pool // of *lookups
+	groups      sync.Map    // ID → *group
+	scratch     poison.Pool // of *scratch
+	lookups     poison.Pool // of *lookups
 	unordered   []byte
 	memory      memory
 	ahead       readAhead

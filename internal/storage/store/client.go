@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/proto/storepb"
@@ -22,7 +22,7 @@ import (
 const maxStreamMessageBytes = 64 << 10
 
 // edges take the parts of pieces that are read only to be checked.
-var edges = sync.Pool{New: func() any { return new([pieceBytes]byte) }}
+var edges = poison.Pool{New: func() any { return new([pieceBytes]byte) }}
 
 // Client puts shards into stores and gets them back. It computes the checksums and it checks them, so
 // nothing in between has to be trusted. It is safe for concurrent use.

@@ -36,6 +36,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 )
 
 // SmallBytes is the size up to which a shard, or a range of one, travels as a batched call and not as a
@@ -85,7 +86,7 @@ type Store struct {
 	uploads, downloads chan struct{}
 	pacing             pacing
 	directBuffers      directBuffers
-	chunks             sync.Pool
+	chunks             poison.Pool
 
 	mu      sync.Mutex
 	closed  bool
@@ -126,7 +127,7 @@ func open(d *disk) (*Store, error) {
 		reads:         make(chan func(), maxQueuedReads),
 		uploads:       make(chan struct{}, maxStreams),
 		downloads:     make(chan struct{}, maxStreams),
-		chunks:        sync.Pool{New: func() any { return new([chunkBytes]byte) }},
+		chunks:        poison.Pool{New: func() any { return new([chunkBytes]byte) }},
 		pacing:        pacing{closing: d.closing},
 		directBuffers: newDirectBuffers(),
 		putting:       map[block.ShardName]struct{}{},

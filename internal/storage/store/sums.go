@@ -3,9 +3,9 @@ package store
 import (
 	"encoding/binary"
 	"hash/crc32"
-	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 )
 
 const (
@@ -30,7 +30,7 @@ func sumsBytes(size int) int { return pieceCount(size) * sumBytes }
 type seed uint32
 
 // nameBuffers spare each seed an allocation, since whatever is given to crc32 escapes.
-var nameBuffers = sync.Pool{New: func() any { return new([block.ShardNameBytes]byte) }}
+var nameBuffers = poison.Pool{New: func() any { return new([block.ShardNameBytes]byte) }}
 
 func seedOf(name block.ShardName) seed {
 	buffer, _ := nameBuffers.Get().(*[block.ShardNameBytes]byte)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
@@ -39,7 +40,7 @@ type worker struct {
 	moves chan call
 	// memory is counted and not pooled, so that a node with nothing to move holds none.
 	memory *semaphore.Weighted
-	arenas sync.Pool
+	arenas poison.Pool
 	// These count what it has done, for Worked.
 	bytes, batches, shards atomic.Uint64
 }

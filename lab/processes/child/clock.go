@@ -63,6 +63,7 @@ type Build struct {
 // WithShiftableClock builds a program in dir whose wall clock SetShift can move, as setting a machine's clock would:
 // in all of the process, and leaving the monotonic clock alone. The change is laid over Go's time package for this
 // one build, so no source of Varve's knows of it. Go refuses that for a toolchain which lies in the module cache.
+// The program is for runs under faults, so it also poisons the memory that it recycles.
 func (b Build) WithShiftableClock(dir string) (binary string, err error) {
 	dirs, err := goTool("list", "-f", "{{.Dir}}", "time", b.Package)
 	if err != nil {
@@ -89,7 +90,7 @@ func (b Build) WithShiftableClock(dir string) (binary string, err error) {
 		return "", err
 	}
 	binary = filepath.Join(dir, filepath.Base(b.Package))
-	_, err = goTool("build", "-overlay", overlay, fmt.Sprint("-race=", b.Race), "-o", binary, b.Package)
+	_, err = goTool("build", "-tags", "poison", "-overlay", overlay, fmt.Sprint("-race=", b.Race), "-o", binary, b.Package)
 	return binary, err
 }
 

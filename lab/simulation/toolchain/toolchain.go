@@ -102,7 +102,7 @@ func Build(ctx context.Context, dir, extra string) (string, error) {
 	}
 	binary := filepath.Join(dir, "seed")
 	// Without the paths, two checkouts of one commit build the same program.
-	_, err = goTool(ctx, "build", "-tags", "faketime", "-trimpath", "-buildvcs=false", "-overlay", description, "-o", binary, program)
+	_, err = goTool(ctx, "build", "-tags", "faketime,poison", "-trimpath", "-buildvcs=false", "-overlay", description, "-o", binary, program)
 	return binary, err
 }
 
