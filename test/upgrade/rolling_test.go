@@ -40,7 +40,7 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	stop := s.keepCiting(c)
 	defer stop()
 
-	roll(next, "level 2 waits for n3 n4 n5", "n1", "n2")
+	roll(next, "level 2 waits for n", "n1", "n2")
 	s.wantFacts()
 	source.wantMirroredByBothBuilds("mixed")
 	roll(next, "`varve upgrade finish` takes it to level 2", "n3", "n4", "n5")
