@@ -134,7 +134,7 @@ func (x ListReferences_Of) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListReferences_Of.Descriptor instead.
 func (ListReferences_Of) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44, 0}
 }
 
 // Entry is a Command as its leader stamped it.
@@ -3019,6 +3019,7 @@ type Query struct {
 	//	*Query_CheckDate
 	//	*Query_LocateMany
 	//	*Query_Feed
+	//	*Query_Review
 	Op isQuery_Op `protobuf_oneof:"op"`
 	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
 	Unmarked      []uint32 `protobuf:"varint,570,rep,packed,name=unmarked,proto3" json:"unmarked,omitempty"`
@@ -3277,6 +3278,15 @@ func (x *Query) GetFeed() *varvepb.FeedRequest {
 	return nil
 }
 
+func (x *Query) GetReview() *Review {
+	if x != nil {
+		if x, ok := x.Op.(*Query_Review); ok {
+			return x.Review
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetUnmarked() []uint32 {
 	if x != nil {
 		return x.Unmarked
@@ -3380,6 +3390,10 @@ type Query_Feed struct {
 	Feed *varvepb.FeedRequest `protobuf:"bytes,270,opt,name=feed,proto3,oneof"`
 }
 
+type Query_Review struct {
+	Review *Review `protobuf:"bytes,40,opt,name=review,proto3,oneof"`
+}
+
 func (*Query_Locate) isQuery_Op() {}
 
 func (*Query_List) isQuery_Op() {}
@@ -3426,6 +3440,115 @@ func (*Query_LocateMany) isQuery_Op() {}
 
 func (*Query_Feed) isQuery_Op() {}
 
+func (*Query_Review) isQuery_Op() {}
+
+// Review asks for a page of the paths at which a transaction's commit would stop, from level 2 on. It is empty for the first.
+type Review struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Check *StagedCommit          `protobuf:"bytes,1,opt,name=check,proto3" json:"check,omitempty"`
+	// The arrays that the commit would guard, and that are yet to be looked at.
+	Guards        []*Review_Guard `protobuf:"bytes,2,rep,name=guards,proto3" json:"guards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Review) Reset() {
+	*x = Review{}
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Review) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Review) ProtoMessage() {}
+
+func (x *Review) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Review.ProtoReflect.Descriptor instead.
+func (*Review) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Review) GetCheck() *StagedCommit {
+	if x != nil {
+		return x.Check
+	}
+	return nil
+}
+
+func (x *Review) GetGuards() []*Review_Guard {
+	if x != nil {
+		return x.Guards
+	}
+	return nil
+}
+
+type Reviewed struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Contested []*varvepb.Contested   `protobuf:"bytes,1,rep,name=contested,proto3" json:"contested,omitempty"`
+	// Unset in the last page.
+	Next          *Review `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reviewed) Reset() {
+	*x = Reviewed{}
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reviewed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reviewed) ProtoMessage() {}
+
+func (x *Reviewed) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reviewed.ProtoReflect.Descriptor instead.
+func (*Reviewed) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Reviewed) GetContested() []*varvepb.Contested {
+	if x != nil {
+		return x.Contested
+	}
+	return nil
+}
+
+func (x *Reviewed) GetNext() *Review {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // CheckDate asks whether versions whose times are out of order, and which do not note that, could mislead the look-up of a moment.
 type CheckDate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3436,7 +3559,7 @@ type CheckDate struct {
 
 func (x *CheckDate) Reset() {
 	*x = CheckDate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3571,7 @@ func (x *CheckDate) String() string {
 func (*CheckDate) ProtoMessage() {}
 
 func (x *CheckDate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[33]
+	mi := &file_namespacepb_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3584,7 @@ func (x *CheckDate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckDate.ProtoReflect.Descriptor instead.
 func (*CheckDate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckDate) GetUnixMs() int64 {
@@ -3486,7 +3609,7 @@ type ListHeld struct {
 
 func (x *ListHeld) Reset() {
 	*x = ListHeld{}
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3621,7 @@ func (x *ListHeld) String() string {
 func (*ListHeld) ProtoMessage() {}
 
 func (x *ListHeld) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[34]
+	mi := &file_namespacepb_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3634,7 @@ func (x *ListHeld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHeld.ProtoReflect.Descriptor instead.
 func (*ListHeld) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListHeld) GetNode() uint32 {
@@ -3557,7 +3680,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3692,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[35]
+	mi := &file_namespacepb_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3705,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Held) GetPacks() []*blockpb.Pack {
@@ -3634,7 +3757,7 @@ type Locate struct {
 
 func (x *Locate) Reset() {
 	*x = Locate{}
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3769,7 @@ func (x *Locate) String() string {
 func (*Locate) ProtoMessage() {}
 
 func (x *Locate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[36]
+	mi := &file_namespacepb_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3782,7 @@ func (x *Locate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locate.ProtoReflect.Descriptor instead.
 func (*Locate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{36}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Locate) GetPath() string {
@@ -3730,7 +3853,7 @@ type LocateMany struct {
 
 func (x *LocateMany) Reset() {
 	*x = LocateMany{}
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3865,7 @@ func (x *LocateMany) String() string {
 func (*LocateMany) ProtoMessage() {}
 
 func (x *LocateMany) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[37]
+	mi := &file_namespacepb_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3878,7 @@ func (x *LocateMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateMany.ProtoReflect.Descriptor instead.
 func (*LocateMany) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{37}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LocateMany) GetFiles() []*Locate {
@@ -3788,7 +3911,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3923,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[38]
+	mi := &file_namespacepb_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3936,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{38}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *List) GetPrefix() string {
@@ -3876,7 +3999,7 @@ type Log struct {
 
 func (x *Log) Reset() {
 	*x = Log{}
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +4011,7 @@ func (x *Log) String() string {
 func (*Log) ProtoMessage() {}
 
 func (x *Log) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[39]
+	mi := &file_namespacepb_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +4024,7 @@ func (x *Log) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Log.ProtoReflect.Descriptor instead.
 func (*Log) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{39}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Log) GetPath() string {
@@ -3937,7 +4060,7 @@ type Diff struct {
 
 func (x *Diff) Reset() {
 	*x = Diff{}
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4072,7 @@ func (x *Diff) String() string {
 func (*Diff) ProtoMessage() {}
 
 func (x *Diff) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[40]
+	mi := &file_namespacepb_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4085,7 @@ func (x *Diff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Diff.ProtoReflect.Descriptor instead.
 func (*Diff) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{40}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Diff) GetFromRef() string {
@@ -4003,7 +4126,7 @@ type Find struct {
 
 func (x *Find) Reset() {
 	*x = Find{}
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4138,7 @@ func (x *Find) String() string {
 func (*Find) ProtoMessage() {}
 
 func (x *Find) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[41]
+	mi := &file_namespacepb_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4151,7 @@ func (x *Find) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Find.ProtoReflect.Descriptor instead.
 func (*Find) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{41}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Find) GetProtection() string {
@@ -4070,7 +4193,7 @@ type ListReferences struct {
 
 func (x *ListReferences) Reset() {
 	*x = ListReferences{}
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4082,7 +4205,7 @@ func (x *ListReferences) String() string {
 func (*ListReferences) ProtoMessage() {}
 
 func (x *ListReferences) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[42]
+	mi := &file_namespacepb_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4218,7 @@ func (x *ListReferences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReferences.ProtoReflect.Descriptor instead.
 func (*ListReferences) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{42}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListReferences) GetOf() ListReferences_Of {
@@ -4200,7 +4323,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4212,7 +4335,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[43]
+	mi := &file_namespacepb_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4225,7 +4348,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{43}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *References) GetPacks() []*blockpb.Pack {
@@ -4342,7 +4465,7 @@ type ListTransactions struct {
 
 func (x *ListTransactions) Reset() {
 	*x = ListTransactions{}
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4354,7 +4477,7 @@ func (x *ListTransactions) String() string {
 func (*ListTransactions) ProtoMessage() {}
 
 func (x *ListTransactions) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[44]
+	mi := &file_namespacepb_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4367,7 +4490,7 @@ func (x *ListTransactions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactions.ProtoReflect.Descriptor instead.
 func (*ListTransactions) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{44}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListTransactions) GetBranches() bool {
@@ -4390,7 +4513,7 @@ type Judge struct {
 
 func (x *Judge) Reset() {
 	*x = Judge{}
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4525,7 @@ func (x *Judge) String() string {
 func (*Judge) ProtoMessage() {}
 
 func (x *Judge) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[45]
+	mi := &file_namespacepb_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4538,7 @@ func (x *Judge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Judge.ProtoReflect.Descriptor instead.
 func (*Judge) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{45}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Judge) GetNames() []byte {
@@ -4457,7 +4580,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4592,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[46]
+	mi := &file_namespacepb_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4605,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{46}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Survey) GetDeadSixteenths() uint32 {
@@ -4555,7 +4678,7 @@ type Fallbacks struct {
 
 func (x *Fallbacks) Reset() {
 	*x = Fallbacks{}
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4690,7 @@ func (x *Fallbacks) String() string {
 func (*Fallbacks) ProtoMessage() {}
 
 func (x *Fallbacks) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[47]
+	mi := &file_namespacepb_commands_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4703,7 @@ func (x *Fallbacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks.ProtoReflect.Descriptor instead.
 func (*Fallbacks) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Fallbacks) GetFound() []*Fallbacks_Found {
@@ -4621,7 +4744,7 @@ type PackOffset struct {
 
 func (x *PackOffset) Reset() {
 	*x = PackOffset{}
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4756,7 @@ func (x *PackOffset) String() string {
 func (*PackOffset) ProtoMessage() {}
 
 func (x *PackOffset) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[48]
+	mi := &file_namespacepb_commands_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4646,7 +4769,7 @@ func (x *PackOffset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackOffset.ProtoReflect.Descriptor instead.
 func (*PackOffset) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{48}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PackOffset) GetPack() *blockpb.PackId {
@@ -4681,7 +4804,7 @@ type Weak struct {
 
 func (x *Weak) Reset() {
 	*x = Weak{}
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4693,7 +4816,7 @@ func (x *Weak) String() string {
 func (*Weak) ProtoMessage() {}
 
 func (x *Weak) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[49]
+	mi := &file_namespacepb_commands_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4706,7 +4829,7 @@ func (x *Weak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Weak.ProtoReflect.Descriptor instead.
 func (*Weak) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Weak) GetSchemes() []*varvepb.Scheme {
@@ -4770,7 +4893,7 @@ type Recodable struct {
 
 func (x *Recodable) Reset() {
 	*x = Recodable{}
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +4905,7 @@ func (x *Recodable) String() string {
 func (*Recodable) ProtoMessage() {}
 
 func (x *Recodable) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[50]
+	mi := &file_namespacepb_commands_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4795,7 +4918,7 @@ func (x *Recodable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodable.ProtoReflect.Descriptor instead.
 func (*Recodable) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{50}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Recodable) GetFromMs() uint64 {
@@ -4861,7 +4984,7 @@ type Recodables struct {
 
 func (x *Recodables) Reset() {
 	*x = Recodables{}
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4873,7 +4996,7 @@ func (x *Recodables) String() string {
 func (*Recodables) ProtoMessage() {}
 
 func (x *Recodables) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[51]
+	mi := &file_namespacepb_commands_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +5009,7 @@ func (x *Recodables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recodables.ProtoReflect.Descriptor instead.
 func (*Recodables) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{51}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Recodables) GetEnteredMs() []uint64 {
@@ -4927,7 +5050,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4939,7 +5062,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[52]
+	mi := &file_namespacepb_commands_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4952,7 +5075,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{52}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Inspect) GetFrom() []byte {
@@ -5006,7 +5129,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5018,7 +5141,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[53]
+	mi := &file_namespacepb_commands_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5031,7 +5154,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{53}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Inspection) GetNeeds() []*Need {
@@ -5090,7 +5213,7 @@ type Need struct {
 
 func (x *Need) Reset() {
 	*x = Need{}
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5225,7 @@ func (x *Need) String() string {
 func (*Need) ProtoMessage() {}
 
 func (x *Need) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[54]
+	mi := &file_namespacepb_commands_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5238,7 @@ func (x *Need) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Need.ProtoReflect.Descriptor instead.
 func (*Need) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{54}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Need) GetPack() *blockpb.Pack {
@@ -5174,7 +5297,7 @@ type TakeInventory struct {
 
 func (x *TakeInventory) Reset() {
 	*x = TakeInventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5186,7 +5309,7 @@ func (x *TakeInventory) String() string {
 func (*TakeInventory) ProtoMessage() {}
 
 func (x *TakeInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[55]
+	mi := &file_namespacepb_commands_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5199,7 +5322,7 @@ func (x *TakeInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeInventory.ProtoReflect.Descriptor instead.
 func (*TakeInventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{55}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TakeInventory) GetFrom() []byte {
@@ -5238,7 +5361,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5250,7 +5373,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[56]
+	mi := &file_namespacepb_commands_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5263,7 +5386,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{56}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Inventory) GetNode() uint32 {
@@ -5312,7 +5435,7 @@ type Inventories struct {
 
 func (x *Inventories) Reset() {
 	*x = Inventories{}
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5324,7 +5447,7 @@ func (x *Inventories) String() string {
 func (*Inventories) ProtoMessage() {}
 
 func (x *Inventories) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[57]
+	mi := &file_namespacepb_commands_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5337,7 +5460,7 @@ func (x *Inventories) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventories.ProtoReflect.Descriptor instead.
 func (*Inventories) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{57}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Inventories) GetStores() []*Inventory {
@@ -5364,7 +5487,7 @@ type Describe struct {
 
 func (x *Describe) Reset() {
 	*x = Describe{}
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5499,7 @@ func (x *Describe) String() string {
 func (*Describe) ProtoMessage() {}
 
 func (x *Describe) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[58]
+	mi := &file_namespacepb_commands_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5512,7 @@ func (x *Describe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Describe.ProtoReflect.Descriptor instead.
 func (*Describe) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{58}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Describe) GetOnlySettings() bool {
@@ -5409,7 +5532,7 @@ type ListSnapshots struct {
 
 func (x *ListSnapshots) Reset() {
 	*x = ListSnapshots{}
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5544,7 @@ func (x *ListSnapshots) String() string {
 func (*ListSnapshots) ProtoMessage() {}
 
 func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[59]
+	mi := &file_namespacepb_commands_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5434,7 +5557,7 @@ func (x *ListSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshots.ProtoReflect.Descriptor instead.
 func (*ListSnapshots) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{59}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListSnapshots) GetFrom() string {
@@ -5466,7 +5589,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5478,7 +5601,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[60]
+	mi := &file_namespacepb_commands_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5491,7 +5614,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{60}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Census) GetStores() []*Store {
@@ -5564,13 +5687,14 @@ type Answer struct {
 	ProvedAt      uint64                `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
 	Awaited       *Awaited              `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	Feed          *varvepb.FeedResponse `protobuf:"bytes,270,opt,name=feed,proto3" json:"feed,omitempty"`
+	Reviewed      *Reviewed             `protobuf:"bytes,40,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5582,7 +5706,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[61]
+	mi := &file_namespacepb_commands_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5595,7 +5719,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{61}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Answer) GetError() *varvepb.Error {
@@ -5836,6 +5960,13 @@ func (x *Answer) GetFeed() *varvepb.FeedResponse {
 	return nil
 }
 
+func (x *Answer) GetReviewed() *Reviewed {
+	if x != nil {
+		return x.Reviewed
+	}
+	return nil
+}
+
 type Located struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *varvepb.File          `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -5862,7 +5993,7 @@ type Located struct {
 
 func (x *Located) Reset() {
 	*x = Located{}
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5874,7 +6005,7 @@ func (x *Located) String() string {
 func (*Located) ProtoMessage() {}
 
 func (x *Located) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[62]
+	mi := &file_namespacepb_commands_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5887,7 +6018,7 @@ func (x *Located) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Located.ProtoReflect.Descriptor instead.
 func (*Located) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{62}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Located) GetFile() *varvepb.File {
@@ -6014,7 +6145,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6026,7 +6157,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[63]
+	mi := &file_namespacepb_commands_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6039,7 +6170,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{63}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Counted) GetDegraded() uint64 {
@@ -6200,7 +6331,7 @@ type FindCall struct {
 
 func (x *FindCall) Reset() {
 	*x = FindCall{}
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6212,7 +6343,7 @@ func (x *FindCall) String() string {
 func (*FindCall) ProtoMessage() {}
 
 func (x *FindCall) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[64]
+	mi := &file_namespacepb_commands_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6225,7 +6356,7 @@ func (x *FindCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindCall.ProtoReflect.Descriptor instead.
 func (*FindCall) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{64}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *FindCall) GetCall() []byte {
@@ -6242,6 +6373,58 @@ func (x *FindCall) GetAttempt() *Attempt {
 	return nil
 }
 
+type Review_Guard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Metadata      string                 `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Shallow       bool                   `protobuf:"varint,2,opt,name=shallow,proto3" json:"shallow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Review_Guard) Reset() {
+	*x = Review_Guard{}
+	mi := &file_namespacepb_commands_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Review_Guard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Review_Guard) ProtoMessage() {}
+
+func (x *Review_Guard) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_commands_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Review_Guard.ProtoReflect.Descriptor instead.
+func (*Review_Guard) Descriptor() ([]byte, []int) {
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{33, 0}
+}
+
+func (x *Review_Guard) GetMetadata() string {
+	if x != nil {
+		return x.Metadata
+	}
+	return ""
+}
+
+func (x *Review_Guard) GetShallow() bool {
+	if x != nil {
+		return x.Shallow
+	}
+	return false
+}
+
 type Fallbacks_Found struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -6255,7 +6438,7 @@ type Fallbacks_Found struct {
 
 func (x *Fallbacks_Found) Reset() {
 	*x = Fallbacks_Found{}
-	mi := &file_namespacepb_commands_proto_msgTypes[65]
+	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6267,7 +6450,7 @@ func (x *Fallbacks_Found) String() string {
 func (*Fallbacks_Found) ProtoMessage() {}
 
 func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_commands_proto_msgTypes[65]
+	mi := &file_namespacepb_commands_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6280,7 +6463,7 @@ func (x *Fallbacks_Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallbacks_Found.ProtoReflect.Descriptor instead.
 func (*Fallbacks_Found) Descriptor() ([]byte, []int) {
-	return file_namespacepb_commands_proto_rawDescGZIP(), []int{47, 0}
+	return file_namespacepb_commands_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *Fallbacks_Found) GetKey() []byte {
@@ -6538,8 +6721,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xf3\n" +
-	"\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xa6\v\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -6568,9 +6750,19 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDate\x12>\n" +
 	"\vlocate_many\x18d \x01(\v2\x1b.varve.namespace.LocateManyH\x00R\n" +
 	"locateMany\x12,\n" +
-	"\x04feed\x18\x8e\x02 \x01(\v2\x15.varve.v1.FeedRequestH\x00R\x04feed\x12\x1b\n" +
+	"\x04feed\x18\x8e\x02 \x01(\v2\x15.varve.v1.FeedRequestH\x00R\x04feed\x121\n" +
+	"\x06review\x18( \x01(\v2\x17.varve.namespace.ReviewH\x00R\x06review\x12\x1b\n" +
 	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
-	"\x02op\"$\n" +
+	"\x02op\"\xb3\x01\n" +
+	"\x06Review\x123\n" +
+	"\x05check\x18\x01 \x01(\v2\x1d.varve.namespace.StagedCommitR\x05check\x125\n" +
+	"\x06guards\x18\x02 \x03(\v2\x1d.varve.namespace.Review.GuardR\x06guards\x1a=\n" +
+	"\x05Guard\x12\x1a\n" +
+	"\bmetadata\x18\x01 \x01(\tR\bmetadata\x12\x18\n" +
+	"\ashallow\x18\x02 \x01(\bR\ashallow\"j\n" +
+	"\bReviewed\x121\n" +
+	"\tcontested\x18\x01 \x03(\v2\x13.varve.v1.ContestedR\tcontested\x12+\n" +
+	"\x04next\x18\x02 \x01(\v2\x17.varve.namespace.ReviewR\x04next\"$\n" +
 	"\tCheckDate\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"v\n" +
 	"\bListHeld\x12\x12\n" +
@@ -6771,7 +6963,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\x86\f\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xbd\f\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -6813,7 +7005,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04many\x12\x1c\n" +
 	"\tproved_at\x18\x9f\x01 \x01(\x04R\bprovedAt\x123\n" +
 	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\x12+\n" +
-	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feedJ\x04\bZ\x10[\"\xad\x03\n" +
+	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feed\x125\n" +
+	"\breviewed\x18( \x01(\v2\x19.varve.namespace.ReviewedR\breviewedJ\x04\bZ\x10[\"\xad\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x16\n" +
@@ -6876,7 +7069,7 @@ func file_namespacepb_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_namespacepb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_namespacepb_commands_proto_goTypes = []any{
 	(Verdict)(0),                             // 0: varve.namespace.Verdict
 	(ListReferences_Of)(0),                   // 1: varve.namespace.ListReferences.Of
@@ -6913,92 +7106,97 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*SourceRanges)(nil),                     // 32: varve.namespace.SourceRanges
 	(*Refusal)(nil),                          // 33: varve.namespace.Refusal
 	(*Query)(nil),                            // 34: varve.namespace.Query
-	(*CheckDate)(nil),                        // 35: varve.namespace.CheckDate
-	(*ListHeld)(nil),                         // 36: varve.namespace.ListHeld
-	(*Held)(nil),                             // 37: varve.namespace.Held
-	(*Locate)(nil),                           // 38: varve.namespace.Locate
-	(*LocateMany)(nil),                       // 39: varve.namespace.LocateMany
-	(*List)(nil),                             // 40: varve.namespace.List
-	(*Log)(nil),                              // 41: varve.namespace.Log
-	(*Diff)(nil),                             // 42: varve.namespace.Diff
-	(*Find)(nil),                             // 43: varve.namespace.Find
-	(*ListReferences)(nil),                   // 44: varve.namespace.ListReferences
-	(*References)(nil),                       // 45: varve.namespace.References
-	(*ListTransactions)(nil),                 // 46: varve.namespace.ListTransactions
-	(*Judge)(nil),                            // 47: varve.namespace.Judge
-	(*Survey)(nil),                           // 48: varve.namespace.Survey
-	(*Fallbacks)(nil),                        // 49: varve.namespace.Fallbacks
-	(*PackOffset)(nil),                       // 50: varve.namespace.PackOffset
-	(*Weak)(nil),                             // 51: varve.namespace.Weak
-	(*Recodable)(nil),                        // 52: varve.namespace.Recodable
-	(*Recodables)(nil),                       // 53: varve.namespace.Recodables
-	(*Inspect)(nil),                          // 54: varve.namespace.Inspect
-	(*Inspection)(nil),                       // 55: varve.namespace.Inspection
-	(*Need)(nil),                             // 56: varve.namespace.Need
-	(*TakeInventory)(nil),                    // 57: varve.namespace.TakeInventory
-	(*Inventory)(nil),                        // 58: varve.namespace.Inventory
-	(*Inventories)(nil),                      // 59: varve.namespace.Inventories
-	(*Describe)(nil),                         // 60: varve.namespace.Describe
-	(*ListSnapshots)(nil),                    // 61: varve.namespace.ListSnapshots
-	(*Census)(nil),                           // 62: varve.namespace.Census
-	(*Answer)(nil),                           // 63: varve.namespace.Answer
-	(*Located)(nil),                          // 64: varve.namespace.Located
-	(*Counted)(nil),                          // 65: varve.namespace.Counted
-	(*FindCall)(nil),                         // 66: varve.namespace.FindCall
-	(*Fallbacks_Found)(nil),                  // 67: varve.namespace.Fallbacks.Found
-	nil,                                      // 68: varve.namespace.Inspection.CountsEntry
-	nil,                                      // 69: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 70: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 71: varve.v1.Settings
-	(*varvepb.Recovery)(nil),                 // 72: varve.v1.Recovery
-	(*Turn)(nil),                             // 73: varve.namespace.Turn
-	(*blockpb.Pack)(nil),                     // 74: varve.block.Pack
-	(*varvepb.CommitOptions)(nil),            // 75: varve.v1.CommitOptions
-	(*varvepb.Error)(nil),                    // 76: varve.v1.Error
-	(*Attempt)(nil),                          // 77: varve.namespace.Attempt
-	(*varvepb.ImportRequest)(nil),            // 78: varve.v1.ImportRequest
-	(Transaction_Kind)(0),                    // 79: varve.namespace.Transaction.Kind
-	(*Upload)(nil),                           // 80: varve.namespace.Upload
-	(*blockpb.PackId)(nil),                   // 81: varve.block.PackId
-	(*blockpb.Shard)(nil),                    // 82: varve.block.Shard
-	(*varvepb.Change)(nil),                   // 83: varve.v1.Change
-	(*blockpb.Block)(nil),                    // 84: varve.block.Block
-	(*Object)(nil),                           // 85: varve.namespace.Object
-	(Reuse)(0),                               // 86: varve.namespace.Reuse
-	(*Store)(nil),                            // 87: varve.namespace.Store
-	(*varvepb.Outcome)(nil),                  // 88: varve.v1.Outcome
-	(*Lease)(nil),                            // 89: varve.namespace.Lease
-	(*Header)(nil),                           // 90: varve.namespace.Header
-	(*varvepb.Scheme)(nil),                   // 91: varve.v1.Scheme
-	(*varvepb.ListLostRequest)(nil),          // 92: varve.v1.ListLostRequest
-	(*ListObjects)(nil),                      // 93: varve.namespace.ListObjects
-	(*ListParts)(nil),                        // 94: varve.namespace.ListParts
-	(*ListUploads)(nil),                      // 95: varve.namespace.ListUploads
-	(*varvepb.FeedRequest)(nil),              // 96: varve.v1.FeedRequest
-	(Detail)(0),                              // 97: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 98: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 99: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 100: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 101: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 102: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 103: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 104: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 105: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 106: varve.namespace.Listing
-	(*Key)(nil),                              // 107: varve.namespace.Key
-	(*varvepb.FeedResponse)(nil),             // 108: varve.v1.FeedResponse
-	(*varvepb.File)(nil),                     // 109: varve.v1.File
+	(*Review)(nil),                           // 35: varve.namespace.Review
+	(*Reviewed)(nil),                         // 36: varve.namespace.Reviewed
+	(*CheckDate)(nil),                        // 37: varve.namespace.CheckDate
+	(*ListHeld)(nil),                         // 38: varve.namespace.ListHeld
+	(*Held)(nil),                             // 39: varve.namespace.Held
+	(*Locate)(nil),                           // 40: varve.namespace.Locate
+	(*LocateMany)(nil),                       // 41: varve.namespace.LocateMany
+	(*List)(nil),                             // 42: varve.namespace.List
+	(*Log)(nil),                              // 43: varve.namespace.Log
+	(*Diff)(nil),                             // 44: varve.namespace.Diff
+	(*Find)(nil),                             // 45: varve.namespace.Find
+	(*ListReferences)(nil),                   // 46: varve.namespace.ListReferences
+	(*References)(nil),                       // 47: varve.namespace.References
+	(*ListTransactions)(nil),                 // 48: varve.namespace.ListTransactions
+	(*Judge)(nil),                            // 49: varve.namespace.Judge
+	(*Survey)(nil),                           // 50: varve.namespace.Survey
+	(*Fallbacks)(nil),                        // 51: varve.namespace.Fallbacks
+	(*PackOffset)(nil),                       // 52: varve.namespace.PackOffset
+	(*Weak)(nil),                             // 53: varve.namespace.Weak
+	(*Recodable)(nil),                        // 54: varve.namespace.Recodable
+	(*Recodables)(nil),                       // 55: varve.namespace.Recodables
+	(*Inspect)(nil),                          // 56: varve.namespace.Inspect
+	(*Inspection)(nil),                       // 57: varve.namespace.Inspection
+	(*Need)(nil),                             // 58: varve.namespace.Need
+	(*TakeInventory)(nil),                    // 59: varve.namespace.TakeInventory
+	(*Inventory)(nil),                        // 60: varve.namespace.Inventory
+	(*Inventories)(nil),                      // 61: varve.namespace.Inventories
+	(*Describe)(nil),                         // 62: varve.namespace.Describe
+	(*ListSnapshots)(nil),                    // 63: varve.namespace.ListSnapshots
+	(*Census)(nil),                           // 64: varve.namespace.Census
+	(*Answer)(nil),                           // 65: varve.namespace.Answer
+	(*Located)(nil),                          // 66: varve.namespace.Located
+	(*Counted)(nil),                          // 67: varve.namespace.Counted
+	(*FindCall)(nil),                         // 68: varve.namespace.FindCall
+	(*Review_Guard)(nil),                     // 69: varve.namespace.Review.Guard
+	(*Fallbacks_Found)(nil),                  // 70: varve.namespace.Fallbacks.Found
+	nil,                                      // 71: varve.namespace.Inspection.CountsEntry
+	nil,                                      // 72: varve.namespace.TakeInventory.CheckedEntry
+	(*varvepb.RequestId)(nil),                // 73: varve.v1.RequestId
+	(*varvepb.Settings)(nil),                 // 74: varve.v1.Settings
+	(*varvepb.Recovery)(nil),                 // 75: varve.v1.Recovery
+	(*Turn)(nil),                             // 76: varve.namespace.Turn
+	(*blockpb.Pack)(nil),                     // 77: varve.block.Pack
+	(*varvepb.CommitOptions)(nil),            // 78: varve.v1.CommitOptions
+	(*varvepb.Error)(nil),                    // 79: varve.v1.Error
+	(*Attempt)(nil),                          // 80: varve.namespace.Attempt
+	(*varvepb.ImportRequest)(nil),            // 81: varve.v1.ImportRequest
+	(Transaction_Kind)(0),                    // 82: varve.namespace.Transaction.Kind
+	(*Upload)(nil),                           // 83: varve.namespace.Upload
+	(*blockpb.PackId)(nil),                   // 84: varve.block.PackId
+	(*blockpb.Shard)(nil),                    // 85: varve.block.Shard
+	(*varvepb.Change)(nil),                   // 86: varve.v1.Change
+	(*blockpb.Block)(nil),                    // 87: varve.block.Block
+	(*Object)(nil),                           // 88: varve.namespace.Object
+	(Reuse)(0),                               // 89: varve.namespace.Reuse
+	(*Store)(nil),                            // 90: varve.namespace.Store
+	(*varvepb.Outcome)(nil),                  // 91: varve.v1.Outcome
+	(*Lease)(nil),                            // 92: varve.namespace.Lease
+	(*Header)(nil),                           // 93: varve.namespace.Header
+	(*varvepb.Scheme)(nil),                   // 94: varve.v1.Scheme
+	(*varvepb.ListLostRequest)(nil),          // 95: varve.v1.ListLostRequest
+	(*ListObjects)(nil),                      // 96: varve.namespace.ListObjects
+	(*ListParts)(nil),                        // 97: varve.namespace.ListParts
+	(*ListUploads)(nil),                      // 98: varve.namespace.ListUploads
+	(*varvepb.FeedRequest)(nil),              // 99: varve.v1.FeedRequest
+	(*StagedCommit)(nil),                     // 100: varve.namespace.StagedCommit
+	(*varvepb.Contested)(nil),                // 101: varve.v1.Contested
+	(Detail)(0),                              // 102: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 103: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 104: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 105: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 106: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 107: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 108: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 109: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 110: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 111: varve.namespace.Listing
+	(*Key)(nil),                              // 112: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 113: varve.v1.FeedResponse
+	(*varvepb.File)(nil),                     // 114: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	70,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	73,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
 	27,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
 	28,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	71,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	74,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
 	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
 	22,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
 	25,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
 	26,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	71,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	74,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
 	8,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
 	6,   // 10: varve.namespace.Command.import:type_name -> varve.namespace.Import
 	7,   // 11: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
@@ -7018,144 +7216,150 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	19,  // 25: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
 	9,   // 26: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
 	23,  // 27: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
-	72,  // 28: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	73,  // 29: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	75,  // 28: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	76,  // 29: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
 	5,   // 30: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
 	21,  // 31: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	74,  // 32: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	75,  // 33: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	76,  // 34: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	77,  // 35: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	74,  // 36: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	77,  // 32: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	78,  // 33: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	79,  // 34: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	80,  // 35: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	77,  // 36: varve.namespace.Batch.packs:type_name -> varve.block.Pack
 	3,   // 37: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	78,  // 38: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
-	76,  // 39: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
-	79,  // 40: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	80,  // 41: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	73,  // 42: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	75,  // 43: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	76,  // 44: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	76,  // 45: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	74,  // 46: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	81,  // 47: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	81,  // 38: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
+	79,  // 39: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
+	82,  // 40: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	83,  // 41: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	76,  // 42: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	78,  // 43: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	79,  // 44: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	79,  // 45: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	77,  // 46: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	84,  // 47: varve.namespace.Swap.from:type_name -> varve.block.PackId
 	15,  // 48: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	81,  // 49: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	82,  // 50: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	82,  // 51: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	58,  // 52: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	83,  // 53: varve.namespace.Change.change:type_name -> varve.v1.Change
-	84,  // 54: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	85,  // 55: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	86,  // 56: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	87,  // 57: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	73,  // 58: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	76,  // 59: varve.namespace.Result.error:type_name -> varve.v1.Error
-	88,  // 60: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	84,  // 49: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	85,  // 50: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	85,  // 51: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	60,  // 52: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	86,  // 53: varve.namespace.Change.change:type_name -> varve.v1.Change
+	87,  // 54: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	88,  // 55: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	89,  // 56: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	90,  // 57: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	76,  // 58: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	79,  // 59: varve.namespace.Result.error:type_name -> varve.v1.Error
+	91,  // 60: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
 	33,  // 61: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
 	32,  // 62: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
 	31,  // 63: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	89,  // 64: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	90,  // 65: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	92,  // 64: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	93,  // 65: varve.namespace.Result.header:type_name -> varve.namespace.Header
 	31,  // 66: varve.namespace.Result.results:type_name -> varve.namespace.Result
 	24,  // 67: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	74,  // 68: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
-	91,  // 69: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	38,  // 70: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	40,  // 71: varve.namespace.Query.list:type_name -> varve.namespace.List
-	60,  // 72: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	61,  // 73: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	62,  // 74: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	41,  // 75: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	42,  // 76: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	43,  // 77: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	46,  // 78: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	47,  // 79: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	48,  // 80: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	54,  // 81: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	57,  // 82: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	92,  // 83: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	93,  // 84: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	94,  // 85: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	95,  // 86: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	36,  // 87: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	44,  // 88: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	66,  // 89: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	35,  // 90: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	39,  // 91: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	96,  // 92: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	74,  // 93: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	49,  // 94: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	97,  // 95: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	38,  // 96: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	84,  // 97: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 98: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	21,  // 99: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	70,  // 100: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	81,  // 101: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	81,  // 102: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	74,  // 103: varve.namespace.References.packs:type_name -> varve.block.Pack
-	21,  // 104: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	81,  // 105: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	74,  // 106: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	81,  // 107: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	52,  // 108: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	50,  // 109: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	67,  // 110: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	74,  // 111: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	71,  // 112: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	81,  // 113: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	91,  // 114: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	50,  // 115: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	71,  // 116: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	81,  // 117: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	81,  // 118: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	71,  // 119: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	56,  // 120: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	68,  // 121: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	74,  // 122: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	69,  // 123: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	58,  // 124: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	87,  // 125: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	76,  // 126: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	64,  // 127: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	98,  // 128: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	99,  // 129: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	100, // 130: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	65,  // 131: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	101, // 132: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	102, // 133: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	103, // 134: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 135: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	49,  // 136: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	104, // 137: varve.namespace.Answer.places:type_name -> varve.block.Place
-	55,  // 138: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	59,  // 139: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	105, // 140: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	53,  // 141: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	106, // 142: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	51,  // 143: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	37,  // 144: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	45,  // 145: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	107, // 146: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	64,  // 147: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	24,  // 148: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	108, // 149: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	109, // 150: varve.namespace.Located.file:type_name -> varve.v1.File
-	104, // 151: varve.namespace.Located.places:type_name -> varve.block.Place
-	85,  // 152: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	84,  // 153: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	104, // 154: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	76,  // 155: varve.namespace.Located.error:type_name -> varve.v1.Error
-	91,  // 156: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	71,  // 157: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	91,  // 158: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	77,  // 159: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	104, // 160: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	161, // [161:161] is the sub-list for method output_type
-	161, // [161:161] is the sub-list for method input_type
-	161, // [161:161] is the sub-list for extension type_name
-	161, // [161:161] is the sub-list for extension extendee
-	0,   // [0:161] is the sub-list for field type_name
+	77,  // 68: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
+	94,  // 69: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	40,  // 70: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	42,  // 71: varve.namespace.Query.list:type_name -> varve.namespace.List
+	62,  // 72: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	63,  // 73: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	64,  // 74: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	43,  // 75: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	44,  // 76: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	45,  // 77: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	48,  // 78: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	49,  // 79: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	50,  // 80: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	56,  // 81: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	59,  // 82: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	95,  // 83: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	96,  // 84: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	97,  // 85: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	98,  // 86: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	38,  // 87: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	46,  // 88: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	68,  // 89: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	37,  // 90: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	41,  // 91: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	99,  // 92: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	35,  // 93: varve.namespace.Query.review:type_name -> varve.namespace.Review
+	100, // 94: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
+	69,  // 95: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
+	101, // 96: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
+	35,  // 97: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
+	77,  // 98: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	51,  // 99: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	102, // 100: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	40,  // 101: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	87,  // 102: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 103: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	21,  // 104: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	73,  // 105: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	84,  // 106: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	84,  // 107: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	77,  // 108: varve.namespace.References.packs:type_name -> varve.block.Pack
+	21,  // 109: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	84,  // 110: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	77,  // 111: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	84,  // 112: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	54,  // 113: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	52,  // 114: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	70,  // 115: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	77,  // 116: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	74,  // 117: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	84,  // 118: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	94,  // 119: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	52,  // 120: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	74,  // 121: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	84,  // 122: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	84,  // 123: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	74,  // 124: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	58,  // 125: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	71,  // 126: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	77,  // 127: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	72,  // 128: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	60,  // 129: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	90,  // 130: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	79,  // 131: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	66,  // 132: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	103, // 133: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	104, // 134: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	105, // 135: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	67,  // 136: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	106, // 137: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	107, // 138: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	108, // 139: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 140: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	51,  // 141: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	109, // 142: varve.namespace.Answer.places:type_name -> varve.block.Place
+	57,  // 143: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	61,  // 144: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	110, // 145: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	55,  // 146: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	111, // 147: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	53,  // 148: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	39,  // 149: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	47,  // 150: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	112, // 151: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	66,  // 152: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	24,  // 153: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	113, // 154: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	36,  // 155: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	114, // 156: varve.namespace.Located.file:type_name -> varve.v1.File
+	109, // 157: varve.namespace.Located.places:type_name -> varve.block.Place
+	88,  // 158: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	87,  // 159: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	109, // 160: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	79,  // 161: varve.namespace.Located.error:type_name -> varve.v1.Error
+	94,  // 162: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	74,  // 163: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	94,  // 164: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	80,  // 165: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	109, // 166: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	167, // [167:167] is the sub-list for method output_type
+	167, // [167:167] is the sub-list for method input_type
+	167, // [167:167] is the sub-list for extension type_name
+	167, // [167:167] is the sub-list for extension extendee
+	0,   // [0:167] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -7222,16 +7426,17 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_CheckDate)(nil),
 		(*Query_LocateMany)(nil),
 		(*Query_Feed)(nil),
+		(*Query_Review)(nil),
 	}
-	file_namespacepb_commands_proto_msgTypes[46].OneofWrappers = []any{}
-	file_namespacepb_commands_proto_msgTypes[63].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[48].OneofWrappers = []any{}
+	file_namespacepb_commands_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_commands_proto_rawDesc), len(file_namespacepb_commands_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   68,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

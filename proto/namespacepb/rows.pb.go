@@ -73,7 +73,7 @@ func (x Transaction_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Transaction_Kind.Descriptor instead.
 func (Transaction_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21, 0}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type Header struct {
@@ -1272,7 +1272,9 @@ type Block struct {
 	ParityAsked uint32 `protobuf:"varint,4,opt,name=parity_asked,json=parityAsked,proto3" json:"parity_asked,omitempty"`
 	Size        uint32 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	// As in varve.block.Block. They follow from the bytes, and so stay when the block moves.
-	SliceHashes   []byte `protobuf:"bytes,6,opt,name=slice_hashes,json=sliceHashes,proto3" json:"slice_hashes,omitempty"`
+	SliceHashes []byte `protobuf:"bytes,6,opt,name=slice_hashes,json=sliceHashes,proto3" json:"slice_hashes,omitempty"`
+	// A bit for each protection that a commit has asked of it (owed.go). It is 0 if none has since level 2.
+	Asked         uint32 `protobuf:"varint,7,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1349,13 @@ func (x *Block) GetSliceHashes() []byte {
 		return x.SliceHashes
 	}
 	return nil
+}
+
+func (x *Block) GetAsked() uint32 {
+	if x != nil {
+		return x.Asked
+	}
+	return 0
 }
 
 type Pack struct {
@@ -2207,6 +2216,52 @@ func (x *Places) GetGiven() []uint32 {
 	return nil
 }
 
+// Claim is a folder or a path that a transaction rests on.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It guards a Zarr array of which only the metadata was overwritten, and leaves out the arrays beneath that.
+	Shallow       bool `protobuf:"varint,1,opt,name=shallow,proto3" json:"shallow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Claim) GetShallow() bool {
+	if x != nil {
+		return x.Shallow
+	}
+	return false
+}
+
 // Mark is a row whose key says it all.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2216,7 +2271,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2283,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[19]
+	mi := &file_namespacepb_rows_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2296,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{19}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
 }
 
 type Lease struct {
@@ -2271,7 +2326,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2283,7 +2338,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[20]
+	mi := &file_namespacepb_rows_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2296,7 +2351,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{20}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -2445,7 +2500,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2512,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[21]
+	mi := &file_namespacepb_rows_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2525,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{21}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Transaction) GetRef() string {
@@ -2713,7 +2768,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2780,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[22]
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2793,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{22}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2782,7 +2837,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2849,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2862,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Source) GetRef() string {
@@ -2850,7 +2905,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +2917,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +2930,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -2941,7 +2996,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2953,7 +3008,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2966,7 +3021,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -3031,7 +3086,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3098,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3111,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Intent) GetFile() *File {
@@ -3172,7 +3227,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3239,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3252,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -3274,7 +3329,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3341,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3354,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3427,7 +3482,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3494,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3507,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3489,7 +3544,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3556,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3569,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3584,7 +3639,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3651,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3664,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3653,7 +3708,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3720,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3733,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3711,7 +3766,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3778,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3791,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Gap) GetRecovery() *varvepb.Recovery {
@@ -3917,7 +3972,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12\x18\n" +
 	"\acreated\x18\a \x01(\x04R\acreated\x12\x18\n" +
 	"\aearlier\x18\b \x01(\fR\aearlier\x12/\n" +
-	"\x06object\x18\x0f \x01(\v2\x17.varve.namespace.ObjectR\x06object\"\xc2\x01\n" +
+	"\x06object\x18\x0f \x01(\v2\x17.varve.namespace.ObjectR\x06object\"\xd8\x01\n" +
 	"\x05Block\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x1e\n" +
@@ -3926,7 +3981,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"references\x12!\n" +
 	"\fparity_asked\x18\x04 \x01(\rR\vparityAsked\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\rR\x04size\x12!\n" +
-	"\fslice_hashes\x18\x06 \x01(\fR\vsliceHashes\"\xef\x01\n" +
+	"\fslice_hashes\x18\x06 \x01(\fR\vsliceHashes\x12\x14\n" +
+	"\x05asked\x18\a \x01(\rR\x05asked\"\xef\x01\n" +
 	"\x04Pack\x12%\n" +
 	"\x04pack\x18\x01 \x01(\v2\x11.varve.block.PackR\x04pack\x12\x1d\n" +
 	"\n" +
@@ -3987,7 +4043,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\tForgotten\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\"\x1e\n" +
 	"\x06Places\x12\x14\n" +
-	"\x05given\x18\x01 \x03(\rR\x05given\"\x06\n" +
+	"\x05given\x18\x01 \x03(\rR\x05given\"!\n" +
+	"\x05Claim\x12\x18\n" +
+	"\ashallow\x18\x01 \x01(\bR\ashallow\"\x06\n" +
 	"\x04Mark\"\x80\x03\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
@@ -4152,7 +4210,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -4174,73 +4232,74 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Cleanup)(nil),               // 17: varve.namespace.Cleanup
 	(*Forgotten)(nil),             // 18: varve.namespace.Forgotten
 	(*Places)(nil),                // 19: varve.namespace.Places
-	(*Mark)(nil),                  // 20: varve.namespace.Mark
-	(*Lease)(nil),                 // 21: varve.namespace.Lease
-	(*Transaction)(nil),           // 22: varve.namespace.Transaction
-	(*Sources)(nil),               // 23: varve.namespace.Sources
-	(*Source)(nil),                // 24: varve.namespace.Source
-	(*Job)(nil),                   // 25: varve.namespace.Job
-	(*Waiter)(nil),                // 26: varve.namespace.Waiter
-	(*Intent)(nil),                // 27: varve.namespace.Intent
-	(*Fate)(nil),                  // 28: varve.namespace.Fate
-	(*Store)(nil),                 // 29: varve.namespace.Store
-	(*Outcomes)(nil),              // 30: varve.namespace.Outcomes
-	(*Key)(nil),                   // 31: varve.namespace.Key
-	(*Attempt)(nil),               // 32: varve.namespace.Attempt
-	(*Turn)(nil),                  // 33: varve.namespace.Turn
-	(*Gap)(nil),                   // 34: varve.namespace.Gap
-	(*varvepb.Settings)(nil),      // 35: varve.v1.Settings
-	(*varvepb.Mirror)(nil),        // 36: varve.v1.Mirror
-	(*blockpb.PackId)(nil),        // 37: varve.block.PackId
-	(*blockpb.Block)(nil),         // 38: varve.block.Block
-	(*Object)(nil),                // 39: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 40: varve.block.Pack
-	(*varvepb.Error)(nil),         // 41: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 42: varve.v1.CommitOptions
-	(*Upload)(nil),                // 43: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 44: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 45: varve.v1.RequestId
-	(*Completion)(nil),            // 46: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 47: varve.v1.Recovery
+	(*Claim)(nil),                 // 20: varve.namespace.Claim
+	(*Mark)(nil),                  // 21: varve.namespace.Mark
+	(*Lease)(nil),                 // 22: varve.namespace.Lease
+	(*Transaction)(nil),           // 23: varve.namespace.Transaction
+	(*Sources)(nil),               // 24: varve.namespace.Sources
+	(*Source)(nil),                // 25: varve.namespace.Source
+	(*Job)(nil),                   // 26: varve.namespace.Job
+	(*Waiter)(nil),                // 27: varve.namespace.Waiter
+	(*Intent)(nil),                // 28: varve.namespace.Intent
+	(*Fate)(nil),                  // 29: varve.namespace.Fate
+	(*Store)(nil),                 // 30: varve.namespace.Store
+	(*Outcomes)(nil),              // 31: varve.namespace.Outcomes
+	(*Key)(nil),                   // 32: varve.namespace.Key
+	(*Attempt)(nil),               // 33: varve.namespace.Attempt
+	(*Turn)(nil),                  // 34: varve.namespace.Turn
+	(*Gap)(nil),                   // 35: varve.namespace.Gap
+	(*varvepb.Settings)(nil),      // 36: varve.v1.Settings
+	(*varvepb.Mirror)(nil),        // 37: varve.v1.Mirror
+	(*blockpb.PackId)(nil),        // 38: varve.block.PackId
+	(*blockpb.Block)(nil),         // 39: varve.block.Block
+	(*Object)(nil),                // 40: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 41: varve.block.Pack
+	(*varvepb.Error)(nil),         // 42: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 43: varve.v1.CommitOptions
+	(*Upload)(nil),                // 44: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 45: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 46: varve.v1.RequestId
+	(*Completion)(nil),            // 47: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 48: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	35, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	36, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	34, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	36, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
-	37, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	38, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
-	39, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
-	37, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	40, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	40, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	40, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	38, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	35, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	37, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
+	38, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	39, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
+	40, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
+	38, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	41, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	41, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	41, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	39, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	13, // 16: varve.namespace.Pin.version:type_name -> varve.namespace.Version
-	22, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
+	23, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 18: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	25, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	41, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	42, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	43, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	39, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	32, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	23, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	24, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	44, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
-	26, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	45, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	44, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	26, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	42, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	43, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	44, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	40, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	33, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	24, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	25, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	45, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
+	27, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	46, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	45, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
 	5,  // 31: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	41, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	46, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	32, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	33, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	47, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	42, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	47, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	33, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	34, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	48, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
 	37, // [37:37] is the sub-list for method output_type
 	37, // [37:37] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
@@ -4254,15 +4313,15 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[24].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[26].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[25].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

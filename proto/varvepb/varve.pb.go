@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101, 0}
 }
 
 type Failure struct {
@@ -6163,7 +6163,9 @@ type DiffRequest struct {
 	// The `next` of the page before.
 	From []byte `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	// At most 10,000; 0 means 1,000. A page may be shorter, even empty, and still not be the last.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Also asks at which paths the merge of `to_ref`, a branch or a transaction, would now stop.
+	Contested     bool `protobuf:"varint,7,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6240,13 +6242,24 @@ func (x *DiffRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *DiffRequest) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
+}
+
 type DiffResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In byte order of their paths.
-	Differences   []*Difference `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
-	FromVersion   uint64        `protobuf:"varint,2,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
-	ToVersion     uint64        `protobuf:"varint,3,opt,name=to_version,json=toVersion,proto3" json:"to_version,omitempty"`
-	Next          []byte        `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	Differences []*Difference `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
+	FromVersion uint64        `protobuf:"varint,2,opt,name=from_version,json=fromVersion,proto3" json:"from_version,omitempty"`
+	ToVersion   uint64        `protobuf:"varint,3,opt,name=to_version,json=toVersion,proto3" json:"to_version,omitempty"`
+	Next        []byte        `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// Only if they were asked for: in order, and whatever the prefix and the page.
+	Contested []*Contested `protobuf:"bytes,5,rep,name=contested,proto3" json:"contested,omitempty"`
+	// There may be more, since they are over 10,000, or take over 5 s to find, or the cluster's upgrade is not finished.
+	MoreContested bool `protobuf:"varint,6,opt,name=more_contested,json=moreContested,proto3" json:"more_contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6309,6 +6322,83 @@ func (x *DiffResponse) GetNext() []byte {
 	return nil
 }
 
+func (x *DiffResponse) GetContested() []*Contested {
+	if x != nil {
+		return x.Contested
+	}
+	return nil
+}
+
+func (x *DiffResponse) GetMoreContested() bool {
+	if x != nil {
+		return x.MoreContested
+	}
+	return false
+}
+
+// Contested is a path that a merge would list as a conflict.
+type Contested struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// That of the newest file there, or 0 if there is none.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// It is not known to have changed, but a file may have come and gone in versions that are forgotten.
+	Doubted       bool `protobuf:"varint,3,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Contested) Reset() {
+	*x = Contested{}
+	mi := &file_varvepb_varve_proto_msgTypes[83]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Contested) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Contested) ProtoMessage() {}
+
+func (x *Contested) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[83]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Contested.ProtoReflect.Descriptor instead.
+func (*Contested) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+}
+
+func (x *Contested) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Contested) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Contested) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
 type Difference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -6324,7 +6414,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6336,7 +6426,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[83]
+	mi := &file_varvepb_varve_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6349,7 +6439,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{83}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Difference) GetPath() string {
@@ -6400,7 +6490,7 @@ type FindBlocksRequest struct {
 
 func (x *FindBlocksRequest) Reset() {
 	*x = FindBlocksRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6412,7 +6502,7 @@ func (x *FindBlocksRequest) String() string {
 func (*FindBlocksRequest) ProtoMessage() {}
 
 func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[84]
+	mi := &file_varvepb_varve_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6425,7 +6515,7 @@ func (x *FindBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksRequest.ProtoReflect.Descriptor instead.
 func (*FindBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{84}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *FindBlocksRequest) GetNamespace() string {
@@ -6459,7 +6549,7 @@ type FindBlocksResponse struct {
 
 func (x *FindBlocksResponse) Reset() {
 	*x = FindBlocksResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6471,7 +6561,7 @@ func (x *FindBlocksResponse) String() string {
 func (*FindBlocksResponse) ProtoMessage() {}
 
 func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[85]
+	mi := &file_varvepb_varve_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6484,7 +6574,7 @@ func (x *FindBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlocksResponse.ProtoReflect.Descriptor instead.
 func (*FindBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{85}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *FindBlocksResponse) GetFound() []bool {
@@ -6516,7 +6606,7 @@ type BeginTransactionRequest struct {
 
 func (x *BeginTransactionRequest) Reset() {
 	*x = BeginTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6528,7 +6618,7 @@ func (x *BeginTransactionRequest) String() string {
 func (*BeginTransactionRequest) ProtoMessage() {}
 
 func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[86]
+	mi := &file_varvepb_varve_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6541,7 +6631,7 @@ func (x *BeginTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginTransactionRequest.ProtoReflect.Descriptor instead.
 func (*BeginTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{86}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *BeginTransactionRequest) GetNamespace() string {
@@ -6624,7 +6714,7 @@ type CommitTransactionRequest struct {
 
 func (x *CommitTransactionRequest) Reset() {
 	*x = CommitTransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6636,7 +6726,7 @@ func (x *CommitTransactionRequest) String() string {
 func (*CommitTransactionRequest) ProtoMessage() {}
 
 func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[87]
+	mi := &file_varvepb_varve_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6649,7 +6739,7 @@ func (x *CommitTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitTransactionRequest.ProtoReflect.Descriptor instead.
 func (*CommitTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{87}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *CommitTransactionRequest) GetNamespace() string {
@@ -6701,7 +6791,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6713,7 +6803,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[88]
+	mi := &file_varvepb_varve_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6726,7 +6816,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{88}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *TransactionRequest) GetNamespace() string {
@@ -6765,7 +6855,7 @@ type AbortTransactionResponse struct {
 
 func (x *AbortTransactionResponse) Reset() {
 	*x = AbortTransactionResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6777,7 +6867,7 @@ func (x *AbortTransactionResponse) String() string {
 func (*AbortTransactionResponse) ProtoMessage() {}
 
 func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[89]
+	mi := &file_varvepb_varve_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6790,7 +6880,7 @@ func (x *AbortTransactionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortTransactionResponse.ProtoReflect.Descriptor instead.
 func (*AbortTransactionResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{89}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
 }
 
 type ListTransactionsRequest struct {
@@ -6804,7 +6894,7 @@ type ListTransactionsRequest struct {
 
 func (x *ListTransactionsRequest) Reset() {
 	*x = ListTransactionsRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6816,7 +6906,7 @@ func (x *ListTransactionsRequest) String() string {
 func (*ListTransactionsRequest) ProtoMessage() {}
 
 func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[90]
+	mi := &file_varvepb_varve_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6829,7 +6919,7 @@ func (x *ListTransactionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsRequest.ProtoReflect.Descriptor instead.
 func (*ListTransactionsRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{90}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *ListTransactionsRequest) GetNamespace() string {
@@ -6856,7 +6946,7 @@ type ListTransactionsResponse struct {
 
 func (x *ListTransactionsResponse) Reset() {
 	*x = ListTransactionsResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6868,7 +6958,7 @@ func (x *ListTransactionsResponse) String() string {
 func (*ListTransactionsResponse) ProtoMessage() {}
 
 func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[91]
+	mi := &file_varvepb_varve_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6881,7 +6971,7 @@ func (x *ListTransactionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTransactionsResponse.ProtoReflect.Descriptor instead.
 func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{91}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
@@ -6913,7 +7003,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6925,7 +7015,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[92]
+	mi := &file_varvepb_varve_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6938,7 +7028,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{92}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Transaction) GetRef() string {
@@ -7020,7 +7110,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7032,7 +7122,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[93]
+	mi := &file_varvepb_varve_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7045,7 +7135,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{93}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *AuditRequest) GetNamespace() string {
@@ -7081,7 +7171,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7093,7 +7183,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[94]
+	mi := &file_varvepb_varve_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7106,7 +7196,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{94}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *AuditResponse) GetClean() bool {
@@ -7223,7 +7313,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7235,7 +7325,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[95]
+	mi := &file_varvepb_varve_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7248,7 +7338,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{95}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *FeedRequest) GetNamespace() string {
@@ -7319,7 +7409,7 @@ type FeedResponse struct {
 
 func (x *FeedResponse) Reset() {
 	*x = FeedResponse{}
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7331,7 +7421,7 @@ func (x *FeedResponse) String() string {
 func (*FeedResponse) ProtoMessage() {}
 
 func (x *FeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[96]
+	mi := &file_varvepb_varve_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7344,7 +7434,7 @@ func (x *FeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedResponse.ProtoReflect.Descriptor instead.
 func (*FeedResponse) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{96}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *FeedResponse) GetVersions() []*FeedVersion {
@@ -7381,7 +7471,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7393,7 +7483,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[97]
+	mi := &file_varvepb_varve_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7406,7 +7496,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{97}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -7438,7 +7528,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7450,7 +7540,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7463,7 +7553,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -7518,7 +7608,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7530,7 +7620,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7543,7 +7633,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -7592,7 +7682,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7604,7 +7694,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7617,7 +7707,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Deletion) GetPath() string {
@@ -7660,7 +7750,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7672,7 +7762,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7685,7 +7775,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -7745,7 +7835,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7757,7 +7847,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7770,7 +7860,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -7820,7 +7910,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7832,7 +7922,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7845,7 +7935,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -7901,7 +7991,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7913,7 +8003,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7926,7 +8016,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -7983,7 +8073,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7995,7 +8085,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8008,7 +8098,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -8056,7 +8146,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8068,7 +8158,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8081,7 +8171,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -8266,7 +8356,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8278,7 +8368,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8291,7 +8381,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -8312,7 +8402,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8324,7 +8414,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8337,7 +8427,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -8360,7 +8450,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8372,7 +8462,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8385,7 +8475,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -8421,7 +8511,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8433,7 +8523,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8446,7 +8536,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -8473,7 +8563,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8485,7 +8575,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8498,7 +8588,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -8525,7 +8615,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8537,7 +8627,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8550,7 +8640,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -8589,7 +8679,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8601,7 +8691,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8614,7 +8704,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 type FinishUpgradeRequest struct {
@@ -8625,7 +8715,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8637,7 +8727,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8650,7 +8740,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 type Upgrade struct {
@@ -8668,7 +8758,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8680,7 +8770,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8693,7 +8783,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -8736,7 +8826,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8748,7 +8838,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8761,7 +8851,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -9312,20 +9402,27 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\achanges\x18\x05 \x01(\x04R\achanges\x12\x16\n" +
 	"\x06action\x18\x06 \x01(\tR\x06action\x12\x18\n" +
 	"\aexpired\x18\a \x01(\bR\aexpired\x12\x1c\n" +
-	"\tcommitter\x18\f \x01(\tR\tcommitter\"\x9f\x01\n" +
+	"\tcommitter\x18\f \x01(\tR\tcommitter\"\xbd\x01\n" +
 	"\vDiffRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x19\n" +
 	"\bfrom_ref\x18\x02 \x01(\tR\afromRef\x12\x15\n" +
 	"\x06to_ref\x18\x03 \x01(\tR\x05toRef\x12\x16\n" +
 	"\x06prefix\x18\x04 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\fR\x04from\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\"\x9c\x01\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1c\n" +
+	"\tcontested\x18\a \x01(\bR\tcontested\"\xf6\x01\n" +
 	"\fDiffResponse\x126\n" +
 	"\vdifferences\x18\x01 \x03(\v2\x14.varve.v1.DifferenceR\vdifferences\x12!\n" +
 	"\ffrom_version\x18\x02 \x01(\x04R\vfromVersion\x12\x1d\n" +
 	"\n" +
 	"to_version\x18\x03 \x01(\x04R\ttoVersion\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\fR\x04next\"\x93\x01\n" +
+	"\x04next\x18\x04 \x01(\fR\x04next\x121\n" +
+	"\tcontested\x18\x05 \x03(\v2\x13.varve.v1.ContestedR\tcontested\x12%\n" +
+	"\x0emore_contested\x18\x06 \x01(\bR\rmoreContested\"S\n" +
+	"\tContested\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
+	"\adoubted\x18\x03 \x01(\bR\adoubted\"\x93\x01\n" +
 	"\n" +
 	"Difference\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
@@ -9593,7 +9690,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 123)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 124)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
@@ -9681,46 +9778,47 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*LogEntry)(nil),                 // 83: varve.v1.LogEntry
 	(*DiffRequest)(nil),              // 84: varve.v1.DiffRequest
 	(*DiffResponse)(nil),             // 85: varve.v1.DiffResponse
-	(*Difference)(nil),               // 86: varve.v1.Difference
-	(*FindBlocksRequest)(nil),        // 87: varve.v1.FindBlocksRequest
-	(*FindBlocksResponse)(nil),       // 88: varve.v1.FindBlocksResponse
-	(*BeginTransactionRequest)(nil),  // 89: varve.v1.BeginTransactionRequest
-	(*CommitTransactionRequest)(nil), // 90: varve.v1.CommitTransactionRequest
-	(*TransactionRequest)(nil),       // 91: varve.v1.TransactionRequest
-	(*AbortTransactionResponse)(nil), // 92: varve.v1.AbortTransactionResponse
-	(*ListTransactionsRequest)(nil),  // 93: varve.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil), // 94: varve.v1.ListTransactionsResponse
-	(*Transaction)(nil),              // 95: varve.v1.Transaction
-	(*AuditRequest)(nil),             // 96: varve.v1.AuditRequest
-	(*AuditResponse)(nil),            // 97: varve.v1.AuditResponse
-	(*FeedRequest)(nil),              // 98: varve.v1.FeedRequest
-	(*FeedResponse)(nil),             // 99: varve.v1.FeedResponse
-	(*EndedBranches)(nil),            // 100: varve.v1.EndedBranches
-	(*EndedBranch)(nil),              // 101: varve.v1.EndedBranch
-	(*Deletions)(nil),                // 102: varve.v1.Deletions
-	(*Deletion)(nil),                 // 103: varve.v1.Deletion
-	(*FeedVersion)(nil),              // 104: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 105: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 106: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 107: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 108: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 109: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 110: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 111: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 112: varve.v1.ImportPart
-	(*ImportLost)(nil),               // 113: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),          // 114: varve.v1.ImportSnapshots
-	(*ImportFinish)(nil),             // 115: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 116: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 117: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 118: varve.v1.Upgrade
-	(*NodeBuild)(nil),                // 119: varve.v1.NodeBuild
-	nil,                              // 120: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 121: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 122: varve.v1.Put.MetadataEntry
-	nil,                              // 123: varve.v1.Put.S3HeadersEntry
-	nil,                              // 124: varve.v1.File.MetadataEntry
-	nil,                              // 125: varve.v1.File.S3HeadersEntry
+	(*Contested)(nil),                // 86: varve.v1.Contested
+	(*Difference)(nil),               // 87: varve.v1.Difference
+	(*FindBlocksRequest)(nil),        // 88: varve.v1.FindBlocksRequest
+	(*FindBlocksResponse)(nil),       // 89: varve.v1.FindBlocksResponse
+	(*BeginTransactionRequest)(nil),  // 90: varve.v1.BeginTransactionRequest
+	(*CommitTransactionRequest)(nil), // 91: varve.v1.CommitTransactionRequest
+	(*TransactionRequest)(nil),       // 92: varve.v1.TransactionRequest
+	(*AbortTransactionResponse)(nil), // 93: varve.v1.AbortTransactionResponse
+	(*ListTransactionsRequest)(nil),  // 94: varve.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil), // 95: varve.v1.ListTransactionsResponse
+	(*Transaction)(nil),              // 96: varve.v1.Transaction
+	(*AuditRequest)(nil),             // 97: varve.v1.AuditRequest
+	(*AuditResponse)(nil),            // 98: varve.v1.AuditResponse
+	(*FeedRequest)(nil),              // 99: varve.v1.FeedRequest
+	(*FeedResponse)(nil),             // 100: varve.v1.FeedResponse
+	(*EndedBranches)(nil),            // 101: varve.v1.EndedBranches
+	(*EndedBranch)(nil),              // 102: varve.v1.EndedBranch
+	(*Deletions)(nil),                // 103: varve.v1.Deletions
+	(*Deletion)(nil),                 // 104: varve.v1.Deletion
+	(*FeedVersion)(nil),              // 105: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 106: varve.v1.FeedChange
+	(*MergeRules)(nil),               // 107: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 108: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 109: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 110: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 111: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 112: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 113: varve.v1.ImportPart
+	(*ImportLost)(nil),               // 114: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),          // 115: varve.v1.ImportSnapshots
+	(*ImportFinish)(nil),             // 116: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 117: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 118: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 119: varve.v1.Upgrade
+	(*NodeBuild)(nil),                // 120: varve.v1.NodeBuild
+	nil,                              // 121: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 122: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 123: varve.v1.Put.MetadataEntry
+	nil,                              // 124: varve.v1.Put.S3HeadersEntry
+	nil,                              // 125: varve.v1.File.MetadataEntry
+	nil,                              // 126: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -9736,13 +9834,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	31,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	29,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	24,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	120, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	121, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	25,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	25,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	26,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	27,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	28,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	121, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	122, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	31,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	38,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
 	40,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
@@ -9750,7 +9848,7 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	47,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
 	48,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
 	40,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	107, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	108, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
 	48,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
 	49,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
 	48,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
@@ -9761,8 +9859,8 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	61,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	62,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	58,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	122, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	123, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	123, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	124, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
 	6,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
 	57,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
 	63,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
@@ -9772,9 +9870,9 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	6,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
 	69,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
 	70,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	124, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	125, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
 	70,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	125, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	126, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
 	69,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
 	75,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
 	69,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
@@ -9783,130 +9881,131 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	6,   // 57: varve.v1.DeleteSnapshotRequest.request_id:type_name -> varve.v1.RequestId
 	80,  // 58: varve.v1.ListSnapshotsResponse.snapshots:type_name -> varve.v1.Snapshot
 	83,  // 59: varve.v1.LogResponse.entries:type_name -> varve.v1.LogEntry
-	86,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
-	70,  // 61: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
-	6,   // 62: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
-	63,  // 63: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
-	6,   // 64: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
-	95,  // 65: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	104, // 66: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	102, // 67: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	100, // 68: varve.v1.FeedResponse.ended_branches:type_name -> varve.v1.EndedBranches
-	101, // 69: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 70: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	103, // 71: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 72: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	83,  // 73: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	105, // 74: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	40,  // 75: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	69,  // 76: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	106, // 77: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	108, // 78: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	83,  // 79: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	40,  // 80: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 81: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	110, // 82: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	111, // 83: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	112, // 84: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	114, // 85: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	115, // 86: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	102, // 87: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	113, // 88: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	100, // 89: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	104, // 90: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	95,  // 91: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	104, // 92: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	70,  // 93: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	80,  // 94: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	48,  // 95: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	119, // 96: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	8,   // 97: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	22,  // 98: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	32,  // 99: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	34,  // 100: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	35,  // 101: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	37,  // 102: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	45,  // 103: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	116, // 104: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	117, // 105: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	41,  // 106: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	43,  // 107: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 108: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 109: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 110: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 111: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 112: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	50,  // 113: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	51,  // 114: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	52,  // 115: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	54,  // 116: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	55,  // 117: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	64,  // 118: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	66,  // 119: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	67,  // 120: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	71,  // 121: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	73,  // 122: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	81,  // 123: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	84,  // 124: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	87,  // 125: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	96,  // 126: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 127: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	89,  // 128: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	90,  // 129: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	91,  // 130: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	91,  // 131: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	93,  // 132: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	76,  // 133: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	77,  // 134: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	78,  // 135: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	98,  // 136: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	109, // 137: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 138: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	23,  // 139: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	33,  // 140: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	31,  // 141: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	36,  // 142: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	39,  // 143: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	46,  // 144: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	118, // 145: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	118, // 146: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	42,  // 147: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	44,  // 148: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 149: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 150: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 151: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 152: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 153: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	49,  // 154: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	49,  // 155: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	53,  // 156: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	49,  // 157: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	56,  // 158: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 159: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 160: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	68,  // 161: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	72,  // 162: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	74,  // 163: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	82,  // 164: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	85,  // 165: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	88,  // 166: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	97,  // 167: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 168: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 169: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 170: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	92,  // 171: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	95,  // 172: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	94,  // 173: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 174: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 175: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	79,  // 176: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	99,  // 177: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	7,   // 178: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	138, // [138:179] is the sub-list for method output_type
-	97,  // [97:138] is the sub-list for method input_type
-	97,  // [97:97] is the sub-list for extension type_name
-	97,  // [97:97] is the sub-list for extension extendee
-	0,   // [0:97] is the sub-list for field type_name
+	87,  // 60: varve.v1.DiffResponse.differences:type_name -> varve.v1.Difference
+	86,  // 61: varve.v1.DiffResponse.contested:type_name -> varve.v1.Contested
+	70,  // 62: varve.v1.FindBlocksRequest.blocks:type_name -> varve.v1.Block
+	6,   // 63: varve.v1.BeginTransactionRequest.request_id:type_name -> varve.v1.RequestId
+	63,  // 64: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
+	6,   // 65: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
+	96,  // 66: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
+	105, // 67: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	103, // 68: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	101, // 69: varve.v1.FeedResponse.ended_branches:type_name -> varve.v1.EndedBranches
+	102, // 70: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 71: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	104, // 72: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 73: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	83,  // 74: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	106, // 75: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	40,  // 76: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	69,  // 77: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	107, // 78: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	109, // 79: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	83,  // 80: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	40,  // 81: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 82: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	111, // 83: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	112, // 84: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	113, // 85: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	115, // 86: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	116, // 87: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	103, // 88: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	114, // 89: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	101, // 90: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	105, // 91: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	96,  // 92: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	105, // 93: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	70,  // 94: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	80,  // 95: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	48,  // 96: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	120, // 97: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	8,   // 98: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	22,  // 99: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	32,  // 100: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	34,  // 101: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	35,  // 102: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	37,  // 103: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	45,  // 104: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	117, // 105: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	118, // 106: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	41,  // 107: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	43,  // 108: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 109: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 110: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 111: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 112: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 113: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	50,  // 114: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	51,  // 115: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	52,  // 116: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	54,  // 117: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	55,  // 118: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	64,  // 119: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	66,  // 120: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	67,  // 121: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	71,  // 122: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	73,  // 123: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	81,  // 124: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	84,  // 125: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	88,  // 126: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	97,  // 127: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 128: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	90,  // 129: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	91,  // 130: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	92,  // 131: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	92,  // 132: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	94,  // 133: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	76,  // 134: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	77,  // 135: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	78,  // 136: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	99,  // 137: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	110, // 138: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 139: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	23,  // 140: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	33,  // 141: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	31,  // 142: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	36,  // 143: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	39,  // 144: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	46,  // 145: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	119, // 146: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	119, // 147: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	42,  // 148: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	44,  // 149: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 150: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 151: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 152: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 153: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 154: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	49,  // 155: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	49,  // 156: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	53,  // 157: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	49,  // 158: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	56,  // 159: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 160: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 161: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	68,  // 162: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	72,  // 163: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	74,  // 164: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	82,  // 165: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	85,  // 166: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	89,  // 167: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	98,  // 168: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 169: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 170: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 171: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	93,  // 172: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	96,  // 173: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	95,  // 174: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 175: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 176: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	79,  // 177: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	100, // 178: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	7,   // 179: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	139, // [139:180] is the sub-list for method output_type
+	98,  // [98:139] is the sub-list for method input_type
+	98,  // [98:98] is the sub-list for extension type_name
+	98,  // [98:98] is the sub-list for extension extendee
+	0,   // [0:98] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -9935,8 +10034,8 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
-	file_varvepb_varve_proto_msgTypes[92].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[106].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[93].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[107].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -9953,7 +10052,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   123,
+			NumMessages:   124,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
