@@ -80,9 +80,9 @@ func (n *Newcomer) checkBlank() error {
 // lookAround asks the addresses to join, and returns those of other nodes that are silent. First it gives a cluster that
 // may know these addresses the time to call. That all of them are blank shows nothing, since they may have been lost together.
 func (n *Newcomer) lookAround(ctx context.Context) (silent []string, err error) {
-	// It counts steps, so that a stall of this process, in which it could hear no call, does not use the time up.
+	// It counts steps, and only from now, so that no stall of this process, in which it could hear no call, uses the time up.
 	const step = redialTime / 10
-	for left := time.Until(n.started.Add(redialTime + n.config.round()*3/2)); left > 0; left -= step {
+	for left := redialTime + n.config.round()*3/2; left > 0; left -= step {
 		pause(ctx, min(left, step), nil)
 	}
 	diskID := n.Identity().DiskId

@@ -47,7 +47,6 @@ type Newcomer struct {
 	describe func() *clusterpb.Node
 	name     string
 	greeter  *Greeter
-	started  time.Time
 	// admitted is closed once the identity on disk is a member's.
 	admitted chan struct{}
 
@@ -65,7 +64,7 @@ type Newcomer struct {
 // NewNewcomer starts from a saved identity, blank or not. `describe` gives the record that the node asks for.
 func NewNewcomer(config Config, identity *membershippb.Identity, describe func() *clusterpb.Node) *Newcomer {
 	n := &Newcomer{
-		config: config, describe: describe, name: describe().Name, greeter: NewGreeter(config.Dial), started: time.Now(),
+		config: config, describe: describe, name: describe().Name, greeter: NewGreeter(config.Dial),
 		admitted: make(chan struct{}), identity: identity,
 	}
 	if identity.ClusterId != "" {
