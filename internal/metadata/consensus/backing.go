@@ -44,12 +44,11 @@ type promise struct {
 type backing struct {
 	pledges
 	// waitedTicks have passed with a note out, in this term or earlier ones, since anything was backed.
-	waitedTicks     int
-	givenUp         []transport.Peer // by an operator, for this wait
-	leaderlessTicks int
-	awaited         []ReplicaID
-	listed          bool                    // in loop.late
-	quickest        map[transport.Peer]bool // the notaries that made the last note count
+	waitedTicks int
+	givenUp     []transport.Peer // by an operator, for this wait
+	awaited     []ReplicaID
+	listed      bool                    // in loop.late
+	quickest    map[transport.Peer]bool // the notaries that made the last note count
 }
 
 // pledges are for one role in one term.
@@ -282,7 +281,6 @@ func (b *backing) giveUp(peer transport.Peer) {
 
 func (r *replica) tickBacking() {
 	b := &r.backing
-	r.tickOutage()
 	r.askForEchoes()
 	switch {
 	case b.errand != nil:

@@ -95,7 +95,9 @@ type Config struct {
 	Recovering bool
 	// Directory may be nil.
 	Directory Directory
-	// Outage, if set, hears of time in which a group could decide nothing. It runs on the loop, and must not block.
+	// Uptime, if set, is kept by this host.
+	Uptime *Uptime
+	// Outage, if set, hears of Uptime in which a group could decide nothing. It runs on the loop, and must not block.
 	Outage func(group uint64, lasted time.Duration)
 }
 

@@ -164,11 +164,7 @@ func (r *replica) handOverIfSick() {
 // refuseIfFollowersAreFull refuses what no majority would take. Once in the log, it could only be answered "unknown".
 // Followers without room still take empty entries.
 func (r *replica) refuseIfFollowersAreFull() {
-	mayHaveRoom := func(id ReplicaID) bool {
-		f := r.followers[id]
-		return f == nil || !f.report.full || r.host.loop.ticks > f.report.until
-	}
-	if r.isMajority(mayHaveRoom) {
+	if !r.followersAreFull() {
 		return
 	}
 	r.waiting = slices.DeleteFunc(r.waiting, func(p *proposal) bool {
@@ -177,6 +173,13 @@ func (r *replica) refuseIfFollowersAreFull() {
 			p.finish(nil, errs.New(errs.Full, "too many of the replicas of group %x have full disks", r.group))
 		}
 		return refused
+	})
+}
+
+func (r *replica) followersAreFull() bool {
+	return !r.isMajority(func(id ReplicaID) bool {
+		f := r.followers[id]
+		return f == nil || !f.report.full || r.host.loop.ticks > f.report.until
 	})
 }
 

@@ -80,6 +80,7 @@ func (c Config) withDefaults() Config {
 	c.ScrubEvery = cmp.Or(c.ScrubEvery, c.CompareEvery)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
 	c.Directory = cmp.Or[Directory](c.Directory, noDirectory{})
+	c.Uptime = cmp.Or(c.Uptime, new(Uptime))
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}

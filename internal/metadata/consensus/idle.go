@@ -174,6 +174,7 @@ func (r *replica) tick(now time.Time) {
 	r.expireProposed(now)
 	r.tickChecks(now)
 	r.reads.expire(now)
+	r.tickOutage()
 	if r.tickStanding(); r.barred.Load() {
 		return
 	}
@@ -216,7 +217,7 @@ func (r *replica) tickLeader() {
 	if !slices.Equal(s.caughtUp, r.caughtUp) {
 		r.caughtUp = slices.Clone(s.caughtUp)
 	}
-	if s.catchingUp || r.busy() || r.seen.Index < r.last || r.raft.BasicStatus().LeadTransferee != 0 {
+	if s.catchingUp || r.busy() || r.outage.ticks > 0 || r.seen.Index < r.last || r.raft.BasicStatus().LeadTransferee != 0 {
 		r.quietTicks = 0
 		return
 	}

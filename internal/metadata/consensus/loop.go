@@ -77,6 +77,10 @@ type loop struct {
 	// unsavedCommits are the replicas whose commit index the log may not have been given.
 	unsavedCommits []*replica
 
+	// These are by Config.Uptime.
+	tickedAt   time.Time
+	tickLasted time.Duration
+
 	outgoing outgoing
 	incoming incoming
 
@@ -97,6 +101,7 @@ func (l *loop) run() {
 	ticker := pulse.NewTicker(h.config.Tick)
 	defer ticker.Stop()
 	var spare []task
+	l.tickUptime()
 	for ticksEach := 1; h.ctx.Err() == nil; ticker.SetPeriod(time.Duration(ticksEach) * h.config.Tick) {
 		tick := false
 		select {
@@ -167,6 +172,7 @@ func (l *loop) advance() {
 
 func (l *loop) tick() {
 	l.ticks++
+	l.tickUptime()
 	l.tickDisk()
 	now := time.Now()
 	for r := range l.awake {

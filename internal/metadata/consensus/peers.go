@@ -103,6 +103,7 @@ func (r *replica) send(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgHeartbeatResp {
 		out.TroubleTicks, out.LagTicks, out.Full = r.recentTrouble(), r.reportedLag(), r.host.DiskFull()
 	}
+	out.Outage = m.GetType() == raftpb.MsgHeartbeat && r.inOutage()
 	if r.tellsStarts(m) {
 		out.Starts = r.host.startsOf(r.seen)
 	}
@@ -341,7 +342,9 @@ func (r *replica) hearLeader(m *consensuspb.Message) {
 		return
 	}
 	r.wake()
-	r.silentTicks = 0
+	if r.silentTicks = 0; raftpb.MessageType(m.Type) == raftpb.MsgHeartbeat {
+		r.outage.told = m.Outage
+	}
 	if kind := raftpb.MessageType(m.Type); kind == raftpb.MsgApp && (r.promotesEarly(m) || !r.takes(m)) ||
 		kind == raftpb.MsgHeartbeat && !r.checkHeartbeat(m) {
 		return

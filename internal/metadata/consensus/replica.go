@@ -88,6 +88,7 @@ type replica struct {
 	standing
 	roster  roster
 	backing backing
+	outage  outage
 }
 
 func newReplica(h *Host, group uint64) *replica {
@@ -323,7 +324,7 @@ func (r *replica) observe(ready *raft.Ready) {
 		} else {
 			r.host.elections.Add(1)
 		}
-		r.caughtUp = []ReplicaID{r.id}
+		r.caughtUp, r.outage.told = []ReplicaID{r.id}, false
 	}
 }
 

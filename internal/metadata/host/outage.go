@@ -7,6 +7,6 @@ func (s *Server) stopClock(group uint64, lasted time.Duration) {
 	if r := s.replica(group); r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.anchoredAt = r.anchoredAt.Add(min(lasted, time.Since(r.anchoredAt)))
+		r.anchoredAt = r.anchoredAt.Add(min(lasted, s.uptime.Now().Sub(r.anchoredAt)))
 	}
 }

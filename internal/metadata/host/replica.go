@@ -42,7 +42,7 @@ type replica struct {
 
 	mu       sync.Mutex
 	progress namespace.Progress
-	// Logged time was at least anchorMs at the monotonic moment anchoredAt. clock names this run of it.
+	// Logged time was at least anchorMs at the moment anchoredAt of the server's uptime. clock names this run of it.
 	clock      uint64
 	anchorMs   uint64
 	anchoredAt time.Time
@@ -56,7 +56,7 @@ func (s *Server) openReplica(group uint64, rows *tables.Reader) (*replica, error
 	progress := machine.Progress()
 	return &replica{
 		server: s, group: group, machine: machine, progress: progress, deleting: s.room.deletingOf(group),
-		clock: rand.Uint64() | 1, anchorMs: progress.LoggedMs, anchoredAt: time.Now(),
+		clock: rand.Uint64() | 1, anchorMs: progress.LoggedMs, anchoredAt: s.uptime.Now(),
 	}, nil
 }
 
@@ -81,7 +81,7 @@ func (r *replica) Applied() {
 		othersIndex = progress.Applied
 	}
 	if othersIndex > r.progress.Applied {
-		r.anchorMs, r.anchoredAt = progress.LoggedMs, time.Now()
+		r.anchorMs, r.anchoredAt = progress.LoggedMs, r.server.uptime.Now()
 	}
 	if progress.Head != r.progress.Head && !r.server.committed.Load() {
 		r.server.committed.Store(true)
@@ -120,7 +120,7 @@ func (r *replica) list(now listed) {
 }
 
 func (r *replica) loggedMs() uint64 {
-	return r.anchorMs + uint64(time.Since(r.anchoredAt).Milliseconds())
+	return r.anchorMs + uint64(r.server.uptime.Now().Sub(r.anchoredAt).Milliseconds())
 }
 
 // now returns the state's progress, with logged time brought up to this moment (rule 7): a time that the

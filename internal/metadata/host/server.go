@@ -84,6 +84,7 @@ type Server struct {
 	batches  *admission.Limiter
 	room     room
 	root     rootMaps
+	uptime   consensus.Uptime
 	// lateNode is the last whose opinion of a query was late. It is not asked first.
 	lateNode atomic.Uint32
 	// withdrawals are the removals that this node has been told of, beside its logs.
@@ -125,8 +126,8 @@ func Open(c Config) (*Server, error) {
 	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
 	s.backups = newBackups(c)
 	host, err := consensus.Open(consensus.Config{
-		Outage: s.stopClock,
-		FS:     c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
+		Uptime: &s.uptime, Outage: s.stopClock,
+		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
 		Parts: namespace.Parts(), Unordered: namespace.Unordered(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
