@@ -2,7 +2,6 @@ package commit
 
 import (
 	"cmp"
-	"context"
 	"math"
 	"slices"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
-	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -94,7 +92,11 @@ func (b *batcher) commit(m *member, id *varvepb.RequestId) {
 	m.done.Add(1)
 	b.inside.Add(1)
 	defer b.inside.Add(-1)
-	b.send(b.join(m))
+	if batch := b.join(m); len(batch) > 1 {
+		go b.send(batch) // Its own entry may be answered before another's packs are stored.
+	} else {
+		b.send(batch)
+	}
 	m.done.Wait()
 }
 
@@ -246,33 +248,4 @@ func (b *batcher) busy() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return time.Since(b.sent[b.oldest]) < 2*time.Duration(len(b.sent))*b.beatLength()
-}
-
-// send makes the bytes durable, and then proposes the entries. It does not wait for the logs, so a namespace
-// without a leader holds up no other.
-func (b *batcher) send(batch []*member) {
-	if len(batch) == 0 {
-		return
-	}
-	var answered sync.Once
-	began := time.Now()
-	entries, unwritten := entriesOf(batch), make([]*packs.Unwritten, 0, len(batch))
-	for _, e := range entries {
-		unwritten = e.pack(unwritten)
-	}
-	_ = b.pl.packs.WriteAll(context.Background(), unwritten) // Each pack has its own error.
-	for _, u := range unwritten {
-		recycle.Put(u.Data)
-	}
-	for _, m := range b.takeThoseWithoutBytes() {
-		entries = addLate(entries, m)
-	}
-	noteRound := func() { answered.Do(func() { b.noteRound(time.Since(began)) }) }
-	next := b.nextBatchWithin()
-	b.pl.net.Together(func() {
-		b.pl.namespaces.SendQueries(next)
-		for _, e := range entries {
-			e.propose(b.pl, noteRound)
-		}
-	})
 }

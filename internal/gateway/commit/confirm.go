@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -41,14 +42,20 @@ func (p *Publish) confirmUploads(uploaded []*blockpb.Pack, patient bool) (refuse
 	if patient {
 		confirm = p.pl.packs.ConfirmReceipts
 	}
+	var word packs.Word
 	for i, standing := range confirm(p.ctx, p.ns.Id, uploaded) {
 		if standing.Whole() && !rotten[i] {
+			word.Add(standing, "")
 			continue
 		}
 		if refused == nil {
 			refused = &pb.Result{Error: errs.New(errs.Unavailable, "the bytes were not safely stored: their stores do not confirm them; nothing was applied")}
 		}
 		refused.Refusals = append(refused.Refusals, &pb.Refusal{Pack: uint32(i), Scheme: uploaded[i].Scheme})
+	}
+	if refused == nil && p.spill == nil && !p.staging() {
+		p.pl.packs.Renew(p.ctx, &word) // If that fails the word stays old, and the proposal asks for itself.
+		p.heard = word.Heard()
 	}
 	return refused
 }
@@ -137,8 +144,9 @@ func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unrea
 
 // confirmFew confirms nothing if the references are many. It also returns their first page.
 func (p *Publish) confirmFew(asked *pb.ListReferences) (page *pb.References, many bool, err error) {
-	if page, p.unconfirmed, many, err = p.pl.asker.Few(p.ctx, p.ns, asked); err == nil && !many {
-		p.grounds.add(asked)
+	var word packs.Word
+	if page, p.unconfirmed, many, err = p.pl.asker.Into(&word).Few(p.ctx, p.ns, asked); err == nil && !many {
+		p.grounds.add(asked, word.Heard())
 	}
 	return page, many, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 }
@@ -157,59 +165,58 @@ func (r *request) confirmTransaction(ctx context.Context, commit *pb.CommitTrans
 	if commit.OnConflict == "ours" {
 		parts = append(parts, pb.ListReferences_OF_OVERRIDDEN)
 	}
-	var on grounds
+	var word packs.Word
+	var confirmed []*pb.ListReferences
 	for _, of := range parts {
 		asked := &pb.ListReferences{Of: of, Transaction: commit.Transaction, Request: r.id}
 		var page *pb.References
-		if page, commit.Unconfirmed, commit.Unread, err = r.pl.asker.Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
+		if page, commit.Unconfirmed, commit.Unread, err = r.pl.asker.Into(&word).Few(ctx, r.ns, asked); commit.Unconfirmed != nil || commit.Unread || err != nil {
 			return r.pl.namespaces.CheckSuccessor(ctx, r.ns, err)
 		}
 		if of == pb.ListReferences_OF_TRANSACTION {
 			commit.AskedWritten = new(page.Written)
 		}
-		on.add(asked)
+		confirmed = append(confirmed, asked)
 	}
-	r.evidence = r.pl.evidence(r.ns, nil, on)
+	r.evidence = r.pl.evidence(r.ns, nil, grounds{confirmed, word.Heard()})
 	return nil
 }
 
-// grounds are the references that the stores have confirmed for a commit, and when they had for the first.
+// grounds are the references that the stores have confirmed for a commit, and the time of the oldest answer that it rests on.
 type grounds struct {
 	references []*pb.ListReferences
 	heard      time.Time
 }
 
-func (on *grounds) add(asked *pb.ListReferences) {
-	on.join(grounds{[]*pb.ListReferences{asked}, time.Now()})
+func (on *grounds) add(asked *pb.ListReferences, heard time.Time) {
+	on.join(grounds{[]*pb.ListReferences{asked}, heard})
 }
 
 func (on *grounds) join(other grounds) {
-	if len(other.references) > 0 && (len(on.references) == 0 || other.heard.Before(on.heard)) {
-		on.heard = other.heard
-	}
-	on.references = append(on.references, other.references...)
+	on.references, on.heard = append(on.references, other.references...), packs.Older(on.heard, other.heard)
 }
 
 // evidence lets a commit that has to wait ask again, also about new packs whose stores have just answered. Those need then only be
 // readable, as they would have to be a moment after the commit: the leader that it waits for has often died with one of their shards.
 func (pl *Pipeline) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds) *route.Evidence {
-	if len(on.references) == 0 {
-		if len(written) == 0 {
-			return nil
-		}
-		on.heard = time.Now()
+	if len(on.references) == 0 && len(written) == 0 {
+		return nil
 	}
-	return &route.Evidence{Heard: on.heard, Holds: func(ctx context.Context) bool {
+	// References that had no bytes may have come to have some.
+	return &route.Evidence{Heard: packs.Older(on.heard, time.Now()), Holds: func(ctx context.Context) (time.Time, bool) {
+		var word packs.Word
+		asker := pl.asker.Into(&word)
 		for _, asked := range on.references {
 			// If they have become many, other commits have just had the stores read the rest.
-			_, unconfirmed, many, err := pl.asker.Few(ctx, ns, asked)
+			_, unconfirmed, many, err := asker.Few(ctx, ns, asked)
 			if many && err == nil {
-				unconfirmed, err = pl.asker.Awaiting().Present(ctx, ns, asked)
+				unconfirmed, err = asker.Awaiting().Present(ctx, ns, asked)
 			}
 			if unconfirmed != nil || err != nil {
-				return false
+				return time.Time{}, false
 			}
 		}
-		return pl.asker.Readable(ctx, ns, written)
+		holds := asker.Readable(ctx, ns, written)
+		return packs.Older(word.Heard(), time.Now()), holds
 	}}
 }

@@ -87,16 +87,22 @@ func (e *entry) pack(others []*packs.Unwritten) (all []*packs.Unwritten) {
 	return packer.Packs
 }
 
+// stored reports whether the writes of all its packs have ended.
+func (e *entry) stored() bool {
+	return !slices.ContainsFunc(e.packs, func(u *packs.Unwritten) bool { return !u.Ended() })
+}
+
 // propose offers the entry to its log. If some pack was not stored, the members that have bytes fail without it (rule 2).
 func (e *entry) propose(pl *Pipeline, ended func()) {
 	batch, command := &e.batch, &e.command
 	batch.Packs = e.packRoom[:0]
+	var on grounds
 	for _, u := range e.packs {
 		if u.Err != nil {
-			batch.Packs, e.members = nil, failUploads(e.members, u.Err)
+			batch.Packs, on, e.members = nil, grounds{}, failUploads(e.members, u.Err)
 			break
 		}
-		batch.Packs = append(batch.Packs, u.Pack)
+		batch.Packs, on.heard = append(batch.Packs, u.Pack), packs.Older(on.heard, u.Heard)
 	}
 	if len(e.members) == 0 {
 		return
@@ -109,7 +115,6 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 			e.members[copies], copies = m, copies+1
 		}
 	}
-	var on grounds
 	for _, m := range e.members {
 		batch.Commands = append(batch.Commands, &m.command)
 		on.join(m.grounds)

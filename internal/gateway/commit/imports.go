@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -54,9 +55,10 @@ func changesOf(r *varvepb.ImportRequest) []*varvepb.FeedChange {
 // confirmImport has the stores read the blocks of the versions that a step would make (rule 3). Those of a staged version are read
 // when it commits. A branch's may be too many to wait for, and are looked for as a copy's are.
 func (r *request) confirmImport(ctx context.Context, imported *pb.Import) error {
-	confirm := r.pl.asker.Sound
+	var word packs.Word
+	confirm := r.pl.asker.Into(&word).Sound
 	if imported.Request.GetPart().GetBranchId() != 0 {
-		confirm = r.pl.asker.Present
+		confirm = r.pl.asker.Into(&word).Present
 	} else if imported.Request.GetVersions() == nil {
 		return nil
 	}
@@ -80,7 +82,7 @@ func (r *request) confirmImport(ctx context.Context, imported *pb.Import) error 
 		imported.Unconfirmed.SendBytes = true
 	} else {
 		var on grounds
-		on.add(asked)
+		on.add(asked, word.Heard())
 		r.evidence = r.pl.evidence(r.ns, nil, on)
 	}
 	return r.pl.namespaces.CheckSuccessor(ctx, r.ns, err)

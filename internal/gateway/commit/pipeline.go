@@ -30,9 +30,9 @@
 //
 //   - Only the log decides. Nothing of a publish is visible until the log has committed it, and then all of it is.
 //   - No command names a new pack before every shard of that pack has its receipt (rule 2).
-//   - A commit rests on what the stores have said since it was asked for. If it must wait for a leader, they are asked
-//     again (rule 3). If they do not confirm the bytes that it reuses, it is still proposed, marked as unconfirmed, so that
-//     the log can give a repeated request its first answer.
+//   - A commit rests on what the stores have said since it was asked for. Each answer has its own time, and if the oldest has
+//     aged, behind another store or for want of a leader, they are asked again (rule 3). If they do not confirm the bytes that it
+//     reuses, it is still proposed, marked as unconfirmed, so that the log can give a repeated request its first answer.
 //   - Every attempt has the request's ID, so the log applies it at most once. After an attempt that may have reached the
 //     log, only an error that the log has recorded may say that nothing was applied (rule 9).
 //   - A publish has memory before it takes a byte, and its lease's budget before it writes one. It takes memory in the
@@ -56,6 +56,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -114,6 +115,8 @@ type Publish struct {
 	gathered bool
 	// fresh is set while its receipts are all newer than its last byte, and so need no confirming.
 	fresh bool
+	// heard is the time of the oldest answer for its new packs.
+	heard time.Time
 
 	// lastSource is the ref that a source last gave, and what the log is given for it.
 	lastSource struct{ given, logged string }
@@ -319,7 +322,7 @@ func (p *Publish) describePiece(piece *pb.Commit) *pb.Commit {
 func (p *Publish) store(piece *pb.Commit) (err error) {
 	if p.upload != nil {
 		piece.Packs, err = p.upload.Flush()
-		p.fresh = p.upload.Fresh()
+		p.fresh, p.heard = p.upload.Fresh(), p.upload.Heard()
 	}
 	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
 	p.changes, p.blocks, p.changeBytes, p.unconfirmed, p.gathered = nil, 0, 0, nil, false
@@ -381,7 +384,7 @@ func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Resul
 		return refused, nil
 	}
 	if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
-		r.evidence = p.pl.evidence(p.ns, piece.Packs, p.grounds)
+		r.evidence = p.pl.evidence(p.ns, piece.Packs, grounds{p.grounds.references, packs.Older(p.grounds.heard, p.heard)})
 	}
 	return r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
 }

@@ -14,6 +14,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -104,6 +105,8 @@ type Upload struct {
 	packs []*blockpb.Pack
 	// sent says that some shard has left since the last Flush.
 	sent bool
+	// heard is the time of the oldest receipt.
+	heard time.Time
 
 	few fewBlocks
 }
@@ -399,7 +402,7 @@ func (u *Upload) sendBurst() error {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		for _, p := range wanted {
-			u.packs = append(u.packs, p.Pack)
+			u.packs, u.heard = append(u.packs, p.Pack), packs.Older(u.heard, p.Heard)
 		}
 	})
 	return nil
@@ -452,6 +455,9 @@ func (u *Upload) EarlyPacks() int { return u.early }
 
 // Fresh reports whether every shard of the last Flush left after that was called, so that its receipts are newer than the last byte.
 func (u *Upload) Fresh() bool { return u.fresh }
+
+// Heard returns the time of the oldest receipt of all that it has flushed.
+func (u *Upload) Heard() time.Time { return u.heard }
 
 // Skipped returns the blocks that the sender has left out since the last Flush.
 func (u *Upload) Skipped() []*blockpb.Block { return u.skipped }

@@ -12,18 +12,20 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// evidenceLife is far longer than it takes to find a leader that is there, and shorter than an election.
-const evidenceLife = 100 * time.Millisecond
+// EvidenceLife is far longer than it takes to find a leader that is there, and shorter than an election.
+const EvidenceLife = 100 * time.Millisecond
 
 // Evidence is the stores' word that a command rests on (rule 3). No copy of the command is sent while that is old.
 type Evidence struct {
-	// Heard is when the stores had answered.
+	// Heard is the time of the oldest of their answers, or zero if it needs none.
 	Heard time.Time
-	// Holds asks them again.
-	Holds func(context.Context) bool
+	// Holds asks them again, and returns what Heard then is.
+	Holds func(context.Context) (heard time.Time, holds bool)
 }
 
-func (e *Evidence) old() bool { return e != nil && time.Since(e.Heard) > evidenceLife }
+func (e *Evidence) old() bool {
+	return e != nil && !e.Heard.IsZero() && time.Since(e.Heard) > EvidenceLife
+}
 
 // ProposeOn is Propose for a command that rests on evidence, which may be nil. It fails if that has stopped holding.
 func (c *Client) ProposeOn(ctx context.Context, ns *clusterpb.Namespace, command *pb.Command, on *Evidence, doubt *Doubt) (*pb.Result, error) {
@@ -51,10 +53,13 @@ func (s *search) renew(ctx context.Context, hint consensus.ReplicaID, deadline t
 	if slices.ContainsFunc(s.late, func(q lateCall) bool { return q.replica == to }) {
 		return to, nil
 	}
-	if !s.evidence.Holds(ctx) {
+	heard, holds := s.evidence.Holds(ctx)
+	if !holds {
 		return 0, errs.New(errs.Unavailable, "the commit had to wait, and its bytes could not be confirmed again; nothing was applied")
 	}
-	s.evidence.Heard = time.Now()
+	if s.evidence.Heard = heard; s.evidence.old() {
+		return 0, nil
+	}
 	return to, nil
 }
 

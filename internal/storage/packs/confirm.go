@@ -31,6 +31,8 @@ type Standing struct {
 	pack *blockpb.Pack
 	// The rows or the map knew the lost shards to be so. Their stores have said it of the lacking ones.
 	sound, lost, lacking shardSet
+	// heard is the time of the first answer for a sound one.
+	heard time.Time
 }
 
 // Whole reports whether every shard is there.
@@ -114,7 +116,7 @@ func (p *Packs) confirmReadable(ctx context.Context, ownerOf owners, packs []*bl
 func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.Place) (sound []bool) {
 	packs, spans, bytes := make([]*blockpb.Pack, len(places)), make([]*storepb.Span, len(places)), 0
 	for i, place := range places {
-		packs[i], spans[i], bytes = place.Pack, spanOf(place), bytes+int(place.Block.Size)
+		packs[i], spans[i], bytes = place.Pack, spanIn(place.Pack, place.Offset, place.Block.Size), bytes+int(place.Block.Size)
 	}
 	patience := min(receiptPatience+transferTime(bytes, fairBytesPerSecond/2), 2*basePatience)
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -130,11 +132,11 @@ func (p *Packs) Verify(ctx context.Context, namespace uint64, places []*blockpb.
 	return sound
 }
 
-// spanOf returns the range that it may take, of any of a pack's shards, to read a block.
-func spanOf(place *blockpb.Place) *storepb.Span {
-	shardBytes := uint32(block.ShardBytes(place.Pack.Scheme, int(place.Pack.Size)))
-	if offset := place.Offset % shardBytes; offset+place.Block.Size <= shardBytes {
-		return &storepb.Span{Offset: offset, Length: place.Block.Size}
+// spanIn returns the range that it may take, of any of a pack's shards, to read a range of the pack.
+func spanIn(pack *blockpb.Pack, offset, length uint32) *storepb.Span {
+	shardBytes := uint32(block.ShardBytes(pack.Scheme, int(pack.Size)))
+	if offset %= shardBytes; offset+length <= shardBytes {
+		return &storepb.Span{Offset: offset, Length: length}
 	}
 	return &storepb.Span{Length: shardBytes}
 }
@@ -166,6 +168,7 @@ type question struct {
 
 	unsound []byte
 	err     error
+	heard   time.Time
 }
 
 type shardAt struct{ pack, place int }
@@ -218,6 +221,7 @@ func (in *inquiry) run(ctx context.Context, patience time.Duration, enough func(
 		go func() {
 			for _, q := range questions {
 				in.ask(ctx, to, q)
+				q.heard = time.Now()
 				answered <- q
 			}
 		}()
@@ -295,7 +299,7 @@ func (in *inquiry) note(q *question) {
 		if s := &in.standings[at.pack]; unsound[string(q.names[i*block.ShardNameBytes:][:block.ShardNameBytes])] {
 			s.lacking |= only(at.place)
 		} else {
-			s.sound |= only(at.place)
+			s.sound, s.heard = s.sound|only(at.place), Older(s.heard, q.heard)
 		}
 	}
 }

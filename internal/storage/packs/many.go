@@ -22,17 +22,16 @@ type Wanted struct {
 	Place     *blockpb.Place
 	Into      []byte
 	Err       error
+
+	// givenBytes have come from the shards in `from`. A hash alone proves nothing, since the buffer may have held the very block.
+	givenBytes int
+	from       shardSet
 }
 
 // ReadMany is Read for many blocks of any namespaces. It asks few stores, this node's
 // first, and each for all that it is to give at once. Whatever that does not yield is read the usual way.
 func (p *Packs) ReadMany(ctx context.Context, wanted []Wanted) {
-	b := batch{Packs: p, ranges: map[transport.Peer][]store.Range{}}
-	for _, w := range wanted {
-		if len(w.Into) <= store.SmallBytes {
-			clear(w.Into) // Only the hash tells a failed read, and a buffer that is used again may hold the very block.
-		}
-	}
+	b := batch{Packs: p, ranges: map[transport.Peer][]store.Range{}, takers: map[transport.Peer][]*Wanted{}}
 	for rest := byPlace(wanted); len(rest) > 0; {
 		n := 1
 		for n < len(rest) && rest[n].Namespace == rest[0].Namespace && samePack(rest[n].Place, rest[0].Place) {
@@ -48,14 +47,24 @@ func (p *Packs) ReadMany(ctx context.Context, wanted []Wanted) {
 	var slice background.Slice
 	for i := range wanted {
 		slice.GiveWay()
-		if w := &wanted[i]; w.Err == nil && (len(w.Into) > store.SmallBytes || !matches(w.Place.Block, w.Into)) {
+		if w := &wanted[i]; w.Err == nil && (w.givenBytes < len(w.Into) || !matches(w.Place.Block, w.Into)) {
 			work.Go(func() error {
-				w.Err = p.Read(ctx, w.Namespace, w.Place, 0, w.Into)
+				w.Err = p.readAlone(ctx, w)
 				return nil
 			})
 		}
 	}
 	_ = work.Wait() // Each has its own error.
+}
+
+// readAlone goes on from wrong bytes just as Read would, so that the shard which gave them is found.
+func (p *Packs) readAlone(ctx context.Context, w *Wanted) error {
+	if w.givenBytes < len(w.Into) {
+		return p.Read(ctx, w.Namespace, w.Place, 0, w.Into)
+	}
+	r := p.newReader(w.Namespace, w.Place.Pack)
+	r.used = w.from
+	return r.readAgain(ctx, w.Place, 0, w.Into)
 }
 
 // byPlace brings each pack's blocks together, in order, so that they take one read.
@@ -85,11 +94,14 @@ func samePack(a, b *blockpb.Place) bool {
 type batch struct {
 	*Packs
 	ranges map[transport.Peer][]store.Range
+	// takers has the block of each range.
+	takers map[transport.Peer][]*Wanted
 }
 
 // plan adds the small blocks of one pack, as far as they lie in shards that are expected to answer.
 func (b *batch) plan(namespace uint64, blocks []*Wanted) {
 	for _, w := range blocks {
+		w.givenBytes, w.from = 0, 0
 		if w.Err = checkPlace(w.Place, 0, len(w.Into)); w.Err == nil && len(w.Into) != int(w.Place.Block.Size) {
 			w.Err = errs.New(errs.Invalid, "a block of %d bytes does not fill %d", w.Place.Block.Size, len(w.Into))
 		}
@@ -115,12 +127,13 @@ func (b *batch) plan(namespace uint64, blocks []*Wanted) {
 			if r.prospect(p.shard) == sound {
 				shard := r.pack.Shards[p.shard]
 				b.ranges[holder(shard)] = append(b.ranges[holder(shard)], store.Range{Name: block.NameOf(namespace, r.pack, shard), Offset: p.offset, Into: p.into})
+				b.takers[holder(shard)], w.from = append(b.takers[holder(shard)], w), w.from|only(p.shard)
 			}
 		}
 	}
 }
 
-// fetch leaves failures to the hashes, which find them too. It does not wait long for a store, since Read can go around it.
+// fetch does not wait long for a store, since Read can go around it.
 func (b *batch) fetch(ctx context.Context) {
 	var work errgroup.Group
 	work.SetLimit(readsAtOnce)
@@ -131,4 +144,11 @@ func (b *batch) fetch(ctx context.Context) {
 		})
 	}
 	_ = work.Wait()
+	for from, ranges := range b.ranges {
+		for i, w := range b.takers[from] {
+			if ranges[i].Filled {
+				w.givenBytes += len(ranges[i].Into)
+			}
+		}
+	}
 }

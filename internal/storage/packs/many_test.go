@@ -183,3 +183,48 @@ func BenchmarkReadSmallPacks(b *testing.B) {
 		}
 	})
 }
+
+func TestReadManyTakesNoLostBlockOfZerosForRead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 9)
+	for _, s := range []*block.Scheme{copies(), stripe()} {
+		p := r.newSample(s, 6000)
+		clear(p.data)
+		if s.Data > 1 {
+			p.data[5999] = 1 // Only the shards that are lost have nothing but zeros.
+		}
+		p.Blocks[0] = block.Describe(p.data)
+		must(t, r.tryWrite(p))
+		sound, lost := wantedOf(p), wantedOf(p.without(only(int(s.Parity)+1)-1))
+		r.ReadMany(t.Context(), sound)
+		must(t, sound[0].Err)
+		r.ReadMany(t.Context(), lost)
+		wantCode(t, lost[0].Err, errs.Damaged)
+	}
+}
+
+func TestReadManyBlamesTheCopyThatGaveItWrongBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOn(t, transporttest.InMemory(t, 5), 3)
+		blamed := r.blamed()
+		for met := 0; met < 12; {
+			p := r.write(copies(), 200_000, 1000, 200_000)
+			r.rot(p, 0)
+			var read atomic.Bool
+			r.hook.Store(new(func(node uint32, op errorfs.Op) {
+				if node == p.Shards[0].Node && op.Kind == errorfs.OpFileReadAt {
+					read.Store(true)
+				}
+			}))
+			wanted := wantedOf(p)[1:2]
+			r.ReadMany(t.Context(), wanted)
+			must(t, wanted[0].Err)
+			synctest.Wait()
+			if told := slices.Contains(blamed(), block.NameOf(namespace, p.Pack, p.Shards[0])); told != read.Load() {
+				t.Fatalf("the rotten copy was read: %t, and reported: %t", read.Load(), told)
+			} else if told {
+				met++
+			}
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -161,8 +162,9 @@ func (w *write) callRoll(ctx context.Context) {
 	for _, s := range w.winners {
 		asking.Go(func() {
 			err := w.stores.Get(ctx, holder(s.receipt), w.packs[0].shardName(s), 0, make([]byte, 1))
-			// Busy or slow is not dead.
-			if err != nil && ctx.Err() == nil && !errs.Is(err, errs.Overloaded) {
+			if err == nil {
+				s.heard = time.Now()
+			} else if ctx.Err() == nil && !errs.Is(err, errs.Overloaded) { // Busy or slow is not dead.
 				s.err = err
 			}
 		})

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/storepb"
 )
 
 const (
@@ -57,14 +58,40 @@ func (p *Packs) Read(ctx context.Context, namespace uint64, place *blockpb.Place
 	}
 	// What has a hash needs the checksums only to say which shard is to blame.
 	_, sliced := block.HashOfRange(place, offset, len(into))
-	for r.bare = sliced || len(into) == int(place.Block.Size); ; r.bare = false {
-		if err := r.read(ctx, int(place.Offset)+offset, into); err != nil || passes(place, offset, into) {
-			return err
-		} else if !r.bare {
-			break
+	r.bare = sliced || len(into) == int(place.Block.Size)
+	if err := r.read(ctx, int(place.Offset)+offset, into); err != nil || passes(place, offset, into) {
+		return err
+	}
+	return r.readAgain(ctx, place, offset, into)
+}
+
+// readAgain follows a read without checksums that failed its hash. It begins with the same shards, but may go round any that is
+// slow. So their stores are asked to check them as well.
+func (r *reader) readAgain(ctx context.Context, place *blockpb.Place, offset int, into []byte) error {
+	span := spanIn(r.pack, place.Offset+uint32(offset), uint32(len(into)))
+	for i, shard := range r.pack.Shards {
+		if r.used.has(i) {
+			r.haveChecked(shard, span)
 		}
 	}
+	r.bare, r.first = false, bits.TrailingZeros32(uint32(r.used))%r.width
+	if err := r.read(ctx, int(place.Offset)+offset, into); err != nil || passes(place, offset, into) {
+		return err
+	}
 	return r.search(ctx, place, offset, into)
+}
+
+// haveChecked outlasts the read, and so keeps nothing of the caller's.
+func (r *reader) haveChecked(shard *blockpb.Shard, span *storepb.Span) {
+	if shard.Faulty {
+		return
+	}
+	name := block.NameOf(r.namespace, r.pack, shard)
+	r.stores.StartUnsound(holder(shard), name.Append(nil), []*storepb.Span{span}, patienceFor(int(span.Length)), func(unsound []byte, err error) {
+		if err == nil && len(unsound) > 0 {
+			r.faults.note(name)
+		}
+	})
 }
 
 // passes is false if a range of a block has a hash, and data has another.

@@ -43,12 +43,9 @@ func (w *write) giveUpStripes() {
 	}
 }
 
-// backToCopies returns the packs that have failed as stripes.
-func backToCopies(all []*Unwritten) (failed []*Unwritten) {
-	for _, u := range all {
-		if u.copies != nil && u.Err != nil {
-			u.Pack.Scheme, u.copies, failed = u.copies, nil, append(failed, u)
-		}
+// backToCopies follows the failure of its packs as stripes.
+func (w *write) backToCopies() {
+	for _, u := range w.packs {
+		u.Pack.Scheme, u.copies = u.copies, nil
 	}
-	return failed
 }

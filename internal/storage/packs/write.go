@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -33,6 +34,8 @@ const (
 
 	maxPendingPerShard = 4
 	rollCallTimeout    = time.Second
+	// A receipt that takes longer than this may have been long on its way back, or its writer paused. It counts as no newer.
+	slowestReceipt = 500 * time.Millisecond
 )
 
 // tolerance says which stores will do. A write takes a worse one only when it finds no better.
@@ -48,7 +51,8 @@ const (
 type send struct {
 	store   *clusterpb.Node
 	receipt *blockpb.Shard
-	started time.Time
+	// heard is when its store last answered for it.
+	started, heard time.Time
 
 	pending, late bool
 	err           error // why it is no receipt, or no longer one
@@ -57,6 +61,7 @@ type send struct {
 type outcome struct {
 	send *send
 	err  error
+	at   time.Time
 }
 
 // write takes packs of one scheme to the same stores. Only one goroutine touches it.
@@ -99,11 +104,17 @@ type Unwritten struct {
 	Stripe *block.Scheme
 	// Err is what Write would have returned.
 	Err error
+	// Heard is the time of its oldest receipt.
+	Heard time.Time
 
 	// copies is the scheme that it had, while it is tried as its Stripe. sent counts the names that this has used up.
 	copies *block.Scheme
 	sent   int
+	ended  atomic.Bool
 }
+
+// Ended reports whether its write has, so that its other fields may be read.
+func (u *Unwritten) Ended() bool { return u.ended.Load() }
 
 // Write stores one pack, and fills in its Size and Shards. It gets a receipt for every shard, or fails with
 // errs.Unavailable or errs.Full; either way the ID is spent.
@@ -114,21 +125,26 @@ func (p *Packs) Write(ctx context.Context, namespace uint64, pack *blockpb.Pack,
 // WriteAll is Write for packs of any namespaces, and returns the first of their errors. Small packs of one scheme, whose
 // homes have the same cells, go to one copyset, and cost each of its stores one message and one sync.
 func (p *Packs) WriteAll(ctx context.Context, all []*Unwritten) (err error) {
-	p.stripeAtOnce(all)
-	if p.writeTogether(ctx, all); ctx.Err() == nil {
-		p.writeTogether(ctx, backToCopies(all))
-	}
+	p.WriteEach(ctx, all, func() {})
 	for _, u := range all {
 		err = cmp.Or(err, u.Err)
 	}
 	return err
 }
 
-func (p *Packs) writeTogether(ctx context.Context, all []*Unwritten) {
+// WriteEach is WriteAll for a caller that need not wait for the slowest pack. It calls ended, on any goroutine, whenever some have.
+func (p *Packs) WriteEach(ctx context.Context, all []*Unwritten, ended func()) {
+	p.stripeAtOnce(all)
+	p.writeTogether(ctx, all, ended)
+}
+
+func (p *Packs) writeTogether(ctx context.Context, all []*Unwritten, ended func()) {
 	var writes []*write
 	m := p.maps.Map()
 	for _, u := range all {
 		if u.Err = checkContents(u.Pack, len(u.Data)); u.Err != nil {
+			u.ended.Store(true)
+			ended()
 			continue
 		}
 		shardBytes := block.ShardBytes(u.Pack.Scheme, len(u.Data))
@@ -146,12 +162,25 @@ func (p *Packs) writeTogether(ctx context.Context, all []*Unwritten) {
 	var others sync.WaitGroup
 	for i, w := range writes {
 		if i < len(writes)-1 {
-			others.Go(func() { w.conclude(w.store(ctx)) })
+			others.Go(func() { w.carryOut(ctx, ended) })
 		} else {
-			w.conclude(w.store(ctx))
+			w.carryOut(ctx, ended)
 		}
 	}
 	others.Wait()
+}
+
+func (w *write) carryOut(ctx context.Context, ended func()) {
+	err := w.store(ctx)
+	if w.conclude(err); err != nil && w.tentative() && ctx.Err() == nil {
+		w.backToCopies()
+		w.writeTogether(ctx, w.packs, ended)
+		return
+	}
+	for _, u := range w.packs {
+		u.ended.Store(true)
+	}
+	ended()
 }
 
 func (w *write) scheme() *block.Scheme { return w.packs[0].Pack.Scheme }
@@ -232,7 +261,12 @@ func (w *write) conclude(err error) {
 	for i := range w.hashes {
 		receipts[i].Hash = w.hashes[i].Sum64()
 	}
+	var heard time.Time
+	for _, won := range w.winners {
+		heard = Older(heard, won.heard)
+	}
 	for _, u := range w.packs {
+		u.Heard = heard
 		u.Pack.Size, u.Pack.PassedOver = uint32(len(u.Data)), append(u.Pack.PassedOver, w.passedOver()...)
 		u.Pack.Shards, receipts = receipts[:w.width:w.width], receipts[w.width:]
 	}
@@ -328,7 +362,7 @@ func (w *write) start(ctx context.Context, i int) {
 	w.sent++
 	w.pending++
 	outcomes, timeout := w.outcomes, max(time.Until(w.deadline), time.Millisecond)
-	done := func(err error) { outcomes <- outcome{s, err} }
+	done := func(err error) { outcomes <- outcome{s, err, time.Now()} }
 	shards := make([]store.Put, len(w.packs))
 	for n, u := range w.packs {
 		shards[n] = store.Put{Name: u.shardName(s), Data: block.ShardOf(u.Pack.Scheme, u.Data, i)}
@@ -374,6 +408,7 @@ func (w *write) record(o outcome) {
 	if o.err != nil {
 		return
 	}
+	o.send.heard = Older(o.at, o.send.started.Add(slowestReceipt))
 	if w.stored++; w.stored == (w.width+2)/3 {
 		least := minSmallLag
 		if w.streamed() || w.unhurried || !w.busy {

@@ -116,6 +116,10 @@ func (s *Store) has(name block.ShardName, p place) (bool, error) {
 }
 
 func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Reply) {
+	if reply != nil && isRollCall(request) {
+		s.answerRollCall(reply)
+		return
+	}
 	s.queueRead(reply, func() {
 		var asked storepb.Lacks
 		if asked.UnmarshalVTUnsafe(request) != nil || asked.Format != wireFormat ||
@@ -150,6 +154,21 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 		}
 		reply(answer, nil)
 	})
+}
+
+// isRollCall reports whether a question names no shard. It asks only whether this incarnation still serves, and so waits behind no read.
+func isRollCall(request []byte) bool {
+	var asked storepb.Lacks
+	return len(request) < block.ShardNameBytes && asked.UnmarshalVTUnsafe(request) == nil && asked.Format == wireFormat && len(asked.Names) == 0
+}
+
+func (s *Store) answerRollCall(reply transport.Reply) {
+	if err := s.enter(); err != nil {
+		reply(nil, err)
+		return
+	}
+	defer s.leave()
+	reply(&storepb.Lacking{Format: wireFormat}, nil)
 }
 
 // Lacks returns those of some names, encoded end to end, that a store has no shard for. It opens only a sample of them (sample.go).

@@ -26,10 +26,12 @@ type Range struct {
 	Into   []byte
 	// Bare has StartGet fetch no sums, and so check nothing. It is for a caller that knows the hash.
 	Bare bool
+	// Filled is set by GetMany if the store has given every byte.
+	Filled bool
 }
 
 // GetMany fills what it can of many small ranges, in few calls, each of which gets that much patience. It checks
-// nothing, and does not say what failed: it is for a caller that knows the hashes, and has Get to fall back on.
+// nothing, and does not say why one failed: it is for a caller that knows the hashes, and has Get to fall back on.
 // Ranges that follow each other in one shard are fetched as one.
 func (c *Client) GetMany(ctx context.Context, from transport.Peer, ranges []Range, patience time.Duration) {
 	for len(ranges) > 0 {
@@ -43,7 +45,8 @@ func (c *Client) GetMany(ctx context.Context, from transport.Peer, ranges []Rang
 		}
 		for i, g := range getOf {
 			data := answer.Pieces[g].Data
-			copy(ranges[i].Into, data[min(len(data), ranges[i].Offset-int(request.Gets[g].Offset)):])
+			given := copy(ranges[i].Into, data[min(len(data), ranges[i].Offset-int(request.Gets[g].Offset)):])
+			ranges[i].Filled = given == len(ranges[i].Into)
 		}
 		recycle.Put(response)
 		ranges = ranges[len(getOf):]

@@ -8,6 +8,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -36,6 +37,23 @@ type Asker struct {
 	// patient asks the log again, for as long as its context lasts.
 	patient bool
 	awaits  bool
+	word    *packs.Word
+}
+
+// Into returns an Asker for the questions that a proposal is to rest on. It adds each answer to a word, and ends each question by renewing that.
+func (a Asker) Into(word *packs.Word) Asker {
+	a.word = word
+	return a
+}
+
+func (a Asker) renew(ctx context.Context) (unconfirmed *errs.Error) {
+	if a.word == nil {
+		return nil
+	}
+	if path, renewed := a.Packs.Renew(ctx, a.word); !renewed {
+		return errUnconfirmed(path, false)
+	}
+	return nil
 }
 
 // Awaiting returns an Asker that waits for stores which are alive and busy, for the last question after a long reading.
@@ -54,7 +72,9 @@ func (a Asker) Few(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListR
 		}
 		return bytes
 	}}
-	page, unconfirmed, err = w.page(ctx, asked)
+	if page, unconfirmed, err = w.page(ctx, asked); unconfirmed == nil && err == nil && !many {
+		unconfirmed = a.renew(ctx)
+	}
 	return page, unconfirmed, many, err
 }
 
@@ -70,12 +90,18 @@ func (a Asker) Present(ctx context.Context, ns *clusterpb.Namespace, asked *pb.L
 		}
 		return min(bytes, FewBytes)
 	}
-	return w.all(ctx, asked.CloneVT())
+	if unconfirmed, err = w.all(ctx, asked.CloneVT()); unconfirmed == nil && err == nil {
+		unconfirmed = a.renew(ctx)
+	}
+	return unconfirmed, err
 }
 
 // Sound has the stores read all of some references, however long that takes.
 func (a Asker) Sound(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences) (unconfirmed *errs.Error, err error) {
-	return a.soundBeyond(ctx, ns, asked, map[packKey]bool{})
+	if unconfirmed, err = a.soundBeyond(ctx, ns, asked, map[packKey]bool{}); unconfirmed == nil && err == nil {
+		unconfirmed = a.renew(ctx)
+	}
+	return unconfirmed, err
 }
 
 // soundBeyond is Sound for the packs that have not been read, which it adds to those that have.
@@ -87,7 +113,13 @@ func (a Asker) soundBeyond(ctx context.Context, ns *clusterpb.Namespace, asked *
 // Readable reports whether some packs that have no rows yet can be read, and has the stores read the first few.
 func (a Asker) Readable(ctx context.Context, ns *clusterpb.Namespace, written []*blockpb.Pack) bool {
 	_, bytes := firstFew(written)
-	return !slices.ContainsFunc(a.Packs.ConfirmReadable(ctx, ns.Id, written, bytes), unreadable)
+	for _, standing := range a.Packs.ConfirmReadable(ctx, ns.Id, written, bytes) {
+		if !standing.Readable() {
+			return false
+		}
+		a.word.Add(standing, "")
+	}
+	return a.renew(ctx) == nil
 }
 
 func unreadable(s packs.Standing) bool { return !s.Readable() }
@@ -158,7 +190,10 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		w.dropRead(page)
 		readBytes := w.choose(page)
-		if w.byRanges && w.Packs.RangesRead(w.ns.Id, page.Packs, page.Ranges) {
+		if began := time.Now(); w.byRanges && w.Packs.RangesRead(w.ns.Id, page.Packs, page.Ranges) {
+			for i, pack := range page.Packs {
+				w.word.AddRead(pack, page.Paths[i], began)
+			}
 			return page, nil, nil
 		}
 		confirm := w.Packs.ConfirmReadable
@@ -181,6 +216,9 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 					}
 				}
 				return page, errUnconfirmed(page.Paths[i], lost), nil
+			}
+			for i := range standings {
+				w.word.Add(standings[i], page.Paths[i])
 			}
 			w.pages++
 			return page, nil, nil

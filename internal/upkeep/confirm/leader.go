@@ -99,17 +99,18 @@ func (l *Leader) answer(ctx context.Context, q host.Question) {
 			continue
 		}
 		// The answer to the first question keeps, since the second follows it.
+		var word packs.Word
 		if vouch == nil || !q.Unread {
 			var err error
 			// Stores that were not waited for have said nothing against the commit.
-			if vouch, err = l.ask(ctx, ns, q); err != nil || ctx.Err() != nil {
+			if vouch, err = l.ask(ctx, ns, q, &word); err != nil || ctx.Err() != nil {
 				vouch = nil
 				continue
 			}
 		}
 		var on *route.Evidence
 		if !q.Unread {
-			on = &route.Evidence{Heard: time.Now(), Holds: func(context.Context) bool { return false }}
+			on = &route.Evidence{Heard: word.Heard(), Holds: func(context.Context) (time.Time, bool) { return time.Time{}, false }}
 		}
 		if _, err := l.asker.Meta.ProposeOn(ctx, ns, &pb.Command{Op: &pb.Command_Vouch{Vouch: vouch}}, on, new(route.Doubt)); err == nil {
 			return
@@ -117,7 +118,7 @@ func (l *Leader) answer(ctx context.Context, q host.Question) {
 	}
 }
 
-func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.Question) (vouch *pb.Vouch, err error) {
+func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.Question, word *packs.Word) (vouch *pb.Vouch, err error) {
 	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
 	all := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction, WrittenSince: q.LateSince}
 	atStake := all.CloneVT()
@@ -127,7 +128,7 @@ func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.Questi
 		vouch.Unconfirmed, err = l.readBack(ctx, ns, q, atStake)
 	}
 	if vouch.Unconfirmed == nil && err == nil {
-		vouch.Unconfirmed, err = l.asker.Present(ctx, ns, all)
+		vouch.Unconfirmed, err = l.asker.Into(word).Present(ctx, ns, all)
 	}
 	return vouch, err
 }

@@ -1,0 +1,150 @@
+package packs
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+)
+
+const (
+	// newFor leaves a proposal the other half of its evidence's life.
+	newFor = route.EvidenceLife / 2
+	// A store is called again before it has answered, so that one which is far away is heard as often as one that is near.
+	callEvery = newFor / 2
+)
+
+// Word is what the stores have said for one commit, and when. A question may take long, or be one of many, and the stores that
+// answered first may die before the last do. So it keeps the time of the oldest answer, which only new answers move (rule 3).
+// The zero value is ready, and it is for one goroutine.
+type Word struct {
+	heard time.Time
+	// quorums has one for each set of stores, however many packs lie there.
+	quorums map[string]quorum
+}
+
+// quorum is the stores that have confirmed a pack, and how many of them it takes to read that.
+type quorum struct {
+	stores []transport.Peer
+	needed int
+	path   string
+}
+
+// Heard returns the time of the oldest answer that it rests on. That is zero if there is none.
+func (w *Word) Heard() time.Time { return w.heard }
+
+// Older returns the earlier of two answers' times, of which either may be zero for none.
+func Older(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// Add takes a pack that is Readable, and the path of a file that needs it. A nil Word keeps nothing.
+func (w *Word) Add(s Standing, path string) {
+	if w == nil {
+		return
+	}
+	q := quorum{stores: make([]transport.Peer, 0, s.sound.count()), needed: int(s.pack.Scheme.Data), path: path}
+	for i, shard := range s.pack.Shards {
+		if s.sound.has(i) {
+			q.stores = append(q.stores, holder(shard))
+		}
+	}
+	key := append(make([]byte, 0, 128), byte(q.needed))
+	for _, store := range q.stores {
+		key = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, store.Node), store.Incarnation)
+	}
+	if w.heard = Older(w.heard, s.heard); w.quorums == nil {
+		w.quorums = map[string]quorum{}
+	}
+	if _, known := w.quorums[string(key)]; !known {
+		w.quorums[string(key)] = q
+	}
+}
+
+// AddRead takes a pack whose RangesRead began at that time. Nothing is known against its other shards, so any will do for the roll.
+func (w *Word) AddRead(pack *blockpb.Pack, path string, began time.Time) {
+	w.Add(Standing{pack: pack, sound: only(len(pack.Shards)) - 1, heard: began}, path)
+}
+
+// Renew calls the roll of the stores if their word has grown old, until enough of each pack's have answered within the same moment.
+// A store needs no disk for that. If some pack's do not, it returns the path that came with it.
+func (p *Packs) Renew(ctx context.Context, w *Word) (silentPath string, renewed bool) {
+	if w.heard.IsZero() || time.Since(w.heard) < newFor {
+		return "", true
+	}
+	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
+	defer cancel()
+	roll := map[transport.Peer]time.Time{}
+	for _, q := range w.quorums {
+		for _, store := range q.stores {
+			roll[store] = time.Time{}
+		}
+	}
+	answers, again := make(chan presence, 4*len(roll)), time.NewTicker(callEvery)
+	defer again.Stop()
+	for p.callAbsent(roll, answers); ; {
+		select {
+		case a := <-answers:
+			if roll[a.store] = a.at; len(answers) > 0 {
+				continue
+			}
+		case <-again.C:
+			p.callAbsent(roll, answers)
+		case <-ctx.Done():
+		}
+		switch heard, path := w.oldestIn(roll); {
+		case time.Since(heard) < newFor:
+			w.heard = heard
+			return "", true
+		case ctx.Err() != nil:
+			return path, false
+		}
+	}
+}
+
+// presence is a store's answer to the roll.
+type presence struct {
+	store transport.Peer
+	at    time.Time
+}
+
+func (p *Packs) callAbsent(roll map[transport.Peer]time.Time, answers chan<- presence) {
+	for store, heard := range roll {
+		if time.Since(heard) < callEvery/2 {
+			continue
+		}
+		p.stores.StartUnsound(store, nil, nil, receiptPatience, func(_ []byte, err error) {
+			if err != nil {
+				return
+			}
+			select {
+			case answers <- presence{store, time.Now()}:
+			default: // It is called again.
+			}
+		})
+	}
+}
+
+// oldestIn returns the last time at which the roll has enough stores for every pack, and the path of the one that decides that.
+func (w *Word) oldestIn(roll map[transport.Peer]time.Time) (oldest time.Time, path string) {
+	oldest = time.Now()
+	var times []time.Time
+	for _, q := range w.quorums {
+		times = times[:0]
+		for _, store := range q.stores {
+			times = append(times, roll[store])
+		}
+		slices.SortFunc(times, time.Time.Compare)
+		if enough := times[len(times)-q.needed]; enough.Before(oldest) {
+			oldest, path = enough, q.path
+		}
+	}
+	return oldest, path
+}
