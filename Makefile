@@ -38,7 +38,7 @@ quick:
 # Even the first time internal/node runs alone: its dozens of clusters share one process, and stall beside the compilers (journal 72).
 # Both take 200 seeds of the namespace's model. It has one goroutine, so its 10,000 are run without the race detector.
 # The tests in test/ start real clusters, so they run last and have the machine to themselves, the longest first. Each package bounds its own
-# clusters, and more than two packages at a time swamp the cores and the disk (journal 286).
+# clusters, and more than two packages at a time swamp the cores and the disk (journal 286). Some scripts of open bugs overload their clusters on purpose, so those run apart.
 # What comes before them all looks at no clock, and so runs side by side. Spin is installed first, since apt runs one at a time.
 # No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
 TEST_TIMEOUT ?= 80m
@@ -48,7 +48,8 @@ test:
 	go test -timeout $(TEST_TIMEOUT) ./internal/node
 	go test -timeout $(TEST_TIMEOUT) -p $$((2 + $(CORES) / 8)) -parallel 16 $(SLOWEST) $(BUT_NODE)
 	$(MAKE) --no-print-directory --output-sync -j race-node race-others
-	go test -count=1 -timeout $(TEST_TIMEOUT) -p 2 $(LONGEST) ./test/...
+	go test -count=1 -timeout $(TEST_TIMEOUT) -p 2 $(LONGEST) $$(go list ./test/... | grep -v '/test/cases$$')
+	go test -count=1 -timeout $(TEST_TIMEOUT) ./test/cases
 
 test-tools:
 	scripts/need-etcd.sh
