@@ -13,5 +13,7 @@ if ! command -v nginx >/dev/null; then
 	DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends nginx-light
 fi
 install() { .tools/python/bin/python -m pip install --quiet --disable-pip-version-check --no-deps --upgrade --target "$@"; }
-[ -d .tools/fsspec-2025.10.0 ] || install .tools/fsspec-2025.10.0 fsspec==2025.10.0
+for version in 2025.10.0 2027.1.0; do
+	[ -d .tools/fsspec-$version ] || install .tools/fsspec-$version fsspec==$version
+done
 install .tools/varve-client --no-index --no-build-isolation ./python

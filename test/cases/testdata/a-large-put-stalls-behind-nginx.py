@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the doors.
+# It rests on a race or a load, so a run may miss.
 """P35, P79, R100: no call hangs, and a gateway may stand behind a proxy or a load balancer (--tls-host, --plain-http,
 docs/limits.md).
 

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the doors.
+# It rests on a race or a load, so a run may miss.
 """P21: no good request is refused, and no error lacks a code.
 
 Trigger: a client sends CRLF after a small POST's body, as old ones do, and which RFC 9112 (2.2) has a server pass over. Then

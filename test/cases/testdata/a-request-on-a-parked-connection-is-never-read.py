@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the doors.
+# It rests on a race or a load, so a run may miss.
 """P35: no call hangs; a running gateway answers within 75 s.
 
 Trigger: a quiet gateway has 32 or more kept connections, and so parks them. One request comes in two packets, and another

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of load.
+# It rests on a race or a load, so a run may miss.
 """R80, P81: the cluster catches up once a fault has ended, and a healthy load is never refused.
 
 Every sync takes 20 ms more. 4,000 jobs make 5,000 conditional commits a second in one namespace, on under two cores. The

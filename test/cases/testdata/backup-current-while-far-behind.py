@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the operator's tools.
+# It rests on a race or a load, so a run may miss.
 """R31, P45: `status` says `backup current` only when a recovery would lose at most 2 s.
 
 Trigger: a namespace's replicas cannot reach the stores that may keep its backup, so that falls behind while commits go on, as

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P36, P38, P39: when faults end every namespace goes on with no operator, also after the loss of one disk while another node
 crashed and returned.
 

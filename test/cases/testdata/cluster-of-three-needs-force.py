@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the operator's tools.
+# It rests on a race or a load, so a run may miss.
 """R45, P21: where no store could have a backup, as in a cluster of three, a survivor is recovered without --force.
 
 Trigger: a cluster of three has once replaced a machine by the manual's steps (add the new one, drain the old one, `node rm`).

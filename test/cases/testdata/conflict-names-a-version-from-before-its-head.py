@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the record of clients' requests.
+# It rests on a race or a load, so a run may miss.
 """P21, and Error in varve.proto: in a conflict, each path has "its present version", and `head` is the newest version.
 
 Trigger, with no fault: a commit with a conditional delete is spilled, as one of over 1,000 changes is, or a small one whose

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """R27, P1, P13, P15: a node that runs from a copy of its disk, while the original is only paused, gives no second vote.
 
 Trigger: node B is paused, and a copy of its disk is started at another address. A namespace is then created on A, B and C,

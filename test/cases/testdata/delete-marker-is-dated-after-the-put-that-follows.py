@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of public bug reports.
+# It rests on a race or a load, so a run may miss.
 """R92, R88, P27: versions can be listed, rclone works unchanged, and the history is true.
 
 Trigger: a file is deleted and then written again within one second, as a job does that clears its output folder first. No

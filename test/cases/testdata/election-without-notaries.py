@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P36, P38: a namespace whose voters are all up and connected goes on within 30 s.
 
 Trigger: three meta nodes, which are the voters of 150 namespaces, and three stores, which are their notaries. The stores die.

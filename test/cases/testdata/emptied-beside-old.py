@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P1, P11, P15, P95: a node on an old or empty disk catches up before it votes, and a group that has lost a majority of its
 disks stops.
 

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of load.
+# It rests on a race or a load, so a run may miss.
 """R71: a refusal for a quota comes early by under 1% of what is left for each gateway that writes.
 
 Nine jobs each put 10 MiB on a condition that fails, through three gateways, under a quota of 100 MiB. No fault. With

@@ -10,11 +10,13 @@ pyproject.toml allows it, and the tests pin 2026.9.0.
 "control" leaves the option out."""
 
 import gzip
+import sys
 
 from lib import verdict
 from lib_connectors import CONTROL, attempt, start
 
 c, client = start()
+sys.path.insert(0, ".tools/fsspec-2027.1.0")
 import fsspec
 
 client.create_namespace("tiles")

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P50: only `init` founds a cluster, once; a wiped first node does not found a second.
 
 Trigger: n1, which was started with no --join, returns on an empty disk, and its set-up script runs `varve init` again. The

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the operator's tools.
+# It rests on a race or a load, so a run may miss.
 """P45, R46, R47: `status` names a group that serves nobody, at level `error`, and its margin is never too high.
 
 Trigger: `ns recover` ends `unknown` half way, since one more node dies under it. Then all nodes return with their disks. The

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the doors.
+# It rests on a race or a load, so a run may miss.
 """P81, P55: a hot namespace or key slows only itself, and overload is refused early.
 
 Trigger: 300 jobs of one key that may only read list one folder of 10,000 files, with the page that a download or a sync asks

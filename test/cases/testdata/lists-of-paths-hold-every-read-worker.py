@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the doors.
+# It rests on a race or a load, so a run may miss.
 """P66, P81: whatever a client sends is answered within bounds, and a hot namespace or key slows only itself.
 
 Trigger: a public namespace has one file of 10,000 blocks, as a multipart upload of 10,000 parts leaves. With no key, 24

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the doors.
+# It rests on a race or a load, so a run may miss.
 """P54, P66, R78: a node's memory stays bounded under any load, it keeps to --gateway-memory, and a door holds 48 MiB of
 replies.
 

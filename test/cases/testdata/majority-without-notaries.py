@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """The brief, P36: a namespace refuses writes and fresh reads only when its group has lost its majority.
 
 Trigger: twelve nodes. A cut leaves two of a namespace's three voters with two other nodes. For as long as it lasts, neither

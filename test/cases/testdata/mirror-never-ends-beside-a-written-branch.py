@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the command line and mirrors.
+# It rests on a race or a load, so a run may miss.
 """P178: "A source that is being written does not keep it from ending."
 
 Trigger: one job appends a small file to a branch of 3,000 files five times a second, and the source is 50 ms away. Every run

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of load.
+# It rests on a race or a load, so a run may miss.
 """P83, P115, P56, P81: a newcomer finds memory at a gateway, slow senders keep nobody out of it, and a healthy load is never
 refused.
 

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the operator's tools.
+# It rests on a race or a load, so a run may miss.
 """P40: `ok-to-stop` exits 0 only if, without those nodes, every group keeps a working majority.
 
 Trigger: the link between a namespace's two followers is broken. Nothing uses it, so health is `ok`. `ok-to-stop` allows the

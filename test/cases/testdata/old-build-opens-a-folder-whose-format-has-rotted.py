@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of suspected losses.
+# It rests on a race or a load, so a run may miss.
 """P89: "a node refuses a directory of another format and changes nothing in it".
 
 Trigger: one bit rots in the file `formats` of a cluster's single node, and the release before this one (f68191e, format 4.10)

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the operator's tools.
+# It rests on a race or a load, so a run may miss.
 """P141, R40, P11, P13, P1: old replicas that return change nothing, and a node that returns with an old disk catches up
 before it votes or answers.
 

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P1, P11, P94, R23: a node with a damaged disk catches up before it answers, and one old voter of three loses no commit.
 
 Trigger: four nodes, so voters A, B and C have one notary. C is down. A and B acknowledge a commit. A is then cut off, with

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of blocks and upkeep.
+# It rests on a race or a load, so a run may miss.
 """P97: each commit of a batch has its own conditions and outcome. P21: an error is true.
 
 Trigger: the stores' syncs take 0.3 s, as on busy hard disks (strace delays them). Some jobs put small files. Others copy a

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of blocks and upkeep.
+# It rests on a race or a load, so a run may miss.
 """P41: lost shards are rebuilt with no operator. P45, R47: `status` names what is degraded, and its margin is never too high.
 
 Trigger: a store comes back from a crash with a damaged ext4: fifteen of its twenty large shards are gone, and ONE other has a

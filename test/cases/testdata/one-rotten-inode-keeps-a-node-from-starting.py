@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of suspected losses.
+# It rests on a race or a load, so a run may miss.
 """P42, P38, P11, R50: rot is found and mended with no operator, a node with a damaged disk catches up, and even a dead disk
 "serves what still reads".
 

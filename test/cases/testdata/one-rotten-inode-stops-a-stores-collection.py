@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of blocks and upkeep.
+# It rests on a race or a load, so a run may miss.
 """P48: garbage goes by itself, the trash too. P42, P43: rot is found and mended, and at rest an audit is clean.
 
 Trigger: on one store's ext4, a few bytes rot in the inode of ONE large shard's file. The kernel then answers every stat, open

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of load.
+# It rests on a race or a load, so a run may miss.
 """P155, R72: a nearly full cluster refuses its largest namespaces first, and one with no quota may have fifteen bytes on the
 disks for each that is free.
 

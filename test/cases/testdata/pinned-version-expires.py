@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of Python and fsspec.
+# It rests on a race or a load, so a run may miss.
 """P77: a pinned version does not expire. R1: a lost message may cost time, and nothing else.
 
 Inside `with client.pinned(...)`, in a living process and a sound cluster, a read ends in NotFound: "version 1 has expired".

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the record of clients' requests.
+# It rests on a race or a load, so a run may miss.
 """P21 and P38: no `invalid` for a good request; a fault may cost time, but no right answer.
 
 Trigger: a publish of over 1,000 files is under way while its namespace has no majority for over a minute. It goes on sending,

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of suspected losses.
+# It rests on a race or a load, so a run may miss.
 """P192, P58: mirrors of one source have version numbers that none of the others gives. docs/limits.md admits this.
 
 Trigger: no fault. A key that may only read asks for places for mirrors until there is none. That is for good: the key is

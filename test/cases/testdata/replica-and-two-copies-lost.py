@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P2, the brief: an acknowledged version reads in full, with no operator, after the loss of one replica together with two of
 three copies.
 

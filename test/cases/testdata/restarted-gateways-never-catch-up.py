@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of load.
+# It rests on a race or a load, so a run may miss.
 """R80, P81: the cluster catches up once a fault has ended. This is the known window-trap (journal 268), on real processes.
 
 Every sync takes 10 ms more, or 20 with "slower". 4,000 jobs make 5,000 conditional commits a second. Both gateways are

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the record of clients' requests.
+# It rests on a race or a load, so a run may miss.
 """R92, P5 and P81: an object's version that retention keeps can be read by its ID, and a healthy load is never refused.
 
 Trigger, with no fault: a namespace with retention takes steady commits. An object that is older than the retention is

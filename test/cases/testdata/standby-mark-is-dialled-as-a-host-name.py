@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of Python and fsspec.
+# It rests on a race or a load, so a run may miss.
 """docs/python.md: "Small requests go to the gateways that replies name for the namespace". It costs time, and gives no wrong
 answer.
 

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of blocks and upkeep.
+# It rests on a race or a load, so a run may miss.
 """P102: "Lack of room kills no node and marks no disk dead. The node waits it out, and goes on by itself." Also P45, P48 and
 R46.
 

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the state machine.
+# It rests on a race or a load, so a run may miss.
 """P35: nodes never deadlock. A setting that cannot work should be refused at the start.
 
 The nodes restart with `--table-memory 16`, by an operator who means GiB. They take it as 16 bytes and run, but never apply

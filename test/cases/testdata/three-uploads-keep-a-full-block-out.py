@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of load.
+# It rests on a race or a load, so a run may miss.
 """P56, P115, P81: slow uploads keep no other writer from working, and overload is refused before its bytes are taken.
 docs/limits.md: beside slow senders, other uploads "wait 8 s once, and go by way of its disk".
 

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the notaries' rules.
+# It rests on a race or a load, so a run may miss.
 """P1, P11, P15: two old disks lose no commit, whoever is silent.
 
 Trigger: twelve nodes, all up. Voters A, B and C all take a commit, so no notary hears of it. They crash. B and C return on

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P1, P94: old disks on a minority of a group (two of five) lose no commit, whoever is silent or cut off.
 
 Trigger: five nodes, and a namespace with --replicas 5. D and E are down. A, B and C acknowledge a commit. A is then cut off,

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of the operator's tools.
+# It rests on a race or a load, so a run may miss.
 """P102, P51: lack of room kills no node, which waits it out and goes on by itself; and a full disk is gone round.
 
 Trigger: one disk of five has no room at all when the cluster goes from f68191e to this build. That node exits, "cannot start:

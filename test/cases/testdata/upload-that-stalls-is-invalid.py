@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of public bug reports.
+# It rests on a race or a load, so a run may miss.
 """P21 (no `invalid` for a good request), P67, R88: a pause may cost time, but never a right answer.
 
 Trigger: a job is suspended for 65 s in the middle of an upload, as by Ctrl-Z, a laptop's sleep or a batch scheduler. Its

@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P36, P96, R26: a group that waits for a voter goes on when that returns, and one whose voters are connected does so within
 30 s.
 

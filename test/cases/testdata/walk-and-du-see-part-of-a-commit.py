@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of Python and fsspec.
+# It rests on a race or a load, so a run may miss.
 """P77 and P14: "One read, listing or open file stays at one version", and no read sees part of a commit.
 
 Another process moves a folder of 20 files between data/incoming and data/ready, in one commit each time, and in the same

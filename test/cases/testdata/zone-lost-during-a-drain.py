@@ -1,4 +1,5 @@
 # Shown at de1d3e55 by an independent tester (a model) of consensus.
+# It rests on a race or a load, so a run may miss.
 """P36, R21, P127: when one zone is lost, reads and writes go on, and no group has a majority in it, unless TOO_FEW_ZONES had
 said so.
 
