@@ -217,9 +217,18 @@ func TestOkToStopCountsNoNotaryWhoseDiskTakesNoWrites(t *testing.T) {
 	c := o.client(o.nodes[o.voters[1]])
 	needed := func() []string {
 		return slices.DeleteFunc(slices.Clone(o.voters), func(voter string) bool {
-			answer, err := c.OkToStop(t.Context(), voter)
-			must(t, err)
-			return !slices.ContainsFunc(answer.Reasons, func(why string) bool { return strings.Contains(why, "notaries") && strings.Contains(why, "tiles") })
+			var reasons []string
+			says := func(word string) bool {
+				return slices.ContainsFunc(reasons, func(why string) bool { return strings.Contains(why, word) && strings.Contains(why, "tiles") })
+			}
+			// While another voter lags, that is the reason given, and the notaries are not looked at.
+			o.await("the other voters keep pace", func() bool {
+				answer, err := c.OkToStop(t.Context(), voter)
+				must(t, err)
+				reasons = answer.Reasons
+				return !says("keep pace")
+			})
+			return !says("notaries")
 		})
 	}
 	notaries := o.nonVoters() // Each call gives another order.
