@@ -11,6 +11,8 @@
  * check: oneMeaning -DNO_NEW_NUMBERS
  * check: oneMeaning -DNO_TAIL_PROOF
  * check: oneMeaning -DNO_DISK_DOUBT
+ * check: oneMeaning -DNO_NOTED_TERM
+ * check: notedIsKept -DNO_NOTED_TAIL
  * check: nothingLost -DNO_DISK_DOUBT
  * check: nothingLost -DNO_RETIRING
  * check: nothingLost -DNO_NOTARY_FENCE
@@ -31,7 +33,7 @@
 #define OLD 2 /* the old log reaches no further */
 #define NEW (OLD + 1)
 
-mtype = { oneMeaning, nothingLost, lossIsTold, oldEraStops, progress, first, rival, second, fresh }
+mtype = { oneMeaning, nothingLost, notedIsKept, lossIsTold, oldEraStops, progress, first, rival, second, fresh }
 
 mtype told[NEW + 1]; /* what clients have been told that each number means */
 byte acknowledged;   /* by the old group */
@@ -170,6 +172,13 @@ active proctype operator() {
 #ifndef NO_DISK_DOUBT
 		if :: restarted -> kept = commit; complete = false :: else fi;
 #endif
+#ifdef NO_NOTED_TERM
+		term = 1;
+#endif
+#ifndef NO_NOTED_TAIL
+		if :: term == 1 && index >= last -> kept = last :: else fi;
+#endif
+		promise(notedIsKept, acknowledged < 2 || told[1] != first || kept == last);
 		if :: kept == 1 -> tell(1, first) :: else fi;
 #ifndef NO_LEASES_END
 		leaseOpen = false;

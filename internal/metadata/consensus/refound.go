@@ -22,7 +22,9 @@ import (
 type Remains struct {
 	Replica             ReplicaID
 	LastTerm, LastIndex uint64
-	Stopped, Disputed   bool
+	// Committed is the last entry that it knows to be committed.
+	Committed         uint64
+	Stopped, Disputed bool
 }
 
 // Loss is what the old group's notaries have shown of the log that is gone.
@@ -39,7 +41,7 @@ type Refounding struct {
 	Era  uint32
 	// Command returns the era's first entry.
 	Command func(Loss) []byte
-	// OnlyCommitted leaves out every entry that the survivor does not itself know to be committed, and so the loss is never None.
+	// OnlyCommitted leaves out every entry that neither the survivor nor a notary knows to be committed, and so the loss is never None.
 	OnlyCommitted bool
 	// Seed, unless it is nil, writes the rows to go on from if the node has no remains.
 	Seed func(*tables.Batch)
@@ -75,7 +77,10 @@ func (h *Host) remains(group uint64) (Remains, bool) {
 	log := h.log.Reader(group)
 	last, _ := log.LastIndex()
 	term, err := log.Term(last)
-	return Remains{Replica: r.id, LastTerm: term, LastIndex: last, Stopped: r.stopped() != nil, Disputed: r.digests.disputed.Load()}, err == nil
+	return Remains{
+		Replica: r.id, LastTerm: term, LastIndex: last, Committed: max(r.applied.Load(), h.log.State(group).GetCommit()),
+		Stopped: r.stopped() != nil, Disputed: r.digests.disputed.Load(),
+	}, err == nil
 }
 
 // Refound makes the heir of the node's replica, durably. It does nothing if the node has, or has had, that or a later one.
@@ -118,7 +123,7 @@ func (h *Host) inherit(ctx context.Context, group uint64, next Refounding) error
 	if err != nil {
 		return err
 	}
-	machine, err := h.openMachine(group)
+	machine, err := h.openMachine(h.db, group)
 	if err != nil {
 		return err
 	}
@@ -132,10 +137,15 @@ func (h *Host) inherit(ctx context.Context, group uint64, next Refounding) error
 	if err := h.replay(group, machine, applied, keep); err != nil {
 		return err
 	}
-	if err := h.log.Update(group, func(s *raftlog.State) bool { s.Heir = uint64(next.Heir); return false }); err != nil {
+	if err := h.nameHeir(group, next.Heir); err != nil {
 		return err
 	}
 	return h.beginEra(group, machine, next, loss)
+}
+
+// nameHeir lets a start take rows that have gone to the heir, beside a log that is still the survivor's.
+func (h *Host) nameHeir(group uint64, heir ReplicaID) error {
+	return h.log.Update(group, func(s *raftlog.State) bool { s.Heir = uint64(heir); return false })
 }
 
 func (h *Host) beginBlank(_ context.Context, group uint64, next Refounding) error {
@@ -145,10 +155,10 @@ func (h *Host) beginBlank(_ context.Context, group uint64, next Refounding) erro
 	if err := h.clearForHeir(group, next.Heir); err != nil {
 		return err
 	}
-	if err := h.inBatch(group, next.Seed); err != nil {
+	if err := inBatch(h.db, group, next.Seed); err != nil {
 		return err
 	}
-	machine, err := h.openMachine(group)
+	machine, err := h.openMachine(h.db, group)
 	if err != nil {
 		return err
 	}
@@ -163,15 +173,15 @@ func (h *Host) clearForHeir(group uint64, heir ReplicaID) error {
 	return h.db.Erase(group)
 }
 
-func (h *Host) openMachine(group uint64) (Machine, error) {
-	rows := h.db.View(group)
+func (h *Host) openMachine(db *tables.DB, group uint64) (Machine, error) {
+	rows := db.View(group)
 	defer rows.Close()
 	machine, err := h.config.Open(group, rows)
 	return machine, errors.Join(err, rows.Err())
 }
 
-func (h *Host) inBatch(group uint64, write func(*tables.Batch)) error {
-	batch := h.db.Batch(group)
+func inBatch(db *tables.DB, group uint64, write func(*tables.Batch)) error {
+	batch := db.Batch(group)
 	defer batch.Close()
 	write(batch)
 	return batch.Commit()
@@ -184,7 +194,7 @@ func (h *Host) replay(group uint64, machine Machine, applied *consensuspb.Applie
 		if err != nil {
 			return err
 		}
-		err = h.inBatch(group, func(batch *tables.Batch) {
+		err = inBatch(h.db, group, func(batch *tables.Batch) {
 			for _, e := range entries {
 				if replayEntry(batch, machine, applied, e); batch.Err() != nil || batch.Bytes() >= maxWrittenBytes {
 					break
@@ -216,14 +226,7 @@ func replayEntry(batch *tables.Batch, machine Machine, applied *consensuspb.Appl
 
 // beginEra gives the rows to the heir. The log follows when the replica starts, as it would after a crash.
 func (h *Host) beginEra(group uint64, machine Machine, next Refounding, loss Loss) error {
-	heir := uint64(next.Heir)
-	err := h.inBatch(group, func(batch *tables.Batch) {
-		machine.Apply(batch, era.Start(next.Era), next.Command(loss))
-		machine.Finish(batch)
-		batch.Put([]byte(appliedKey), &consensuspb.Applied{Replica: heir, Index: era.Start(next.Era), Term: era.FirstTerm(next.Era), Voters: []uint64{heir}})
-		batch.Delete([]byte(disputedKey))
-		batch.Delete([]byte(copiedKey))
-	})
+	err := applyFirstEntry(h.db, group, machine, next, loss)
 	if err != nil {
 		return err
 	}
@@ -232,6 +235,17 @@ func (h *Host) beginEra(group uint64, machine Machine, next Refounding, loss Los
 		h.fail(err)
 	}
 	return err
+}
+
+func applyFirstEntry(db *tables.DB, group uint64, machine Machine, next Refounding, loss Loss) error {
+	heir := uint64(next.Heir)
+	return inBatch(db, group, func(batch *tables.Batch) {
+		machine.Apply(batch, era.Start(next.Era), next.Command(loss))
+		machine.Finish(batch)
+		batch.Put([]byte(appliedKey), &consensuspb.Applied{Replica: heir, Index: era.Start(next.Era), Term: era.FirstTerm(next.Era), Voters: []uint64{heir}})
+		batch.Delete([]byte(disputedKey))
+		batch.Delete([]byte(copiedKey))
+	})
 }
 
 // followHeir empties the log of a replica whose rows have gone to its heir, and reconciles the two anew.

@@ -108,6 +108,9 @@ func (h *Host) restore(ctx context.Context, group uint64, next Refounding) error
 	if err := next.Backup.Open(ctx); err != nil {
 		return err
 	}
+	if _, found := h.remains(group); found {
+		return h.restoreBeside(ctx, group, next)
+	}
 	err := h.clearForHeir(group, next.Heir)
 	h.mu.Lock()
 	delete(h.replicas, group)
@@ -115,8 +118,49 @@ func (h *Host) restore(ctx context.Context, group uint64, next Refounding) error
 	if err != nil {
 		return err
 	}
-	err = next.Backup.Rows(ctx, func(rows []Row) error {
-		return h.inBatch(group, func(batch *tables.Batch) {
+	machine, err := h.readBack(ctx, h.db, group, next)
+	if err != nil {
+		return errors.Join(err, h.db.Erase(group))
+	}
+	return h.beginEra(group, machine, next, Loss{})
+}
+
+// restoreBeside builds the heir's rows in tables of their own, and puts them in the place of the survivor's in one step.
+// The backup may be lost before it has been read, and the survivor is then all that is left.
+func (h *Host) restoreBeside(ctx context.Context, group uint64, next Refounding) error {
+	scratch, discard, err := h.db.OpenScratch(tables.Options{FS: h.config.FS, Log: h.config.Log, Parts: h.config.Parts, Unordered: h.config.Unordered}, group)
+	if err != nil {
+		return err
+	}
+	defer discard()
+	machine, err := h.readBack(ctx, scratch, group, next)
+	if err != nil {
+		return err
+	}
+	if err := applyFirstEntry(scratch, group, machine, next, Loss{}); err != nil {
+		return err
+	}
+	rows, heirs := scratch.View(group), h.db.Import(group)
+	defer rows.Close()
+	defer heirs.Close()
+	cursor := rows.Scan([]byte{0}, []byte{0xff})
+	defer cursor.Close()
+	for ; cursor.Valid() && err == nil; cursor.Next() {
+		err = heirs.PutRaw(cursor.Key(), cursor.Raw())
+	}
+	if err := errors.Join(err, rows.Err()); err != nil {
+		return err
+	}
+	if err := h.nameHeir(group, next.Heir); err != nil {
+		return err
+	}
+	return heirs.Commit(ctx)
+}
+
+// readBack writes all that a backup has into empty rows, and returns their machine.
+func (h *Host) readBack(ctx context.Context, db *tables.DB, group uint64, next Refounding) (Machine, error) {
+	err := next.Backup.Rows(ctx, func(rows []Row) error {
+		return inBatch(db, group, func(batch *tables.Batch) {
 			batch.Put([]byte(appliedKey), &consensuspb.Applied{Replica: uint64(next.Heir - 1), Index: seedIndex}) // A start then erases them.
 			for _, row := range rows {
 				batch.PutValue(row.Key, row.Value)
@@ -124,28 +168,24 @@ func (h *Host) restore(ctx context.Context, group uint64, next Refounding) error
 		})
 	})
 	if err == nil {
-		err = h.applyBackup(ctx, group, next)
+		err = h.applyBackup(ctx, db, group, next)
 	}
 	if err != nil {
-		return errors.Join(err, h.db.Erase(group))
+		return nil, err
 	}
-	machine, err := h.openMachine(group)
-	if err != nil {
-		return err
-	}
-	return h.beginEra(group, machine, next, Loss{})
+	return h.openMachine(db, group)
 }
 
-func (h *Host) applyBackup(ctx context.Context, group uint64, next Refounding) error {
+func (h *Host) applyBackup(ctx context.Context, db *tables.DB, group uint64, next Refounding) error {
 	var machine Machine
 	unheardBytes := maxUnheardBytes
 	last, err := next.Backup.Commands(ctx, func(commands []Command) (err error) {
 		if unheardBytes >= maxUnheardBytes {
 			unheardBytes = 0
-			machine, err = h.openMachine(group)
+			machine, err = h.openMachine(db, group)
 		}
 		for len(commands) > 0 && err == nil {
-			err = h.inBatch(group, func(batch *tables.Batch) {
+			err = inBatch(db, group, func(batch *tables.Batch) {
 				for ; len(commands) > 0 && batch.Err() == nil && batch.Bytes() < maxWrittenBytes; commands = commands[1:] {
 					machine.Apply(batch, commands[0].Index, commands[0].Data)
 					unheardBytes += len(commands[0].Data)

@@ -53,7 +53,7 @@ func (s *stage) refoundWith(n int, committed Position, backup Backup) error {
 }
 
 func TestARestoreIsFinishedAfterALossOfPowerAtAnyStep(t *testing.T) {
-	const moreThanItTakes = 16
+	const moreThanItTakes = 64
 	for step := int64(1); step <= moreThanItTakes; step++ {
 		t.Run(fmt.Sprint("sync ", step), func(t *testing.T) {
 			s, _ := newNotarisedStage(t, 3, Config{})
@@ -108,5 +108,27 @@ func TestASurvivorThatHasRestartedKeepsTheEntriesThatTheBackupHasToo(t *testing.
 	}
 	s.restart(3, true)
 	must(t, s.refoundWith(3, committed, nil))
+	s.expectHeir(3)
+}
+
+// dyingBackup is lost once its base has been read.
+type dyingBackup struct{ *keptBackup }
+
+func (dyingBackup) Commands(context.Context, func([]Command) error) (uint64, error) {
+	return 0, context.DeadlineExceeded
+}
+
+func TestASurvivorOutlastsABackupThatIsLostWhileItsNodeReadsIt(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	b := s.backUp()
+	s.eventually("the survivor has it all", func() bool { return s.host(3).Holds(1, b.end) })
+	s.stop(1)
+	s.stop(2)
+	if s.refoundWith(3, b.end, dyingBackup{b}) == nil {
+		t.Fatal("an heir was made of half a backup")
+	}
+	s.stop(3)
+	s.restart(3, false)
+	must(t, s.refoundWith(3, b.end, nil))
 	s.expectHeir(3)
 }

@@ -40,11 +40,23 @@ func (r *replica) fencedOut(answer *consensuspb.Note) bool {
 	return era.OfTerm(answer.Term) > era.Of(r.last)
 }
 
+// Weigh returns the last entry that an heir of the node's retired replica would keep, and what it would say of the rest.
+func (h *Host) Weigh(ctx context.Context, group uint64, next Refounding) (keep uint64, loss Loss) {
+	defer h.lock(group)()
+	remains, found := h.remains(group)
+	applied, err := h.readApplied(group)
+	if !found || err != nil {
+		return remains.Committed, loss
+	}
+	keep, loss = h.weighTail(ctx, group, applied, next)
+	return max(keep, remains.Committed), loss
+}
+
 // weighTail returns the last entry to keep of a survivor that has applied all that it knows to be committed.
 //
 // The entries after that were, as a rule, committed too. But a later leader may have replaced them, and given their versions to other
 // commits. So they are kept only if the notaries show that none has. Those hear nothing of what the survivor acknowledged,
-// so they show nothing for one whose disk may be old.
+// so for one whose disk may be old they vouch only for the entries that they have noted.
 func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb.Applied, next Refounding) (keep uint64, loss Loss) {
 	remains, _ := h.remains(group)
 	noted, known := h.fenceNotaries(ctx, group, applied.Notaries, next.Era)
@@ -53,6 +65,9 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 	if known && !mayBeOld && noted.term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
 		keep = remains.LastIndex
 		loss.None = !position{remains.LastTerm, keep}.before(noted)
+	}
+	if known && noted.term == remains.LastTerm {
+		keep = max(keep, min(noted.index, remains.LastIndex))
 	}
 	if keep = max(keep, next.Committed.Index); !loss.None && era.Of(noted.index) == era.Of(keep) {
 		loss.Entries = max(noted.index, keep) - keep

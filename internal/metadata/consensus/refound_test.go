@@ -141,3 +141,35 @@ func TestASurvivorThatMayBeOldKeepsNoEntryThatMayHaveBeenReplaced(t *testing.T) 
 		t.Fatal("the heir has applied an entry whose version another may have had")
 	}
 }
+
+func TestOfTwoSurvivorsWithEqualLogsTheOneThatHasNotRestartedKeepsAll(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	known := s.lastIndex(3)
+	s.deliver(func(l letter) bool { return l.to == 1 || l.message.Commit <= known })
+	must(t, s.propose(1, 1, 0))
+	s.eventually("both have the entry", func() bool { return s.lastIndex(2) > known && s.lastIndex(3) > known })
+	s.deliver(func(letter) bool { return false })
+	s.stop(1)
+	s.stop(2)
+	s.restart(2, true)
+	if keep, loss := s.host(3).Weigh(t.Context(), 1, Refounding{Era: 1}); keep <= known || !loss.None {
+		t.Errorf("the one that ran on would keep entry %d of %d, with the loss %+v", keep, known+1, loss)
+	}
+	if _, loss := s.host(2).Weigh(t.Context(), 1, Refounding{Era: 1}); loss.None {
+		t.Error("the one that has restarted says that it lacks nothing")
+	}
+}
+
+func TestASurvivorThatHasRestartedKeepsWhatTheNotariesHaveNoted(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
+	s.stop(2)
+	known := s.lastIndex(3)
+	s.deliver(func(l letter) bool { return l.to != 3 || l.message.Commit <= known })
+	must(t, s.propose(1, 1, 0))
+	s.stop(1)
+	s.stop(3)
+	s.restart(3, true)
+	_, err := s.refound(3)
+	must(t, err)
+	s.expectHeir(3)
+}
