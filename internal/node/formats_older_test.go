@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -75,7 +76,7 @@ func TestAClusterAdmitsNoNodeOfAnotherFormat(t *testing.T) {
 	s := newSite(t)
 	p := s.found("a")[0]
 	for _, formats := range []string{"", node.Formats() + "0"} {
-		join := &clusterpb.Join{Node: &clusterpb.Node{Name: "n2", Address: "n2:1", Zone: "b", DiskId: "disk", Store: true}}
+		join := &clusterpb.Join{NewestLevel: level.Newest, Node: &clusterpb.Node{Name: "n2", Address: "n2:1", Zone: "b", DiskId: "disk", Store: true}}
 		body := record(firstFormat, fuzztest.Encode(&membershippb.Application{ClusterId: s.id, Join: join, Formats: formats}))
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.Advertise+membership.JoinPath, bytes.NewReader(body))
 		must(t, err)

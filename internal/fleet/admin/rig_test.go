@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
@@ -93,7 +94,7 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 		s.Serve(mesh.Net(id))
 		Serve(mesh.Net(id), nil, sure, s.Dead, report)
 		r.stores[id] = s
-		must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: record(id)}}}))
+		must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{NewestLevel: level.Newest, Node: record(id)}}}))
 	}
 	join(r)
 	r.gateway = gateway.New(gateway.Config{Net: net, Maps: maps, Meta: r.meta, LeaseLife: time.Minute, Log: log})

@@ -97,7 +97,7 @@ func describe(name, zone, disk string) *clusterpb.Node {
 }
 
 func (r *root) join(node *clusterpb.Node) *clusterpb.Command {
-	join := &clusterpb.Join{Node: node, SeenEpoch: r.cache.Map().NodeNamed(node.Name).GetEpoch()}
+	join := &clusterpb.Join{NewestLevel: level.Newest, Node: node, SeenEpoch: r.cache.Map().NodeNamed(node.Name).GetEpoch()}
 	return &clusterpb.Command{Op: &clusterpb.Command_Join{Join: join}}
 }
 

@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
@@ -91,7 +92,7 @@ func newRigZoned(t *testing.T, found func(*consensus.Host, *membershippb.Identit
 	founder := &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(rootNode))}
 	must(t, found(r.servers[rootNode].Host(), founder))
 	for id := uint32(firstMeta); id < gatewayNode; id++ {
-		r.tellRoot(&clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: record(id)}}})
+		r.tellRoot(&clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{NewestLevel: level.Newest, Node: record(id)}}})
 		if id < firstStore {
 			r.startServer(id)
 			continue

@@ -21,6 +21,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
@@ -112,7 +113,7 @@ func (r *rig) addStore() uint32 {
 	r.t.Cleanup(func() { _ = s.Close() })
 	s.Serve(r.mesh.Net(id))
 	r.stores[id] = s
-	_, err = r.meta.Root(r.t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: record(id)}}})
+	_, err = r.meta.Root(r.t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{NewestLevel: level.Newest, Node: record(id)}}})
 	must(r.t, err)
 	return id
 }
