@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 )
 
 func (a *app) lostCommand() *cobra.Command {
@@ -36,7 +37,7 @@ func describeLost(p page, files []client.LostFile) {
 	for _, f := range files {
 		versions, state := fmt.Sprintf("v%d to head", f.FromVersion), "lost"
 		if f.UntilVersion != 0 {
-			versions = fmt.Sprintf("v%d to v%d", f.FromVersion, f.UntilVersion-1)
+			versions = fmt.Sprintf("v%d to %s", f.FromVersion, names.RefBefore(f.UntilVersion))
 		} else if f.Branch != "" {
 			versions = "branch " + printable(f.Branch)
 		}

@@ -78,7 +78,7 @@ func (p *pass) round(ctx context.Context) error {
 		err = p.skipExpired(ctx, t, source)
 	}
 	if err == nil && t.head < p.target {
-		after, from := t.head, t.stagedUpTo(t.head+1)
+		after, from := t.head, t.stagedUpTo(t.nextVersion())
 		err = t.run(ctx, func(ctx context.Context, give sink) error { return p.feed.commits(ctx, after, from, p.target, give) })
 	}
 	if err != nil {

@@ -94,7 +94,7 @@ func (t *transfer) importPart(ctx context.Context, part *pb.FeedVersion) (err er
 	if _, err := t.apply(ctx, &pb.ImportRequest{Step: step}); err != nil || t.branch != "" {
 		return err
 	}
-	if t.staged = (&pb.StagedVersion{Entry: part.Entry, Next: part.Next}); part.Next == "" {
+	if t.staged = (&pb.StagedVersion{Entry: part.Entry, Next: part.Next, Gaps: part.Gaps}); part.Next == "" {
 		return t.commit(ctx)
 	}
 	t.steps.Add(1)
@@ -122,6 +122,14 @@ func (t *transfer) commit(ctx context.Context) error {
 func (t *transfer) reach(head uint64) {
 	t.head, t.transaction, t.staged = head, "", nil
 	t.steps.Add(1)
+}
+
+// nextVersion follows the head, beyond the gap that the staged version tells of.
+func (t *transfer) nextVersion() uint64 {
+	if gaps := t.staged.GetGaps(); len(gaps) > 0 && gaps[0].LastVersion == t.head {
+		return gaps[0].ResumedVersion
+	}
+	return t.head + 1
 }
 
 // stagedUpTo returns the path at which a version goes on.

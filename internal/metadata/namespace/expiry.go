@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -25,9 +26,33 @@ func expiryLimit(h *pb.Header) uint64 {
 	limit := versionsBack(h, h.Head, max(keep, 1)-1)
 	if staged := h.StagedCommit.GetVersion(); staged != 0 {
 		// The files that it kills are not all in the table of the dead yet.
-		limit = min(limit, staged-1)
+		limit = min(limit, expiryBefore(h, staged))
 	}
 	return limit
+}
+
+// expiryBefore returns the version before one. Below level 2 that may be a number within a gap.
+func expiryBefore(h *pb.Header, version uint64) uint64 {
+	if h.Level < level.Two {
+		return version - 1
+	}
+	return versionsBack(h, version, 1)
+}
+
+// historyAfterOldest returns the key from which the first row is the next version's History. Below level 2, at a gap, it may be one of its changes.
+func historyAfterOldest(h *pb.Header) []byte {
+	if h.Level < level.Two {
+		return historyKey(h.Oldest + 1)
+	}
+	return historyKey(versionAfter(h, h.Oldest))
+}
+
+// countOlder returns how many versions before the head retention covers. Below level 2 it counts those of gaps too.
+func countOlder(h *pb.Header) uint64 {
+	if h.Level < level.Two {
+		return h.Head - h.Oldest
+	}
+	return ordinalOf(h, h.Head) - ordinalOf(h, h.Oldest)
 }
 
 // expire lets old versions go. Its cost follows the changes that they made, not the size of the tree.
@@ -64,7 +89,7 @@ func (s step) raiseOldest() {
 	if h.Oldest >= limit || h.NextExpiryMs > h.LoggedMs {
 		return
 	}
-	b, rows := s.budget(), s.rows.Scan(historyKey(h.Oldest+1), tables.After(tableKey(tableVersions)))
+	b, rows := s.budget(), s.rows.Scan(historyAfterOldest(h), tables.After(tableKey(tableVersions)))
 	defer rows.Close()
 	for rows.Valid() {
 		if h.NextExpiryMs = later(timeOfHistory(rows.Value()), h.Settings.GetKeepForMs()); h.NextExpiryMs > h.LoggedMs {
@@ -74,7 +99,7 @@ func (s step) raiseOldest() {
 			return
 		}
 		if rows.Next(); rows.Valid() && !isHistory(rows.Key()) {
-			rows.Seek(historyKey(h.Oldest + 1))
+			rows.Seek(historyAfterOldest(h))
 		}
 	}
 }

@@ -370,7 +370,7 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 			return failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.header.Files))
 		}
 		if seal.GetIfNoHistory() && s.header.Oldest < s.header.Head {
-			return failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", s.header.Head-s.header.Oldest))
+			return failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", countOlder(s.header)))
 		}
 		s.header.SealIndex = s.index
 		if s.header.Level == level.Zero {

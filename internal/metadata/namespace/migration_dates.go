@@ -18,7 +18,7 @@ const stretchVersions = 1024
 // OldTimes is what one replica has read of those versions' times, which never change. It is safe for concurrent use.
 type OldTimes struct{ known atomic.Pointer[[]stretch] }
 
-// stretch is some versions in a row, and the bounds of their times.
+// stretch is some versions in a row, by their ordinals, and the bounds of their times.
 type stretch struct {
 	first, last          uint64
 	earliestMs, latestMs int64
@@ -33,7 +33,8 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 	if last == 0 {
 		return 0, nil
 	}
-	stretches, err := o.readUpTo(versions, first, last)
+	first = ordinalOf(h, first)
+	stretches, err := o.readUpTo(versions, h, first, ordinalOf(h, last))
 	// The version is in the last stretch that has such a time. Of the others, only one that has partly expired need be read.
 	for len(stretches) > 0 && stretches[len(stretches)-1].earliestMs > unixMs {
 		stretches = stretches[:len(stretches)-1]
@@ -45,15 +46,15 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 		case s.latestMs > unixMs && s.first >= first && i < len(stretches)-1:
 			passed = true
 		case s.latestMs > unixMs:
-			for version := max(s.first, first); version <= s.last; version++ {
-				if versions.read(version).GetUnixMs() > unixMs {
+			for ordinal := max(s.first, first); ordinal <= s.last; ordinal++ {
+				if version := versionAt(h, ordinal); versions.read(version).GetUnixMs() > unixMs {
 					passed = true
 				} else if passed {
 					found = version
 				}
 			}
 		case passed:
-			found = s.last
+			found = versionAt(h, s.last)
 		}
 	}
 	return found, err
@@ -75,8 +76,8 @@ func lastUnnoted(versions *versionReader, h *pb.Header, from uint64) uint64 {
 	return 0
 }
 
-// readUpTo goes on from where earlier queries ended, for as long as a page may take.
-func (o *OldTimes) readUpTo(versions *versionReader, first, last uint64) ([]stretch, error) {
+// readUpTo goes on from where earlier queries ended, for as long as a page may take. It counts in ordinals.
+func (o *OldTimes) readUpTo(versions *versionReader, h *pb.Header, first, last uint64) ([]stretch, error) {
 	var stretches []stretch
 	known := o.known.Load()
 	// What is kept has no gap. It may have been begun for a later query than this, by which more versions had expired.
@@ -90,7 +91,7 @@ func (o *OldTimes) readUpTo(versions *versionReader, first, last uint64) ([]stre
 	for more := true; more; more = first <= last && !spent(versions.rows) {
 		s := stretch{first: first, last: min(first+stretchVersions-1, last), earliestMs: math.MaxInt64, latestMs: math.MinInt64}
 		for ; first <= s.last; first++ {
-			unixMs := versions.read(first).GetUnixMs()
+			unixMs := versions.read(versionAt(h, first)).GetUnixMs()
 			s.earliestMs, s.latestMs = min(s.earliestMs, unixMs), max(s.latestMs, unixMs)
 		}
 		stretches = append(stretches, s)
