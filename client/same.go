@@ -27,14 +27,18 @@ func WithSameNamespaces(ctx context.Context, known ...string) context.Context {
 	return context.WithValue(ctx, sameKey{}, &sameNamespaces{seen: slices.Clone(known)})
 }
 
-// askSame returns the header by which a request names the namespaces that its work has read.
+// askSame returns the header by which a request names the namespaces that its work has read, and the branch that it writes.
 func askSame(ctx context.Context) string {
+	branch, _ := ctx.Value(branchKey{}).(string)
 	same, is := ctx.Value(sameKey{}).(*sameNamespaces)
 	if !is {
-		return ""
+		return branch
 	}
 	same.mu.Lock()
 	defer same.mu.Unlock()
+	if branch != "" {
+		return strings.Join(append(slices.Clip(same.seen), branch), " ")
+	}
 	return strings.Join(same.seen, " ")
 }
 

@@ -19,6 +19,7 @@ const (
 
 // Publish writes changes of any kind into the transaction, and makes no version. Conditions and sources are
 // read as the transaction sees them. Message, Key and IfHead belong to Commit, and are refused here.
+// All of it goes to one branch: that of the handle's BranchID, or else the one that has the name at the call.
 //
 // Up to 1,000 changes are one atomic write, or Invalid if they have over about 6 MiB of names and metadata, or 100,000 blocks.
 // More changes, or one to a large folder among others, go in parts:
@@ -31,7 +32,11 @@ func (t *Transaction) Publish(ctx context.Context, changes []Change, options Pub
 	if options.Message != "" || options.Key != "" || options.IfHead != nil {
 		return Outcome{}, invalid("a message, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
 	}
-	options.Author = ""
+	t, err := t.Bind(ctx)
+	if err != nil {
+		return Outcome{}, err
+	}
+	ctx, options.Author = t.naming(ctx), ""
 	return t.client.publishResumably(ctx, t.Address(""), changes, options, func(changes []Change, options PublishOptions) (Outcome, error) {
 		return t.publish(ctx, changes, options)
 	})
@@ -61,16 +66,12 @@ func (t *Transaction) publish(ctx context.Context, changes []Change, options Pub
 	if len(parts) == 1 || !names.IsName(t.Ref) {
 		return t.publishParts(ctx, parts, options)
 	}
-	// Each part goes to the branch that has the name then.
-	before, err := t.Renew(ctx)
-	if err != nil {
-		return Outcome{}, err
-	}
 	outcome, err := t.publishParts(ctx, parts, options)
 	if err != nil {
 		return Outcome{}, err
 	}
-	if after, err := t.Renew(ctx); err != nil || after.BranchID != before.BranchID {
+	// Below level 2, a cluster gives each part to the branch that has the name then.
+	if after, err := t.Renew(ctx); err != nil || after.BranchID != t.BranchID {
 		return Outcome{}, errs.New(Unknown, "%s may hold only part of the write: that went in parts, and the branch "+
 			"has been merged or deleted meanwhile, or cannot be asked; write it all again", t.Ref)
 	}

@@ -20,8 +20,8 @@ type Transaction struct {
 	Ref string `json:"ref"`
 	// Base is the version that it began at. Only the handle from Begin has it.
 	Base uint64 `json:"base"`
-	// BranchID keeps Commit and Abort from a later branch of the same name. The handle from Begin has it, and ListBranches
-	// gives it. If it is 0 they mean the last branch that was given the name, as reads and writes always do, but are Invalid
+	// BranchID keeps Publish, Commit and Abort from a later branch of the same name. The handle from Begin has it, and ListBranches
+	// gives it. If it is 0 they mean the last branch that was given the name, as reads always do, but the last two are Invalid
 	// for a day after an earlier branch of that name has ended, unless the same Client made the open one.
 	BranchID uint64 `json:"branch_id,omitempty"`
 

@@ -150,7 +150,8 @@ func TestTheAttemptsAtAWriteToABranchShareANameThatNoOtherWriteHas(t *testing.T)
 		}
 	}
 	stale := fail(&Error{Code: Overloaded, Message: "at work", InProgress: true, StaleRequest: true, RetryAfterMs: 1})
-	branch := newScript(t, map[string][]step{"Commit": {noting(stale), noting(outcome(0))}}).client(Config{}).Transaction("tiles", "work")
+	open := answer(&varvepb.Transaction{BranchId: new(uint64(7))})
+	branch := newScript(t, map[string][]step{"RenewTransaction": {open}, "Commit": {noting(stale), noting(outcome(0))}}).client(Config{}).Transaction("tiles", "work")
 	for range 2 {
 		_, err := branch.Publish(t.Context(), []Change{Restore("d/", "v1")}, PublishOptions{})
 		wantCode(t, err, "")

@@ -58,6 +58,9 @@ func (a *app) cpCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := f.aim(ctx, c, to); err != nil {
+				return err
+			}
 			defer keepAlive(ctx, c, to)()
 			return suggestRecursive(ctx, c, from, a.copy(ctx, c, from, to, &f))
 		})

@@ -25,6 +25,17 @@ type commitFlags struct {
 	sendAll   bool
 	// resumable is for files of this machine, which can be read from any place.
 	resumable bool
+	// branchID is set by aim.
+	branchID uint64
+}
+
+// aim keeps a command that reads or waits before it writes to the branch that has the name at its start.
+func (f *commitFlags) aim(ctx context.Context, c *client.Client, to client.Address) error {
+	t, err := c.Transaction(to.Namespace, to.Ref).Bind(ctx)
+	if err == nil {
+		f.branchID = t.BranchID
+	}
+	return err
 }
 
 // addTo adds the flags of a command that names the paths to change.
@@ -110,7 +121,9 @@ func (a *app) publish(ctx context.Context, c *client.Client, to client.Address, 
 		options.ResumeAs = uploadName(options.Author, to)
 	}
 	if to.Ref != "" {
-		return c.Transaction(to.Namespace, to.Ref).Publish(ctx, b.changes, options)
+		t := c.Transaction(to.Namespace, to.Ref)
+		t.BranchID = f.branchID
+		return t.Publish(ctx, b.changes, options)
 	}
 	return c.Publish(ctx, to.Namespace, b.changes, options)
 }

@@ -36,6 +36,9 @@ func (a *app) putCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := p.aim(ctx, c, to); err != nil {
+				return err
+			}
 			defer keepAlive(ctx, c, to)()
 			if args[0] == "-" {
 				err = p.addInput(ctx, a.stdin, to)

@@ -147,6 +147,11 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 	if changing, err := c.MayChange(ctx, to); err != nil || to.Ref != "" && !changing {
 		return cmp.Or(err, invalid("%s cannot be written: snapshots never change", to))
 	}
+	if !s.dryRun {
+		if err := s.aim(ctx, c, to); err != nil {
+			return err
+		}
+	}
 	s.unmatched, s.report.Transaction = map[string]localFile{}, to.Ref
 	asked := to
 	to, release := hold(ctx, c, to)

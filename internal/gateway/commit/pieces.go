@@ -90,7 +90,7 @@ func (p *Publish) stage(piece *pb.Commit) (err error) {
 func (p *Publish) sendPacksAhead(piece *pb.Commit) error {
 	const packsPerPiece = pieceBlocks / 2
 	for len(piece.Changes) > 0 && len(piece.Packs) > packsPerPiece {
-		ahead := &pb.Commit{Packs: piece.Packs[:packsPerPiece], Protection: piece.Protection, Transaction: piece.Transaction}
+		ahead := &pb.Commit{Packs: piece.Packs[:packsPerPiece], Protection: piece.Protection, Transaction: piece.Transaction, BranchId: piece.BranchId}
 		if err := p.sendOwn(ahead); err != nil {
 			return err
 		}

@@ -98,6 +98,7 @@ type Publish struct {
 	ns        *clusterpb.Namespace
 	ticket    admit.Ticket
 	to        Destination
+	branchID  uint64
 	mostBytes int64
 
 	// The piece that has not yet gone to the log.
@@ -169,6 +170,9 @@ func (pl *Pipeline) Begin(ctx context.Context, to Destination, mostBytes int64) 
 	}
 	p.pl, p.ctx, p.uploading, p.ns, p.ticket, p.to, p.mostBytes, p.leave = pl, ctx, ctx, ns, ticket, to, mostBytes, func() {}
 	if p.changes = p.room.list[:0]; to.Transaction != "" {
+		if p.branchID, err = pl.namespaces.BranchMeant(ctx, ns, to.Transaction, mostBytes); err != nil {
+			return nil, err
+		}
 		// No more bytes are taken for a transaction that has ended.
 		uploading, refuse := context.WithCancelCause(ctx)
 		stop := pl.namespaces.KeepAlive(ctx, ns, to.Transaction, refuse)
@@ -314,7 +318,7 @@ func (p *Publish) commitConfirmed(r *request, options *varvepb.CommitOptions, sp
 
 func (p *Publish) describePiece(piece *pb.Commit) *pb.Commit {
 	piece.Changes, piece.Protection, piece.Transaction, piece.Unconfirmed = p.changes, p.to.Protection, p.to.Transaction, p.unconfirmed
-	piece.AskedHead, piece.AskedStamp = p.asked.head, p.asked.stamp
+	piece.AskedHead, piece.AskedStamp, piece.BranchId = p.asked.head, p.asked.stamp, p.branchID
 	return piece
 }
 

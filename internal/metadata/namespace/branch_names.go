@@ -93,6 +93,34 @@ func (s step) fateMeant(ref string, id uint64) (*pb.Fate, error) {
 	return fate, explainBranch(s.rows, ref, fate, true)
 }
 
+// checkBranchMeant keeps a write that gives a branch's ID from any other of that name.
+func (s step) checkBranchMeant(name string, id uint64) error {
+	if id == 0 {
+		return nil
+	} else if s.header.Level < level.Two {
+		return errLevelLags()
+	}
+	_, err := s.fateMeant(name, id)
+	return err
+}
+
+// errLevelLags answers a command of level 2 whose leader has yet to hear that the cluster is there. It is not recorded.
+func errLevelLags() error {
+	err := errs.New(errs.Unavailable, "the namespace is about to rise to the cluster's level; nothing was applied")
+	err.InProgress = true
+	return err
+}
+
+// useTarget is `use` for the transaction that an upload is for. A branch that is younger than the upload only has its name.
+func (s step) useTarget(upload *pb.Lease) error {
+	ref := upload.Transaction.Upload.GetTransaction()
+	target, err := s.use(ref)
+	if err == nil && target.Id > upload.Id && s.header.Level >= level.Two {
+		return errs.New(errs.NotFound, "the branch %q that the upload began in has ended, and another has its name", ref)
+	}
+	return err
+}
+
 // replayMerge answers a merge by its key, before the branch that the name now has can matter. It is nil if that branch is to decide.
 func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Result {
 	name, options, used := commit.GetTransaction(), commit.GetOptions(), &pb.Key{}

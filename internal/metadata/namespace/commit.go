@@ -18,6 +18,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	s.fallbacksAsked = commit.Unconfirmed.GetCode() == errs.Damaged
 	froze := s.thaw(id)
 	if commit.Transaction != "" {
+		if err := s.checkBranchMeant(commit.Transaction, commit.BranchId); err != nil {
+			return failed(err)
+		}
 		return s.stage(commit, id, froze)
 	}
 	var published contents

@@ -156,8 +156,8 @@ func (s step) use(ref string) (*pb.Lease, error) {
 		return nil, errExpired(ref)
 	}
 	// A part is also a use of the transaction that its upload is for.
-	if into := lease.Transaction.Upload.GetTransaction(); into != "" {
-		if _, err := s.use(into); err != nil {
+	if lease.Transaction.Upload.GetTransaction() != "" {
+		if err := s.useTarget(lease); err != nil {
 			s.discard(lease, nil)
 			return nil, err
 		}
