@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -71,7 +70,8 @@ func TestALargeCommitIsNotOutrunWhileItWaitsForTheStores(t *testing.T) {
 	b.wantVersion(s.answerAtRest(), 402)
 }
 
-func TestALargeCommitFromAQuietFolderEndsThoughFewVersionsAreKept(t *testing.T) {
+// Only entries of level 0 have such a ref: a gateway now puts a version in its place.
+func TestALargeCommitThatWasLoggedWithARelativeRefIsRefusedOnceThatHasPassedExpiredVersions(t *testing.T) {
 	b := rigWith(t, openTables(t), 7, &varvepb.Settings{KeepVersions: new(uint64(2))})
 	b.commit(put("d/a", "first"))
 	b.commit(put("other", "first"))
@@ -80,6 +80,5 @@ func TestALargeCommitFromAQuietFolderEndsThoughFewVersionsAreKept(t *testing.T) 
 		b.commit(put("other", "later"))
 		b.apply(advancing())
 	}
-	knownbug.Expect(t, "large-from-a-moving-ref", s.answerAtRest().Error.GetCode() == errs.Unavailable,
-		"a large commit from ~1 is refused when the versions that this has passed have expired, though they left its source alone")
+	b.wantCode(s.answerAtRest().Error, errs.Unavailable)
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -83,14 +82,14 @@ func cloneChanges(changes []*pb.Change) []*pb.Change {
 	return (&pb.Commit{Changes: changes}).CloneVT().Changes
 }
 
-func TestALargeCommitFromARelativeRefEndsInABusyFolder(t *testing.T) {
+// Only entries of level 0 have such a ref: a gateway now puts a version in its place.
+func TestALargeCommitThatWasLoggedWithARelativeRefIsRefusedOnceThatNamesOtherFiles(t *testing.T) {
 	b := newRig(t)
 	b.commit(put("d/a", "first"))
 	b.commit(put("d/a", "second"))
 	s := b.spillUnread(restoreAt("~1", "d/"))
 	b.commit(put("d/a", "third"))
-	knownbug.Expect(t, "large-from-a-moving-ref", s.answerAtRest().Error.GetCode() == errs.Unavailable,
-		"a large commit from ~1 is refused, and not planned again, when that comes to name other files")
+	b.wantCode(s.answerAtRest().Error, errs.Unavailable)
 }
 
 func TestALargeCommitOfAnOlderLogKeepsTheSourceThatItBeganWith(t *testing.T) {
