@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 )
 
@@ -47,8 +48,6 @@ func TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn(t *testing.T) {
 	if a := get(olderFirstKey(token)); a.status != http.StatusForbidden {
 		t.Errorf("the other cluster answers the first key of an older config with %d %s", a.status, a.body)
 	}
-	// The guarantees end here (docs/guarantees.md).
-	if a := get(client.Key{}); !strings.Contains(a.body, "NoSuchKey") {
-		t.Errorf("a caller without a key got %d %s, and not what the other cluster's public namespace holds", a.status, a.body)
-	}
+	knownbug.Expect(t, "second-cluster", strings.Contains(get(client.Key{}).body, "NoSuchKey"),
+		"another cluster at the same address tells a caller with no access key that an acknowledged file is not there")
 }

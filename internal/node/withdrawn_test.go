@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -187,9 +188,8 @@ func TestSettleWaitsForTheReplicasAsTheRemovalDid(t *testing.T) {
 	l.await("it is settled", func() bool { return post("Settle", request+"}").status == http.StatusOK })
 }
 
-// Two running copies of one disk lie outside the faults that count: the copy answers for the replica, and nothing tells the
-// cluster that the original runs too. Even so, the original serves only what the snapshot held.
-func TestARemovalDoesNotWaitForTheOriginalOfACopiedNode(t *testing.T) {
+// The copy answers for the replica, and nothing tells the cluster that the original runs too.
+func TestTheOriginalOfACopiedNodeServesNoRemovedSnapshot(t *testing.T) {
 	s := newSite(t)
 	s.replaceAfter, s.adjustFounded = time.Hour, func(config *node.Config) { config.FS = vfs.NewCrashableMem() }
 	l := s.foundWithLaggard("draft")
@@ -200,7 +200,5 @@ func TestARemovalDoesNotWaitForTheOriginalOfACopiedNode(t *testing.T) {
 	copied.FS, copied.Advertise = l.follower.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), "copy:1"
 	l.start(copied)
 	l.awaitRemoval("draft")
-	if got := l.answer(t.Context(), "draft"); got != "old" {
-		t.Errorf("the original, which has heard nothing, gave %q", got)
-	}
+	knownbug.Expect(t, "original-serves-removed", l.answer(t.Context(), "draft") == "old", "the original serves a snapshot whose removal has succeeded")
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
@@ -71,7 +72,7 @@ func TestALostFileThatCameInPartsHealsThroughPutAndSync(t *testing.T) {
 	}
 }
 
-func TestALostFileThatCameInPartsDoesNotHealThroughOtherUploads(t *testing.T) {
+func TestALostFileThatCameInPartsHealsThroughOtherUploads(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m"}})
 	api, u := c.Client(), admin(t, c)
@@ -104,8 +105,5 @@ func TestALostFileThatCameInPartsDoesNotHealThroughOtherUploads(t *testing.T) {
 	c.Run(harness.Command{Args: []string{"put", "-", "varve://tiles/by-pipe"}, Stdin: bytes.NewReader(whole)}).OK(t)
 	u.ok("PUT /backup/f", whole)
 	c.Varve("cp", "varve://backup/f", "varve://tiles/by-cp").OK(t)
-	// The guarantees end here (docs/guarantees.md).
-	if !lost() {
-		t.Error("it is no longer listed as lost, though a PutObject, a pipe and a cp cut its bytes into other blocks")
-	}
+	knownbug.Expect(t, "parts-do-not-heal", lost(), "it is still lost after a PutObject, a pipe and a cp of its bytes")
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -303,7 +304,7 @@ func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWritten
 }
 
 // The rows of the stores say which nodes' news an idle namespace is woken for.
-func TestAnIdleLeadersOwnRowsDecideWhetherAStoresCrashWakesIt(t *testing.T) {
+func TestAnIdleLeaderWhoseRowsHaveNothingOnAStoreHearsOfItsCrash(t *testing.T) {
 	r := newRig(t)
 	pack := r.publish("cited")
 	crashed := route.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
@@ -321,8 +322,6 @@ func TestAnIdleLeadersOwnRowsDecideWhetherAStoresCrashWakesIt(t *testing.T) {
 	}
 	batch.Put([]byte("a"), header)
 	batch.Put(binary.BigEndian.AppendUint64([]byte(tableStores), uint64(crashed.Node)), route.StoreOf(r.maps.Map().Node(crashed.Node)))
-	// The guarantees end here (docs/guarantees.md).
-	if namespace.Concerns(&batch.Reader, []*pb.Store{crashed}) {
-		t.Error("the crash of a store on which its rows have nothing wakes the namespace")
-	}
+	knownbug.Expect(t, "idle-leader-misses-crash", !namespace.Concerns(&batch.Reader, []*pb.Store{crashed}),
+		"one replica's wrong rows decide that a store's crash is no news to its namespace")
 }

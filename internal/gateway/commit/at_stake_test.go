@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -59,7 +60,7 @@ func largeWrites() map[string]largeWrite {
 	}
 }
 
-func TestALargeWriteIsRefusedForAnyMissingPackAndForRotThatIsEarlyOrAtStake(t *testing.T) {
+func TestALargeWriteIsRefusedForAnyPackThatIsMissingOrRotten(t *testing.T) {
 	t.Parallel()
 	for name, write := range largeWrites() {
 		for _, harm := range []string{"none", "loss", "early rot", "late rot"} {
@@ -79,9 +80,12 @@ func TestALargeWriteIsRefusedForAnyMissingPackAndForRotThatIsEarlyOrAtStake(t *t
 						r.rotCopies(data[wholeBlock-100:])
 					}
 				})
-				if harm == "none" || harm == "late rot" && !write.atStake {
+				switch {
+				case harm == "none":
 					must(t, err)
-				} else if !errs.Is(err, errs.Damaged) {
+				case harm == "late rot" && !write.atStake:
+					knownbug.Expect(t, "copy-names-rot", err == nil, "a large write is acknowledged though every copy of its last file has rotted")
+				case !errs.Is(err, errs.Damaged):
 					t.Fatalf("got %v", err)
 				}
 			})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -55,7 +56,7 @@ func TestPacksAreCountedWhileOnlyAReplicaAndItsCopyAreLeft(t *testing.T) {
 	})
 }
 
-func TestTheLeadersCountStandsWhileNoVoterCanObject(t *testing.T) {
+func TestAWrongCountIsNotGivenWhileNoVoterCanObject(t *testing.T) {
 	withACountThatDiffers(t, func(node uint32) bool { return node == 1 }, func(g *trio) {
 		for _, n := range g.nets[2:4] {
 			n.Handle(route.KindMotion, func(transport.Peer, []byte, transport.Reply) {})
@@ -64,10 +65,7 @@ func TestTheLeadersCountStandsWhileNoVoterCanObject(t *testing.T) {
 		if err != nil {
 			g.t.Fatalf("repair and removals must go on, but a census gave %v", err)
 		}
-		// The guarantees end here (docs/guarantees.md).
-		if answer.Counted.Unprotected != 1 {
-			g.t.Errorf("got %v, which is not the leader's count", answer.Counted)
-		}
+		knownbug.Expect(g.t, "unaided-leader-believed", answer.Counted.Unprotected == 1, "the leader's wrong count is believed while the voters are silent")
 	})
 }
 

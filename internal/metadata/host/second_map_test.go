@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -213,12 +214,10 @@ func TestAReplicaOfTheRootThatStartsAloneGivesItsMap(t *testing.T) {
 	})
 }
 
-func TestAReplicaOfTheRootThatStartsAloneGivesWhatItsRowsSay(t *testing.T) {
+func TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap(t *testing.T) {
 	withTrio(t, func(g *trio) {
 		g.startRoot(entomb, 1)
-		// The guarantees end here (docs/guarantees.md).
-		if !isEntombed(g.maps[1].Map().NamespaceByID(elsewhere)) {
-			g.t.Error("the map lacks a tombstone that the only replica to be found has")
-		}
+		knownbug.Expect(g.t, "spoiled-map-spreads", isEntombed(g.maps[1].Map().NamespaceByID(elsewhere)),
+			"a tombstone that only one replica has reaches the map, when that replica starts and finds no other")
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -163,15 +164,12 @@ func TestABranchThatIsWrittenToAllTheTimeIsRead(t *testing.T) {
 }
 
 // Snapshots and versions must read while only one replica is left, and that one has nobody to ask.
-func TestTheLastReplicaInAnOutageServesWhatItsRowsSay(t *testing.T) {
+func TestTheLastReplicaInAnOutageServesNoWrongRows(t *testing.T) {
 	withAnOddReplica(t, 1, 0, func(g *trio) {
 		g.nets[2].Close()
 		g.nets[3].Close()
 		answer := g.client.QueryStale(g.t.Context(), g.ns, locating("v1", "ghost"), false)
-		// The guarantees end here (docs/guarantees.md).
-		if answer.GetLocated() == nil {
-			g.t.Errorf("a file that the last replica has gave %v", answer)
-		}
+		knownbug.Expect(g.t, "unaided-leader-believed", answer.GetLocated() != nil, "in an outage a file is read that only the last replica's wrong rows have")
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -46,7 +47,7 @@ func TestLargeWorkThatWasAdmittedIsRefusedOnceRoomIsShortUnlessItDeletes(t *test
 	})
 }
 
-func TestAJobThatHasBegunToWriteWaitsForRoomAndHoldsUpNoDeletion(t *testing.T) {
+func TestAJobThatRunsShortOfRoomIsAnsweredAndHoldsUpNoDeletion(t *testing.T) {
 	overLargeFolder(t, lastFile, func(b *rig, ref string) {
 		copying := b.awaitedWrite(ref, folderCopy("e/", false))
 		b.apply(copying)
@@ -56,6 +57,8 @@ func TestAJobThatHasBegunToWriteWaitsForRoomAndHoldsUpNoDeletion(t *testing.T) {
 		}
 		written, commit := txn.Intents, b.committing(ref)
 		b.wantInProgress(b.outcomeAsRoomEnds(commit))
+		knownbug.Expect(t, "job-waits-for-room", b.outcomeAsRoomEnds(copying).Error.GetInProgress(),
+			"a large write is neither carried out nor refused for as long as room is short")
 		deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
 		b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
 		if txn.Intents != written || !b.machine.Progress().Paused {

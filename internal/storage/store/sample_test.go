@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
-func TestAnInventoryCheckOpensOnlyASampleUntilTheDiskBeliesTheIndex(t *testing.T) {
+func TestAnInventoryCheckCountsNoSpoiledShardAsHeld(t *testing.T) {
 	r := newRig(t, vfs.NewMem())
 	must(t, errors.Join(r.put(1, small), r.put(2, large), r.put(3, large), r.put(4, large)))
 	for serial := 1; serial <= 2; serial++ {
@@ -22,23 +24,30 @@ func TestAnInventoryCheckOpensOnlyASampleUntilTheDiskBeliesTheIndex(t *testing.T
 	r.edit(cut, func(b []byte) []byte { return b[:large/2] })
 	gone, _, _ := r.locate(4)
 	must(t, r.config.FS.Remove(gone))
-	want := func(sampleLeft bool, serial int, held bool) {
+	isHeld := func(sampleLeft bool, serial int) bool {
 		t.Helper()
 		r.store.sample.mu.Lock()
 		if r.store.sample.paidUntil = time.Now(); !sampleLeft {
 			r.store.sample.paidUntil = time.Now().Add(time.Hour)
 		}
 		r.store.sample.mu.Unlock()
-		if got, err := questions()["an inventory check"](r, serial); err != nil || got != held {
-			t.Fatalf("shard %d is held: %v (%v)", serial, got, err)
+		held, err := questions()["an inventory check"](r, serial)
+		must(t, err)
+		return held
+	}
+	knownbug.Expect(t, "inventory-samples", isHeld(false, 1) && isHeld(false, 2), "spoiled shards outside the sample count as held")
+	for serial := 3; serial <= 5; serial++ {
+		if isHeld(false, serial) {
+			t.Fatalf("shard %d, which is cut short or absent, is held", serial)
 		}
 	}
-	for serial := 1; serial <= 5; serial++ {
-		want(false, serial, serial <= 2)
+	knownbug.Expect(t, "inventory-samples", isHeld(false, 2), "a spoiled shard counts as held even after others were found missing")
+	if isHeld(true, 1) {
+		t.Fatal("a spoiled shard in the sample is held")
 	}
-	want(false, 2, true)
-	want(true, 1, false)
-	want(false, 2, false)
+	if isHeld(false, 2) {
+		t.Fatal("a spoiled shard is held, though the sample has shown that the disk belies the index")
+	}
 }
 
 func TestTheSampleKeepsToItsRate(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -34,7 +35,7 @@ func TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing(t *testing.T) {
 	}
 }
 
-func TestAWrongTombstoneThatReachesTheMapHidesItsNamespace(t *testing.T) {
+func TestAWrongTombstoneThatReachesTheMapHidesNoFile(t *testing.T) {
 	r := newRig(t)
 	ns := r.create("tiles", 1<<20)
 	r.commit(ns, files{"a": random(1000)})
@@ -47,8 +48,5 @@ func TestAWrongTombstoneThatReachesTheMapHidesItsNamespace(t *testing.T) {
 		}
 		return !errs.Is(err, errs.Unavailable)
 	})
-	// The guarantees end here (docs/guarantees.md).
-	if !errs.Is(err, errs.NotFound) {
-		t.Errorf("a namespace with a tombstone in the map gave %v", err)
-	}
+	knownbug.Expect(t, "spoiled-map-spreads", errs.Is(err, errs.NotFound), "a namespace that was never sealed is not_found on the word of a wrong map")
 }
