@@ -1,0 +1,31 @@
+package consensus
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
+)
+
+func TestAnOutvotedReplicaThatCrashesWhileItSavesTheVerdictServesNoRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOn(t, transporttest.InMemory(t, 3), 3, Config{CompareEvery: 5 * time.Second})
+		c.found(1, 1, 2, 3)
+		c.commit(1, 5, 0)
+		c.verify(1, 1, 2, 3)
+		odd, _ := others(c.leader(1))
+		c.nodes[odd].fs.SetHook(slowSyncs("/log/", 300*time.Millisecond))
+		c.tamper(odd, 1)
+		must(t, c.host(odd).db.Flush(t.Context()))
+		c.awaitStopped(odd, 1, "cannot be believed")
+		c.crash(odd, 0, nil)
+		c.start(odd)
+		rows, err := c.host(odd).View(1)
+		if err == nil {
+			rows.Close()
+		}
+		knownbug.ExpectSometimes(t, "verdict-lost-in-sync", err == nil, "it runs again, and serves the rows that a majority has outvoted")
+	})
+}
