@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -32,6 +33,12 @@ func TestANodeThatTheRootHasDoneWithoutIsRemoved(t *testing.T) {
 			if err := remove(gone.Name); client.Code(err) != client.Unknown {
 				t.Fatalf("the first removal: %v", err)
 			}
+			isRemoved := func() bool {
+				m := o.mapAt(via)
+				record := m.NodeNamed(gone.Name)
+				return m.Epoch() > 0 && (record == nil || record.Removed)
+			}
+			removedInTime := isRemoved()
 			if fate == "returns" {
 				o.run(other)
 			} else {
@@ -49,11 +56,8 @@ func TestANodeThatTheRootHasDoneWithoutIsRemoved(t *testing.T) {
 					return err == nil
 				})
 			}
-			o.await("the first is no member", func() bool {
-				m := o.mapAt(via)
-				record := m.NodeNamed(gone.Name)
-				return m.Epoch() > 0 && (record == nil || record.Removed)
-			})
+			o.await("the first is no member", isRemoved)
+			knownbug.Expect(t, "late-node-rm", !removedInTime, "a node is still a member when its removal ends in unknown, and goes once the root is back")
 			o.commit(via.Name)
 		})
 	}

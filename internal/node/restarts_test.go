@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -192,14 +193,13 @@ func TestTwoImagesFromTheSameBackupOfAStoppedClusterLoseNoCommit(t *testing.T) {
 }
 
 // The three nodes that answer hold just what they would if the keeper had never come back from the stop.
-func TestImagesOfAVoterAndOfItsGroupsOnlyNotaryLoseWhatOnlyASilentVoterHas(t *testing.T) {
+func TestImagesOfAVoterAndOfItsGroupsOnlyNotaryLoseNoCommit(t *testing.T) {
 	o := newOutage(t, "abcd")
 	via := o.goBackToABackupOfAVoterAndANotary()
-	o.head--
 	o.expectNamespace(o.nodes[via], "tiles")
-	if ns, err := o.client(o.nodes[via]).GetNamespace(t.Context(), "tiles"); err != nil || ns.Head != o.head {
-		t.Fatalf("the backup has version %d, and the group %d: %v", o.head, ns.Head, err)
-	}
+	ns, err := o.client(o.nodes[via]).GetNamespace(t.Context(), "tiles")
+	must(t, err)
+	knownbug.Expect(t, "old-voter-old-notary", ns.Head == o.head-1, "the group goes on without an acknowledged commit that only a silent voter has")
 }
 
 // goBackToABackupOfAVoterAndANotary returns the voter that was away for the last commit. The only one that has it is cut off.

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -115,15 +116,13 @@ func TestProcessGoesOnOnceTheCopyThatOvertookItHasStopped(t *testing.T) {
 }
 
 // A lone voter commits without a word to anyone, so there is nobody to drop its messages.
-func TestTwoCopiesOfALoneVoterAreTwoGroups(t *testing.T) {
+func TestTwoCopiesOfALoneVoterDoNotBothServe(t *testing.T) {
 	s := newStage(t, 2, Config{}, 1)
 	wake := s.pauseAndCopy(1)
 	s.commit(1, 3, 0)
 	acknowledged := s.applied(1)
 	wake()
-	if applied := s.applied(s.leader(1)); applied != acknowledged-3 {
-		t.Fatalf("the paused process serves %d commands, and its copy had %d", applied, acknowledged)
-	}
+	knownbug.Expect(t, "lone-voter-copies", s.applied(s.leader(1)) == acknowledged-3, "the paused process leads without the commits that its copy has acknowledged")
 }
 
 // If the voters crashed before they had saved the copy's number, they would hear the original again.
