@@ -1,0 +1,50 @@
+package node_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+)
+
+func TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterARecovery(t *testing.T) {
+	s := newSalvaging(t, "abcdefg", 3)
+	old := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, old...)[0]
+	s.cite(via, "paper")
+	isOld := func(address string) bool {
+		return slices.ContainsFunc(old, func(p *process) bool { return p.Advertise == address })
+	}
+	s.partition(func(from, to string) bool { return from != tester && isOld(from) != isOld(to) })
+	if _, err := s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true}); client.Code(err) != client.Conflict {
+		must(t, err)
+	}
+	s.recoverWith(via, client.RecoverNamespaceOptions{})
+
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	outcome, err := s.client(old[0]).Publish(ctx, "tiles", []client.Change{client.Put("b", client.Bytes(nil))}, client.PublishOptions{})
+	knownbug.ExpectSometimes(t, "recover-beside-running", err == nil && outcome.Version == 2, "the old replicas acknowledge a commit in the era that has ended")
+}
+
+// The image's --join names only n2, whose disk is new.
+func TestAnImageOfALoneNodeDoesNotGrowIntoASecondCluster(t *testing.T) {
+	o := newLoneOutage(t, downAfter)
+	image := o.outgrow()
+	o.end(true, "n2")
+	o.cutOff("n3")
+	o.run(image)
+	for name, zone := range map[string]string{"n2": "b", "n4": "c"} {
+		config := blank(name, zone, "n1:1")
+		config.SmallCluster = 1
+		o.run(config)
+	}
+	var ns client.Namespace
+	if o.answersSoon("n1") {
+		ns, _ = o.client(o.nodes["n1"]).GetNamespace(t.Context(), "tiles")
+	}
+	knownbug.ExpectSometimes(t, "image-grows-again", ns.Head == o.head-1, "it admits empty nodes, and serves without an acknowledged commit")
+}
