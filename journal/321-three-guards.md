@@ -11,7 +11,8 @@ what is given back is overwritten at once. A buffer that is returned twice, or w
 | --- | --- |
 | One locked set of what a pool holds | The lock would order all of the pool's users, and so hide their races from the detector. |
 | A set of addresses | `sync.Pool` drops things, and their addresses come back as new objects. |
-| **Weak pointers, on 61 shelves by address** | Chosen. In the shipped build the type is `sync.Pool` itself. |
+| Maps of weak pointers | It was built. A map draws a random seed whenever it has become empty, which went by the addresses, so no simulation replayed. |
+| **Lists of weak pointers, on 61 shelves by address** | Chosen. In the shipped build the type is `sync.Pool` itself. |
 
 An arena's messages are only zeroed, as before. Its bytes are poisoned.
 

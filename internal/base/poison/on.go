@@ -5,6 +5,7 @@ package poison
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 	"weak"
 )
@@ -21,10 +22,11 @@ type Pool struct {
 	shelves [61]shelf
 }
 
-// shelf notes what is in the pool, by address. The pointers are weak, since the pool drops things and their addresses are used again.
+// shelf notes what is in the pool. The pointers are weak, since the pool drops things and their addresses are used again.
+// It is no map, which would draw random numbers as the addresses fall, and so keep a simulation from replaying.
 type shelf struct {
 	mu   sync.Mutex
-	held map[uintptr]weak.Pointer[byte]
+	held []weak.Pointer[byte]
 }
 
 // Get is that of sync.Pool.
@@ -47,17 +49,14 @@ func (p *Pool) Put(thing any) {
 }
 
 func (p *Pool) note(thing any, held bool) (wasHeld bool) {
-	pointer := reflect.ValueOf(thing)
-	address := pointer.Pointer()
-	s := &p.shelves[address%uintptr(len(p.shelves))]
+	pointer := reflect.ValueOf(thing).UnsafePointer()
+	s, own := &p.shelves[uintptr(pointer)%uintptr(len(p.shelves))], weak.Make((*byte)(pointer))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	wasHeld = s.held[address].Value() != nil
-	if delete(s.held, address); held {
-		if s.held == nil {
-			s.held = map[uintptr]weak.Pointer[byte]{}
-		}
-		s.held[address] = weak.Make((*byte)(pointer.UnsafePointer()))
+	wasHeld = slices.Contains(s.held, own)
+	s.held = slices.DeleteFunc(s.held, func(other weak.Pointer[byte]) bool { return other == own || other.Value() == nil })
+	if held {
+		s.held = append(s.held, own)
 	}
 	return wasHeld
 }
