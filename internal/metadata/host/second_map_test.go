@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -166,7 +167,7 @@ func TestTheRootKeepsUpWithManyChangesWhileAVoterIsDead(t *testing.T) {
 			callers.Go(func() {
 				for i := range 3 {
 					name := fmt.Sprint("n", caller, "-", i)
-					join := &clusterpb.Join{Node: &clusterpb.Node{Name: name, Zone: "a", Address: name + ":1", DiskId: name, Gateway: true}}
+					join := &clusterpb.Join{NewestLevel: level.Newest, Node: &clusterpb.Node{Name: name, Zone: "a", Address: name + ":1", DiskId: name, Gateway: true}}
 					_, err := g.client.Root(g.t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: join}})
 					if err != nil || g.clientMaps.Map().NodeNamed(name) == nil {
 						g.t.Errorf("the join of %s gave %v, or is not in the map", name, err)
