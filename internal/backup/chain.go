@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,9 +14,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/proto/backuppb"
 )
-
-// syncEveryBytes keeps a large base from leaving much for one sync to write.
-const syncEveryBytes = 8 << 20
 
 // folder is where a keeper's files lie.
 type folder struct {
@@ -43,7 +39,7 @@ func (f folder) sync() error {
 
 const (
 	fileNameFormat = "%016x-%d"
-	// inherited marks a file of an earlier process, which may have died between a write and its sync.
+	// inherited marks a file of an earlier process, until its end has been written again.
 	inherited = -1
 )
 
@@ -53,6 +49,8 @@ type part struct {
 	bytes  int64
 	// trusted is how much of the file is known to be synced. More may be there, from a sync that failed.
 	trusted int64
+	// lastAt is where its last record begins.
+	lastAt int64
 	// The header is the last record's, but that a run's `after` is the first's.
 	header
 }
@@ -67,12 +65,12 @@ func (p *part) add(h header, length int) bool {
 	default:
 		return false
 	}
-	p.header, p.bytes = h, p.bytes+int64(length)
+	p.header, p.lastAt, p.bytes = h, p.bytes, p.bytes+int64(length)
 	return true
 }
 
 // chain is one namespace's backup on one store. Files are only appended to, and only by the process that made them, until a write fails.
-// So nothing ever follows a torn record. They are removed once a whole base covers them.
+// Each record is synced before the next, so nothing ever follows a torn one. They are removed once a whole base covers them.
 type chain struct {
 	folder
 	group uint64
@@ -86,7 +84,7 @@ type chain struct {
 	// unread is why some could not be read then, which may pass.
 	unread     error
 	lastSerial uint64
-	// had is the most that it has been said to hold.
+	// had is the most that it has been said to hold, or that the files of an earlier process show signs of.
 	had uint64
 	// tail takes more entries, and incoming more rows, unless they are nil.
 	tail, incoming *part
@@ -124,13 +122,7 @@ func (c *chain) scan(p *part) error {
 		return err
 	}
 	defer file.Close()
-	if p.trusted == inherited {
-		if err := file.Sync(); err != nil {
-			return err
-		}
-		p.trusted = math.MaxInt64
-	}
-	for room := []byte(nil); p.bytes < p.trusted; {
+	for room := []byte(nil); p.trusted == inherited || p.bytes < p.trusted; {
 		h, record, err := readRecord(file, p.bytes, c.group, room)
 		if err != nil && !errors.Is(err, errDamaged) {
 			return err
@@ -140,19 +132,29 @@ func (c *chain) scan(p *part) error {
 		}
 		room = record
 	}
+	if p.trusted == inherited {
+		return c.inherit(p, file)
+	}
 	return nil
 }
 
-// whole returns the newest base, and the runs that carry on from it.
-func (c *chain) whole() (path []*part) {
+// whole returns the newest base, and the runs that carry on from it, of those that are known to be on the disk.
+func (c *chain) whole() []*part {
+	return c.pathThrough(func(p *part) bool { return p.trusted != inherited })
+}
+
+// readable is whole for a recovery, which can use what is only in memory too.
+func (c *chain) readable() []*part { return c.pathThrough(func(*part) bool { return true }) }
+
+func (c *chain) pathThrough(counts func(*part) bool) (path []*part) {
 	for _, p := range c.parts {
-		if p.kind == lastRows && (path == nil || p.index > path[0].index) {
+		if counts(p) && p.kind == lastRows && (path == nil || p.index > path[0].index) {
 			path = []*part{p}
 		}
 	}
 	slices.SortStableFunc(c.parts, func(a, b *part) int { return cmp.Compare(a.after, b.after) })
 	for _, p := range c.parts {
-		if path != nil && p.kind == someEntries && p.after <= endOf(path) && endOf(path) < p.index {
+		if path != nil && counts(p) && p.kind == someEntries && p.after <= endOf(path) && endOf(path) < p.index {
 			path = append(path, p)
 		}
 	}
@@ -166,15 +168,18 @@ func endOf(path []*part) uint64 {
 	return path[len(path)-1].index
 }
 
-func (c *chain) holding(withFiles bool) *backuppb.Holding {
-	holding := &backuppb.Holding{Unreadable: c.unread != nil}
-	for i, p := range c.whole() {
+func (c *chain) holding(forRecovery bool) *backuppb.Holding {
+	holding, path := &backuppb.Holding{Unreadable: c.unread != nil}, c.whole
+	if forRecovery {
+		path = c.readable
+	}
+	for i, p := range path() {
 		if holding.Index, holding.Term = p.index, p.term; i == 0 {
 			holding.BaseBytes = p.bytes
 		} else {
 			holding.EntryBytes += p.bytes
 		}
-		if withFiles {
+		if forRecovery {
 			holding.Files = append(holding.Files, p.serial)
 		}
 	}
@@ -198,7 +203,7 @@ func (c *chain) addEntries(h header, record []byte) error {
 	if c.tail == nil || h.after < c.tail.after || h.after > c.tail.index {
 		c.tail = c.newPart()
 	}
-	err := c.write(c.tail, h, record, true)
+	err := c.write(c.tail, h, record)
 	if err != nil {
 		c.tail = nil
 		c.remove(func(p *part) bool { return p.bytes == 0 && p.serial == c.lastSerial })
@@ -215,8 +220,7 @@ func (c *chain) addRows(h header, record []byte, attempt uint64) error {
 	if base == nil || attempt != c.attempt {
 		return errors.New("the base has been given up")
 	}
-	sync := h.kind == lastRows || base.bytes/syncEveryBytes != (base.bytes+int64(len(record)))/syncEveryBytes
-	if err := c.write(base, h, record, sync); err != nil {
+	if err := c.write(base, h, record); err != nil {
 		c.abandonBase()
 		return err
 	}
@@ -232,7 +236,8 @@ func (c *chain) abandonBase() {
 	c.remove(func(p *part) bool { return p == incoming })
 }
 
-func (c *chain) write(p *part, h header, record []byte, sync bool) error {
+// write syncs before it closes the file, since the kernel may forget the failure of a write to a file that nobody has open.
+func (c *chain) write(p *part, h header, record []byte) error {
 	next := *p
 	if !next.add(h, len(record)) {
 		return errors.New("the record does not carry on from the last")
@@ -247,7 +252,7 @@ func (c *chain) write(p *part, h header, record []byte, sync bool) error {
 	if info, err := file.Stat(); err != nil || info.Size() != p.bytes {
 		return errors.Join(errors.New("a file of the backup has changed on the disk"), err, c.verify())
 	}
-	if _, err = file.WriteAt(record, p.bytes); err == nil && sync {
+	if _, err = file.WriteAt(record, p.bytes); err == nil {
 		err = file.SyncData()
 	}
 	if err == nil && p.bytes == 0 {

@@ -22,7 +22,8 @@ import (
 const (
 	recordFormat = 1
 	frameBytes   = 8
-	headerBytes  = frameBytes + 2 + 4*8
+	groupAt      = frameBytes + 2
+	headerBytes  = groupAt + 4*8
 	// maxRecordBytes is more than a message can hold.
 	maxRecordBytes = 64 << 20
 )
@@ -90,7 +91,7 @@ func firstRecord(b []byte, group uint64) (h header, record []byte, err error) {
 	if length < headerBytes || length > len(b) || checksum(b[frameBytes:length]) != binary.LittleEndian.Uint32(b[4:]) || b[frameBytes] != recordFormat {
 		return h, nil, errDamaged
 	}
-	number := func(i int) uint64 { return binary.LittleEndian.Uint64(b[frameBytes+2+8*i:]) }
+	number := func(i int) uint64 { return binary.LittleEndian.Uint64(b[groupAt+8*i:]) }
 	if h = (header{kindOf(b), number(0), number(1), number(2), number(3)}); h.group != group {
 		return h, nil, errDamaged
 	}

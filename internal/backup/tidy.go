@@ -122,7 +122,7 @@ func (k *Keeper) handOver(ctx context.Context, m *cluster.Map, surplus []*chain)
 	for _, c := range surplus {
 		c.removeIf(func() bool {
 			known := least[c.group] > 0 && (c.read && c.unread == nil || c.verify() == nil)
-			return known && least[c.group] >= endOf(c.whole()) && k.Maps.Map() == m
+			return known && least[c.group] >= endOf(c.readable()) && k.Maps.Map() == m
 		})
 	}
 }

@@ -200,7 +200,7 @@ type Holding struct {
 	Files []uint64 `protobuf:"varint,8,rep,packed,name=files,proto3" json:"files,omitempty"`
 	// One of its files cannot be read. That may hide later entries, so a recovery is refused it until a new base has replaced them.
 	Unreadable bool `protobuf:"varint,230,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
-	// The highest `index` that this process has given.
+	// The highest `index` that this process has given, or the last entry that it has found beyond a gap.
 	Had           uint64 `protobuf:"varint,9,opt,name=had,proto3" json:"had,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
