@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -52,11 +53,15 @@ func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 }
 
 // endAllButBranches ends the leases, whose shards the lost log may have had erased, and the transactions, which may lack writes
-// that their clients were told of and so would commit in part.
+// that their clients were told of and so would commit in part. A branch stays, but no longer waits to merge: the lost log may have refused that.
 func (s step) endAllButBranches(gap *pb.Gap) {
 	for _, id := range slices.Sorted(maps.Keys(s.leases.open)) {
 		switch lease := s.leases.open[id]; {
-		case lease == nil || lease.Transaction.GetBranch():
+		case lease == nil:
+		case lease.Transaction.GetBranch():
+			if lease.Transaction.Commit != nil && s.header.Level >= level.Two {
+				s.stopWaiting(lease, failed(errs.New(errs.Unavailable, "the namespace was recovered while the merge waited; nothing was applied")))
+			}
 		case lease.Transaction == nil:
 			gap.FirstLease = min(gap.FirstLease, id)
 			s.endLease(&pb.EndLease{Lease: id})

@@ -154,3 +154,20 @@ func TestAnEraBeginsAtNoOtherEntry(t *testing.T) {
 	b := newRig(t)
 	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{}}}).Error, errs.Invalid)
 }
+
+func TestARecoveryPublishesNoMergeThatWasWaiting(t *testing.T) {
+	for checkedPieces := range 2 {
+		b, _ := branched(t, 100)
+		b.machine.pieceWork = 16
+		merge := b.committing("work")
+		b.wantInProgress(b.apply(merge.CloneVT()))
+		for range checkedPieces {
+			b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
+		}
+		recovered := b.beginEra(1, 10)
+		if b.finishLargeWork(); b.describe().Head != recovered {
+			t.Fatalf("version %d has been made, which the lost log may have refused", b.describe().Head)
+		}
+		b.wantVersion(b.merge(), recovered+1)
+	}
+}
