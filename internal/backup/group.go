@@ -95,7 +95,7 @@ func (s *Source) visit(g *group) {
 
 // listen is a follower's visit. It reports whether all that it has applied is backed up, and some other replica leads.
 func (s *Source) listen(m *cluster.Map, g *group, status consensus.Status) (settled bool) {
-	follows, record := status.Leader != 0 && status.Leader != status.Self, keepersOf(m, g.id)
+	follows, record := status.Leader != 0 && status.Leader != status.Self, m.KeepersOf(g.id)
 	if _, awaited := s.marks.of(g.id); awaited && !follows {
 		s.feedAll(m, g, record) // The leader may have died before it told of an acknowledged snapshot, which must read in an outage.
 	} else {
@@ -114,7 +114,7 @@ func (s *Source) listen(m *cluster.Map, g *group, status consensus.Status) (sett
 
 // lead is a leader's visit. It reports whether every keeper has all, and the log and the root know what they should.
 func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settled bool) {
-	record := keepersOf(m, g.id)
+	record := m.KeepersOf(g.id)
 	s.feedAll(m, g, record)
 	s.considerBase(g)
 

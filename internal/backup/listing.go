@@ -11,18 +11,6 @@ import (
 // new keepers beside the former ones, or says that there is no backup. It forgets the former ones, or the lack, only when the log has
 // ruled out older maps, and a keeper has the log that far. model/keepers.pml checks this.
 
-// keepersOf makes up the record of a namespace from before there were any, so that one which can have no backup needs no root.
-func keepersOf(m *cluster.Map, group uint64) *clusterpb.Keepers {
-	ns := m.NamespaceByID(group)
-	switch {
-	case ns.GetKeepers() != nil:
-		return ns.Keepers
-	case ns != nil && len(m.KeeperCandidates(group)) == 0:
-		return &clusterpb.Keepers{Lack: clusterpb.Lack_LACK_OF_STORES}
-	}
-	return &clusterpb.Keepers{}
-}
-
 // reached returns the mark that this replica can vouch for by itself.
 func (s *Source) reached(m *cluster.Map, g *group, record *clusterpb.Keepers) Mark {
 	switch logged, open := s.replicas.Logged(g.id); {

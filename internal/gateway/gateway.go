@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 // DefaultLeaseLife is how long a lease outlives a node that has died.
@@ -39,6 +40,8 @@ type Config struct {
 	Meta *route.Client
 	// Deposit, if not nil, has nodes outside the root save a map.
 	Deposit func(context.Context, *transport.Net, *cluster.Map) error
+	// CheckNothingLeft fails if a namespace that has lost its replicas may yet be recovered.
+	CheckNothingLeft func(context.Context, *clusterpb.Namespace) error
 	// SmallCluster, if not 0, is the number of stores whose suggested protection is the default of new namespaces.
 	SmallCluster int
 	// MemoryBytes bounds what requests in flight may hold. 0 means admit.DefaultMemoryBytes.
@@ -75,6 +78,8 @@ type Gateway struct {
 	stopMeter    context.CancelFunc
 	smallCluster int
 	deposit      func(context.Context, *transport.Net, *cluster.Map) error
+
+	checkNothingLeft func(context.Context, *clusterpb.Namespace) error
 }
 
 // New starts a gateway.
@@ -82,6 +87,7 @@ func New(c Config) *Gateway {
 	g := &Gateway{
 		Limits: admit.NewLimits(c.MemoryBytes, c.QueueDelay), Records: admit.NewRecords(c.Log),
 		net: c.Net, maps: c.Maps, meta: c.Meta, meter: newMeter(), smallCluster: c.SmallCluster, deposit: c.Deposit,
+		checkNothingLeft: c.CheckNothingLeft,
 	}
 	g.Limits.FixedCacheBytes = int(c.FixedCacheBytes)
 	stores, leaseLife := packs.New(c.Net, c.Maps, g.Limits.Buffers), cmp.Or(c.LeaseLife, DefaultLeaseLife)

@@ -135,6 +135,9 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 	}
 	if !r.IfEmpty && !r.IfNoHistory && !r.IfMirror && g.maps.Map().Hopeless(ns.Id) {
 		// No log is left to seal, or to say whether it had snapshots.
+		if err := cmp.Or(g.checkNothingLeft(ctx, ns), route.Permitted(ctx)); err != nil {
+			return nil, err
+		}
 		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: &clusterpb.Tombstone{Abandoned: true, NameRetired: true}}
 		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
 			err = g.Deposit(ctx)

@@ -198,7 +198,7 @@ func (c Config) checkUnchanged(member *clusterpb.Node) error {
 	if err != nil {
 		return err
 	}
-	if asked.Name != member.Name || asked.Zone != member.Zone || roles(asked) != roles(member) {
+	if asked.Name != member.Name || asked.Zone != member.Zone || !mayHaveRoles(member, asked) {
 		return errs.New(errs.Invalid,
 			"%s belongs to node %s in zone %s with the roles %s, and these cannot change; give the same, or use an empty directory",
 			c.Dir, member.Name, member.Zone, roles(member))

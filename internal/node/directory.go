@@ -97,7 +97,7 @@ func (n *node) openIdentity() (*membershippb.Identity, error) {
 
 // scrubIdentity looks as often as the log and the tables are scrubbed. Only a start reads the identity, so rot in it would
 // otherwise add up unseen, and cost the whole disk when the node next restarts, which may be along with others.
-func (n *node) scrubIdentity(ctx context.Context, identity *membershippb.Identity) {
+func (n *node) scrubIdentity(ctx context.Context) {
 	ticker := time.NewTicker(min(n.CompareEvery, n.ScrubEvery))
 	defer ticker.Stop()
 	for {
@@ -106,7 +106,10 @@ func (n *node) scrubIdentity(ctx context.Context, identity *membershippb.Identit
 			return
 		case <-ticker.C:
 		}
-		if rotten, err := membership.MendIdentity(n.FS, n.Dir, identity); rotten {
+		n.saved.mu.Lock()
+		rotten, err := membership.MendIdentity(n.FS, n.Dir, n.saved.identity)
+		n.saved.mu.Unlock()
+		if rotten {
 			n.Log.Warn("the node's identity was damaged, and is written anew", "error", err)
 		}
 	}

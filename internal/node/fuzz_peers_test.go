@@ -148,6 +148,7 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindMeta + 5, message: &metapb.Motion{Group: group, Replica: replica, Index: 2, Query: fuzztest.Encode(describe), DueWork: 1}},
 		{kind: transport.KindConsensus + 2, reach: governs, message: &consensuspb.Notes{Notes: []*consensuspb.Note{note}}},
 		{kind: transport.KindMeta + 14, message: &metapb.Request{Group: group}},
+		{kind: transport.KindMembership + 5, message: &membershippb.Ping{}},
 		{kind: transport.KindMembership + 4, message: &membershippb.Ping{Epoch: 1}},
 		{kind: transport.KindSalvage, reach: governs, message: &fleetpb.Survey{Group: cluster.RootGroup, Era: 2, Epoch: 1}},
 		{kind: transport.KindSalvage + 1, reach: governs, message: &clusterpb.BeginEra{Map: s.m.Since(0), Replica: replica, Era: 2}},
@@ -159,7 +160,7 @@ func (s *stranger) requests() []peerRequest {
 	}...)
 }
 
-const peerRequests, backedUpGroup = 44, 5
+const peerRequests, backedUpGroup = 45, 5
 
 // backedUpEntry has a record with one empty entry, for a namespace that the yard lacks.
 func backedUpEntry() *backuppb.Parcel {

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // foundWithStores starts a node that is all but a store, and three that are only stores, which get a copy each of one file.
@@ -126,7 +125,7 @@ func TestOkToStopDoesNotCountOnStoresThatHaveYetToReportTheirStart(t *testing.T)
 	})
 }
 
-func TestTheLastCopyIsReadAfterAnotherMachineHasTakenItsNodesName(t *testing.T) {
+func TestAnotherMachineDoesNotTakeTheNameOfANodeThatHasALastCopy(t *testing.T) {
 	s := newSite(t)
 	head, stores, c := s.foundWithStores()
 	markedDown := func() bool { return s.mapAt(head).NodeNamed("s2").GetDown() }
@@ -137,15 +136,19 @@ func TestTheLastCopyIsReadAfterAnotherMachineHasTakenItsNodesName(t *testing.T) 
 	other := blank("s2", "c", "n1:1")
 	other.Advertise, other.Roles = "elsewhere:1", []string{"store"}
 	successor := s.start(other)
-	s.await("the other machine has the name", func() bool { return s.mapAt(head).NodeNamed("s2").GetIncarnation() == 2 })
+	s.await("the other machine says why it waits", func() bool {
+		if s.mapAt(head).NodeNamed("s2").GetIncarnation() > 1 {
+			t.Fatal("the disk with the last copy has been shut out")
+		}
+		return strings.Contains(door{site: s, node: successor}.ask("GET /readyz", "").body, "may be lost for good")
+	})
 	must(t, successor.stop())
-	s.await("the other machine is marked down", markedDown)
-
-	old := s.start(stores[2].Config)
-	s.expectEnd(old, "has been replaced by another disk")
-	knownbug.Expect(t, "replaced-elsewhere", strings.Contains(old.err.Error(), "start this disk at elsewhere:1"), "the disk with the last copy does not start at its own address")
-	config := stores[2].Config
-	config.Advertise = other.Advertise
-	s.start(config)
+	stores[2] = s.start(stores[2].Config)
 	s.wantFirstFile(c)
+
+	s.awaitSettled([]*process{head, s.start(stores[0].Config), stores[2]})
+	must(t, stores[2].stop())
+	s.await("the store is marked down again", markedDown)
+	s.start(other)
+	s.await("the other machine has the name, once the file can do without", func() bool { return s.mapAt(head).NodeNamed("s2").GetIncarnation() == 2 })
 }

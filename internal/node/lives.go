@@ -112,6 +112,10 @@ func (n *node) run(ctx context.Context) (err error) {
 		n.resumable = errors.Is(err, errDiskBack) && closing == nil && n.mayResume()
 		err = errors.Join(err, closing)
 	}()
+	// The last life may have ended between the renaming of a record and the sync of that, and this one vouches for what it reads.
+	if err := syncDirectory(n.FS, n.Dir); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
 	identity, err := n.prepare()
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -51,6 +52,7 @@ const otherMemoryBytes = 140 << 20
 type node struct {
 	Config
 	levels levelRecord
+	saved  savedIdentity
 	// record is the node as it describes itself.
 	record  *clusterpb.Node
 	members membership.Config
@@ -197,7 +199,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		}
 	}
 	// An earlier run, with other flags, may have joined and not heard the answer.
-	if admitted := identity.Node; admitted.Zone != n.record.Zone || admitted.Machine != n.record.Machine || roles(admitted) != roles(n.record) {
+	if admitted := identity.Node; admitted.Zone != n.record.Zone || admitted.Machine != n.record.Machine || !mayHaveRoles(admitted, n.record) {
 		return fmt.Errorf("this disk has joined as node %s in zone %s with --machine %q and the roles %s; start it with these",
 			admitted.Name, admitted.Zone, admitted.Machine, roles(admitted))
 	}
@@ -205,8 +207,11 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if err != nil {
 		return err
 	}
+	n.saved.hold(identity)
+	n.onClose(func() error { n.saved.hold(nil); return nil })
 	monitor := n.newMonitor(parts)
-	parts.Pace = monitor
+	fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
+	parts.Pace, parts.CheckReplaceable = monitor, fleet.CheckReplaceable
 	if parts.Host != nil {
 		n.manager = replicas.Start(replicas.Config{
 			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
@@ -224,24 +229,26 @@ func (n *node) live(ctx context.Context, front *front) error {
 	})
 	n.onClose(func() error { running.upkeep.Close(); return nil })
 	running.member.FenceStore = running.upkeep.Fence
-	running.salvage = salvage.Serve(salvage.Config{Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, Member: running.member, Server: n.server, Log: n.Log})
+	running.salvage = salvage.Serve(salvage.Config{
+		Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, Member: running.member, Server: n.server, KeepRoles: n.keepRoles, Log: n.Log,
+	})
 	if n.server != nil {
 		confirming := confirm.Start(parts.Net, parts.Maps, parts.Meta, n.server)
 		n.onClose(func() error { confirming.Close(); return nil })
 	}
 	running.disks = []*watchedFS{n.storeFS, n.metaFS}
-	running.guard = n.startGuard(parts)
+	running.guard = n.startGuard(parts, fleet)
 	n.startRepair(running)
 	n.startKeeper(running)
 	if n.record.Gateway {
 		door := gateway.New(gateway.Config{
 			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, FixedCacheBytes: n.fixedCacheBytes(), SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
 			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,
-			Spool: &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
+			CheckNothingLeft: running.salvage.CheckNothingLeft,
+			Spool:            &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})
 		n.onClose(func() error { door.Close(); return nil })
 		running.gateway, monitor.Serving = door, door.Serving
-		fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
 		running.api, running.s3 = api.New(door, fleet, running.salvage, running.guard, n.Log), s3.New(door, running.guard, running.member, n.hosts(), n.Log)
 		running.console = console.New(running.api, running.guard)
 		running.clusterMetrics = newClusterMetrics(fleet)
@@ -276,7 +283,8 @@ func (n *node) runLoops(ctx context.Context, identity *membershippb.Identity, ru
 	group.Go(func() error { reporter.run(ctx); return nil })
 	group.Go(func() error { return n.watchDisks(ctx) })
 	group.Go(func() error { return n.followLevel(ctx, parts.Maps) })
-	group.Go(func() error { n.scrubIdentity(ctx, identity); return nil })
+	group.Go(func() error { n.scrubIdentity(ctx); return nil })
+	group.Go(func() error { return n.checkNewRole(ctx, parts.Meta) })
 	if n.server != nil {
 		group.Go(func() error { return n.server.Rebuild(ctx, parts.Meta, n.ReadPatience) })
 	}
@@ -319,7 +327,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		server, err := host.Open(host.Config{
 			FS: n.metaFS, Dir: n.FS.PathJoin(n.Dir, metaFolder), Net: parts.Net, Maps: parts.Maps, Log: n.Log,
 			MemoryBytes: n.TableMemoryBytes,
-			Tick:        n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
+			Tick:        n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun && identity.Node.Meta, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
 			MayBeOutgrown: n.wasMember && !n.SingleVoter, TrustFor: n.TrustFor, BackupEvery: n.backupEvery(),
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
@@ -346,11 +354,17 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 	return parts, membership.SaveIdentity(n.FS, n.Dir, identity)
 }
 
-func (n *node) startGuard(parts membership.Parts) *access.Guard {
+func (n *node) startGuard(parts membership.Parts, fleet *admin.Fleet) *access.Guard {
 	guard := access.New(n.authority, parts.Maps, parts.Meta)
-	guard.AfterRestart(n.witness.Informed)
+	guard.Among(access.Gateways{
+		Ask: func(ctx context.Context) (time.Time, bool) { return membership.AskGateways(ctx, parts.Net, parts.Maps) },
+		Tell: func(ctx context.Context) ([]string, error) {
+			return fleet.TellGateways(ctx), membership.Deposit(ctx, parts.Net, parts.Maps.Map())
+		},
+	})
 	guard.TrustFor(n.TrustFor)
 	if n.record.Gateway {
+		membership.ServeWord(parts.Net, parts.Maps, guard.LastWord)
 		ctx, stop := context.WithCancel(context.Background())
 		var asking sync.WaitGroup
 		asking.Go(func() { guard.KeepWord(ctx) })

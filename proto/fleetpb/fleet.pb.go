@@ -677,8 +677,10 @@ type Survey struct {
 	// If not 0, the node is first fenced against the group's earlier eras.
 	Era uint32 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
 	// For the root: that of the sender's map.
-	Epoch         uint64               `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Backup        *clusterpb.BackupEnd `protobuf:"bytes,140,opt,name=backup,proto3" json:"backup,omitempty"`
+	Epoch  uint64               `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Backup *clusterpb.BackupEnd `protobuf:"bytes,140,opt,name=backup,proto3" json:"backup,omitempty"`
+	// For a namespace whose era has ended: `keeps` is to count what the notaries vouch for too.
+	Weigh         bool `protobuf:"varint,4,opt,name=weigh,proto3" json:"weigh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +743,13 @@ func (x *Survey) GetBackup() *clusterpb.BackupEnd {
 	return nil
 }
 
+func (x *Survey) GetWeigh() bool {
+	if x != nil {
+		return x.Weigh
+	}
+	return false
+}
+
 // Remains answers a Survey.
 type Remains struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -763,7 +772,13 @@ type Remains struct {
 	// It is reading the namespace back from a backup.
 	Restoring bool `protobuf:"varint,141,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// Its log and tables can take no replica.
-	NoHost        bool `protobuf:"varint,142,opt,name=no_host,json=noHost,proto3" json:"no_host,omitempty"`
+	NoHost bool `protobuf:"varint,142,opt,name=no_host,json=noHost,proto3" json:"no_host,omitempty"`
+	// The last entry that an heir made of its replica would keep, or 0 from a build that does not say.
+	Keeps uint64 `protobuf:"varint,10,opt,name=keeps,proto3" json:"keeps,omitempty"`
+	// After `weigh`: the notaries show that nothing more was committed.
+	KeepsAll bool `protobuf:"varint,11,opt,name=keeps_all,json=keepsAll,proto3" json:"keeps_all,omitempty"`
+	// It runs with the meta role, whatever the map says.
+	Meta          bool `protobuf:"varint,12,opt,name=meta,proto3" json:"meta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -878,6 +893,27 @@ func (x *Remains) GetRestoring() bool {
 func (x *Remains) GetNoHost() bool {
 	if x != nil {
 		return x.NoHost
+	}
+	return false
+}
+
+func (x *Remains) GetKeeps() uint64 {
+	if x != nil {
+		return x.Keeps
+	}
+	return 0
+}
+
+func (x *Remains) GetKeepsAll() bool {
+	if x != nil {
+		return x.KeepsAll
+	}
+	return false
+}
+
+func (x *Remains) GetMeta() bool {
+	if x != nil {
+		return x.Meta
 	}
 	return false
 }
@@ -1000,12 +1036,13 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\aFormats\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\rR\x04data\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\x12\x15\n" +
-	"\x05level\x18\xfa\x01 \x01(\rR\x05level\"y\n" +
+	"\x05level\x18\xfa\x01 \x01(\rR\x05level\"\x8f\x01\n" +
 	"\x06Survey\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x10\n" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x121\n" +
-	"\x06backup\x18\x8c\x01 \x01(\v2\x18.varve.cluster.BackupEndR\x06backup\"\xed\x02\n" +
+	"\x06backup\x18\x8c\x01 \x01(\v2\x18.varve.cluster.BackupEndR\x06backup\x12\x14\n" +
+	"\x05weigh\x18\x04 \x01(\bR\x05weigh\"\xb4\x03\n" +
 	"\aRemains\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1019,7 +1056,11 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05delta\x18\t \x01(\v2\x14.varve.cluster.DeltaR\x05delta\x12\"\n" +
 	"\fholds_backup\x18\x8c\x01 \x01(\bR\vholdsBackup\x12\x1d\n" +
 	"\trestoring\x18\x8d\x01 \x01(\bR\trestoring\x12\x18\n" +
-	"\ano_host\x18\x8e\x01 \x01(\bR\x06noHost\"&\n" +
+	"\ano_host\x18\x8e\x01 \x01(\bR\x06noHost\x12\x14\n" +
+	"\x05keeps\x18\n" +
+	" \x01(\x04R\x05keeps\x12\x1b\n" +
+	"\tkeeps_all\x18\v \x01(\bR\bkeepsAll\x12\x12\n" +
+	"\x04meta\x18\f \x01(\bR\x04meta\"&\n" +
 	"\n" +
 	"LevelQuery\x12\x18\n" +
 	"\arequire\x18\x01 \x01(\rR\arequireB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"

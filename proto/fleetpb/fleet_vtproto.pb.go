@@ -261,6 +261,7 @@ func (m *Survey) CloneVT() *Survey {
 	r.Group = m.Group
 	r.Era = m.Era
 	r.Epoch = m.Epoch
+	r.Weigh = m.Weigh
 	if rhs := m.Backup; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.BackupEnd }); ok {
 			r.Backup = vtpb.CloneVT()
@@ -295,6 +296,9 @@ func (m *Remains) CloneVT() *Remains {
 	r.HoldsBackup = m.HoldsBackup
 	r.Restoring = m.Restoring
 	r.NoHost = m.NoHost
+	r.Keeps = m.Keeps
+	r.KeepsAll = m.KeepsAll
+	r.Meta = m.Meta
 	if rhs := m.Delta; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Delta }); ok {
 			r.Delta = vtpb.CloneVT()
@@ -1038,6 +1042,16 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.Weigh {
+		i--
+		if m.Weigh {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1122,6 +1136,31 @@ func (m *Remains) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.Meta {
+		i--
+		if m.Meta {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.KeepsAll {
+		i--
+		if m.KeepsAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Keeps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Keeps))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Delta != nil {
 		if vtmsg, ok := interface{}(m.Delta).(interface {
@@ -1503,6 +1542,9 @@ func (m *Survey) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
+	if m.Weigh {
+		n += 2
+	}
 	if m.Backup != nil {
 		if size, ok := interface{}(m.Backup).(interface {
 			SizeVT() int
@@ -1556,6 +1598,15 @@ func (m *Remains) SizeVT() (n int) {
 			l = proto.Size(m.Delta)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Keeps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Keeps))
+	}
+	if m.KeepsAll {
+		n += 2
+	}
+	if m.Meta {
+		n += 2
 	}
 	if m.HoldsBackup {
 		n += 3
@@ -3416,6 +3467,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Weigh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Weigh = bool(v != 0)
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)
@@ -3702,6 +3773,65 @@ func (m *Remains) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Keeps", wireType)
+			}
+			m.Keeps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Keeps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsAll = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Meta", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Meta = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldsBackup", wireType)

@@ -748,6 +748,61 @@ func (x *Testimony) GetHearing() Hearing {
 	return Hearing_HEARING_UNSURE
 }
 
+// Word is a gateway's answer to another that has restarted, and cannot reach the root.
+type Word struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of its map.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// How long ago it last had word from the root.
+	AgeMs         int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Word) Reset() {
+	*x = Word{}
+	mi := &file_membershippb_membership_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Word) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Word) ProtoMessage() {}
+
+func (x *Word) ProtoReflect() protoreflect.Message {
+	mi := &file_membershippb_membership_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Word.ProtoReflect.Descriptor instead.
+func (*Word) Descriptor() ([]byte, []int) {
+	return file_membershippb_membership_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Word) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Word) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 var File_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_membershippb_membership_proto_rawDesc = "" +
@@ -805,7 +860,10 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\x04down\x18\x03 \x01(\bR\x04down\x12!\n" +
 	"\ffenced_epoch\x18P \x01(\x04R\vfencedEpoch\"@\n" +
 	"\tTestimony\x123\n" +
-	"\ahearing\x18\x01 \x01(\x0e2\x19.varve.membership.HearingR\ahearing*V\n" +
+	"\ahearing\x18\x01 \x01(\x0e2\x19.varve.membership.HearingR\ahearing\"3\n" +
+	"\x04Word\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs*V\n" +
 	"\aHearing\x12\x12\n" +
 	"\x0eHEARING_UNSURE\x10\x00\x12\x0f\n" +
 	"\vHEARING_NOW\x10\x01\x12\x12\n" +
@@ -825,7 +883,7 @@ func file_membershippb_membership_proto_rawDescGZIP() []byte {
 }
 
 var file_membershippb_membership_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_membershippb_membership_proto_goTypes = []any{
 	(Hearing)(0),            // 0: varve.membership.Hearing
 	(*Identity)(nil),        // 1: varve.membership.Identity
@@ -837,21 +895,22 @@ var file_membershippb_membership_proto_goTypes = []any{
 	(*Ping)(nil),            // 7: varve.membership.Ping
 	(*Doubt)(nil),           // 8: varve.membership.Doubt
 	(*Testimony)(nil),       // 9: varve.membership.Testimony
-	(*clusterpb.Node)(nil),  // 10: varve.cluster.Node
-	(*clusterpb.Delta)(nil), // 11: varve.cluster.Delta
-	(*clusterpb.Join)(nil),  // 12: varve.cluster.Join
-	(*clusterpb.Disk)(nil),  // 13: varve.cluster.Disk
+	(*Word)(nil),            // 10: varve.membership.Word
+	(*clusterpb.Node)(nil),  // 11: varve.cluster.Node
+	(*clusterpb.Delta)(nil), // 12: varve.cluster.Delta
+	(*clusterpb.Join)(nil),  // 13: varve.cluster.Join
+	(*clusterpb.Disk)(nil),  // 14: varve.cluster.Disk
 }
 var file_membershippb_membership_proto_depIdxs = []int32{
-	10, // 0: varve.membership.Identity.node:type_name -> varve.cluster.Node
+	11, // 0: varve.membership.Identity.node:type_name -> varve.cluster.Node
 	1,  // 1: varve.membership.Identity.former:type_name -> varve.membership.Identity
 	4,  // 2: varve.membership.Greeting.caller:type_name -> varve.membership.Whereabouts
-	11, // 3: varve.membership.Standing.delta:type_name -> varve.cluster.Delta
+	12, // 3: varve.membership.Standing.delta:type_name -> varve.cluster.Delta
 	4,  // 4: varve.membership.Standing.moved:type_name -> varve.membership.Whereabouts
-	12, // 5: varve.membership.Application.join:type_name -> varve.cluster.Join
-	13, // 6: varve.membership.Admission.disk:type_name -> varve.cluster.Disk
-	11, // 7: varve.membership.Admission.map:type_name -> varve.cluster.Delta
-	11, // 8: varve.membership.Ping.delta:type_name -> varve.cluster.Delta
+	13, // 5: varve.membership.Application.join:type_name -> varve.cluster.Join
+	14, // 6: varve.membership.Admission.disk:type_name -> varve.cluster.Disk
+	12, // 7: varve.membership.Admission.map:type_name -> varve.cluster.Delta
+	12, // 8: varve.membership.Ping.delta:type_name -> varve.cluster.Delta
 	0,  // 9: varve.membership.Testimony.hearing:type_name -> varve.membership.Hearing
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
@@ -871,7 +930,7 @@ func file_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_membershippb_membership_proto_rawDesc), len(file_membershippb_membership_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,12 +46,21 @@ type RootGroup interface {
 	Refresh(context.Context) (leader uint32, err error)
 }
 
+// Gateways is how a guard reaches the other gateways. Without them it takes itself for the only one.
+type Gateways struct {
+	// Ask is membership.AskGateways.
+	Ask func(context.Context) (lastWord time.Time, answered bool)
+	// Tell has this node's map outlast the root's loss, brings it to every gateway, and names those that have not taken it.
+	Tell func(context.Context) (unheard []string, err error)
+}
+
 // Guard stands behind all the doors of one gateway.
 type Guard struct {
 	authority *trust.Authority
 	maps      *cluster.Cache
 	root      RootGroup
 	news      news
+	gateways  Gateways
 	// secrets has those of the map's keys that have been used, by access key.
 	secrets sync.Map
 	// proved has the access key of each Authorization header that has shown the secret of one in the map. That is all that is
@@ -65,12 +74,8 @@ func New(authority *trust.Authority, maps *cluster.Cache, root RootGroup) *Guard
 	return &Guard{authority: authority, maps: maps, root: root, news: news{root: root, started: time.Now()}}
 }
 
-// AfterRestart has the guard open no namespace until the root has answered, or `informed` says that the map is as new as other nodes'.
-// It must come before the first request.
-func (g *Guard) AfterRestart(informed func() bool) {
-	g.news.informed = informed
-	g.news.uninformed.Store(!g.Open())
-}
+// Among must come before the first request.
+func (g *Guard) Among(gateways Gateways) { g.gateways = gateways }
 
 // Open reports whether the node runs without a token. There are then no secrets to check, and everyone may do anything.
 func (g *Guard) Open() bool { return g.authority == nil }
@@ -126,8 +131,9 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	}
 	g.news.keepUp(ctx)
 	key := keyIn(g.maps.Map(), accessKey)
-	if key != nil && !key.Revoked && accessKey != cluster.Anonymous && g.news.lapsed() {
-		if err := g.news.checkWord(ctx, key.AccessKey); err != nil {
+	// The first key can always ask how the nodes are, since that is how a root is mended. May holds it back from the namespaces.
+	if key != nil && !key.Revoked && accessKey != cluster.Anonymous && key.AccessKey != trust.FirstAccessKey && g.news.lapsed() {
+		if err := g.checkWord(ctx, key.AccessKey); err != nil {
 			return Caller{}, err
 		}
 		key = keyIn(g.maps.Map(), accessKey)
@@ -210,10 +216,7 @@ func (g *Guard) Public(namespace string) bool { return g.maps.Map().Public(names
 // May returns nil if the caller has a right in a namespace. A refusal is the same whether or not that exists.
 // A door asks before it takes a body, and again at the end of a long one.
 func (c Caller) May(ctx context.Context, right Right, namespace string) error {
-	if err := c.guard.news.checkWord(ctx, c.accessKey); err != nil {
-		return err
-	}
-	if err := c.guard.news.awaitInformed(ctx); err != nil {
+	if err := c.guard.checkWord(ctx, c.accessKey); err != nil {
 		return err
 	}
 	if c.is(ctx, right, func() bool { return c.Has(right, namespace) || right == Read && c.Sees(namespace) }) {

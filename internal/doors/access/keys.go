@@ -85,16 +85,25 @@ func (g *Guard) RevokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest) (*va
 	})
 }
 
-// SignOut ends the console's sessions of a key that began up to a second. Any gateway takes a session, so the root must keep that.
+// SignOut ends the console's sessions of a key that count as begun up to a second, or just after its last signing out. Any gateway
+// takes a session, so the root must keep that, and it is pending until all have heard.
 func (g *Guard) SignOut(ctx context.Context, accessKey string, untilUnix int64) error {
-	_, err := g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
+	if _, err := g.refresh(ctx); err != nil {
+		return err
+	}
+	untilUnix = max(untilUnix, g.SignedOut(accessKey)+1)
+	key, err := g.change(ctx, nil, func(m *cluster.Map) (*clusterpb.Key, error) {
 		key, err := find(keyIn(m, accessKey).CloneVT(), accessKey)
 		if err == nil && !key.Revoked {
 			key.SignedOutUnix = max(key.SignedOutUnix, untilUnix)
 		}
 		return key, err
 	})
-	return err
+	if err != nil || g.gateways.Tell == nil {
+		return err
+	}
+	unheard, err := g.gateways.Tell(ctx)
+	return cmp.Or(errs.Pending(unheard, "the sessions of key %q are ended", key.Name), err)
 }
 
 // SignedOut returns the last second that SignOut was given for a key, as far as this node has heard.

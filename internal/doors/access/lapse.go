@@ -1,16 +1,20 @@
 package access
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// TrustFor has the guard take only the token's own key after so long without word from the root, and from its start until the first.
+// TrustFor has the guard open no namespace after so long without word from the root, and from its start until the first.
 // Else a gateway that is cut off would take a revoked key for ever. It must come before the first request.
 func (g *Guard) TrustFor(limit time.Duration) {
 	if !g.Open() {
@@ -21,6 +25,11 @@ func (g *Guard) TrustFor(limit time.Duration) {
 // KeepWord asks the root now and then until the context ends, so that an outage finds an idle gateway with its time before it.
 func (g *Guard) KeepWord(ctx context.Context) {
 	usual := g.news.trustFor / trust.RenewalsPerLapse
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	if usual > 0 && g.gateways.Ask != nil {
+		asking.Go(func() { g.askGateways(ctx) })
+	}
 	for retry := askGap; usual > 0 && ctx.Err() == nil; {
 		pause := usual
 		if g.news.catchUp(ctx) {
@@ -38,14 +47,50 @@ func (n *news) lapsed() bool {
 	return n.trustFor > 0 && (heard == nil || trust.HasLapsed(*heard, n.trustFor))
 }
 
+// askGateways goes on from a start until there is word from the root, which as a rule comes before the first question.
+func (g *Guard) askGateways(ctx context.Context) {
+	for pause := stalePatience; ; pause = min(2*pause, askEvery) {
+		if background.Sleep(ctx, pause); ctx.Err() != nil || !g.LastWord().IsZero() {
+			return
+		}
+		if at, answered := g.gateways.Ask(ctx); !at.IsZero() {
+			g.news.relayedAt.Store(&at)
+		} else if answered {
+			g.news.compared.Store(true)
+		}
+	}
+}
+
+// LastWord returns when this node last had word from the root, be it through another gateway, or zero if it has had none since its start.
+func (g *Guard) LastWord() time.Time {
+	return *cmp.Or(g.news.heardAt.Load(), g.news.relayedAt.Load(), new(time.Time))
+}
+
+// trustsFirstKey lets that key work after a restart while the root is down. Any revocation that has succeeded is known to a gateway
+// that has had word since its own start. One that has had none may be on an old disk too, so its map is taken only if
+// it shows no other admin, without whom the first key cannot be revoked.
+func (g *Guard) trustsFirstKey() bool {
+	since := g.LastWord()
+	otherAdmin := func(key *clusterpb.Key) bool { return key.Admin && key.AccessKey != trust.FirstAccessKey }
+	if since.IsZero() && g.news.compared.Load() && !slices.ContainsFunc(g.maps.Map().Keys(), otherAdmin) {
+		since = g.news.started
+	}
+	return !since.IsZero() && !trust.HasLapsed(since, g.news.trustFor)
+}
+
 // checkWord refuses a key if the map is too old to say whether it holds.
-func (n *news) checkWord(ctx context.Context, accessKey string) error {
-	if accessKey == trust.FirstAccessKey || !n.lapsed() || n.catchUp(ctx) && !n.lapsed() {
+func (g *Guard) checkWord(ctx context.Context, accessKey string) error {
+	n := &g.news
+	trusted := func() bool { return !n.lapsed() || accessKey == trust.FirstAccessKey && g.trustsFirstKey() }
+	if trusted() {
+		return nil
+	}
+	if n.catchUp(ctx); trusted() {
 		return nil
 	}
 	why := "has restarted, and has had no word from the root group since"
 	if n.heardAt.Load() != nil {
 		why = "has had no word from the root group for over " + n.trustFor.String()
 	}
-	return errs.New(errs.Unavailable, "this node %s, so it cannot tell which keys still hold, and serves only the holder of the cluster's token", why)
+	return errs.New(errs.Unavailable, "this node %s, so it cannot tell which keys still hold; the first admin key can still ask it for `varve status`", why)
 }

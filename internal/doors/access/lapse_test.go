@@ -19,7 +19,7 @@ func (r *farRoot) setDown(down bool) {
 	r.down = down
 }
 
-func TestAGatewayTakesOnlyTheTokensKeyAfterAnHourWithoutTheRootOrARestart(t *testing.T) {
+func TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		ctx, stop := context.WithCancel(t.Context())
@@ -46,10 +46,12 @@ func TestAGatewayTakesOnlyTheTokensKeyAfterAnHourWithoutTheRootOrARestart(t *tes
 		}
 		expect := func(guard *Guard, code string) {
 			t.Helper()
-			for _, accessKey := range []string{"K", "A", cluster.Anonymous} {
+			for _, accessKey := range []string{"K", "A", cluster.Anonymous, trust.FirstAccessKey} {
 				wantCode(t, read(guard, accessKey), code)
 			}
-			wantCode(t, read(guard, trust.FirstAccessKey), "")
+			first, err := guard.Caller(ctx, trust.FirstAccessKey)
+			wantCode(t, err, "")
+			wantCode(t, first.MayOperate(), "")
 		}
 
 		guard := start()

@@ -5,8 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 const (
@@ -21,8 +19,6 @@ const (
 	refusalPatience = 2 * time.Second
 	// askGap bounds the work that refused requests can make for the root.
 	askGap = 100 * time.Millisecond
-	// informedPoll is how often a request looks whether a node that has just started has heard from another.
-	informedPoll = 10 * time.Millisecond
 )
 
 // news brings this node's map up to the root's, with one question under way at a time.
@@ -34,9 +30,9 @@ type news struct {
 	// heardAt is the same for the last that was answered. It lapses after trustFor, unless that is 0.
 	heardAt  atomic.Pointer[time.Time]
 	trustFor time.Duration
-	// uninformed is set from a start until the root has answered or `informed` has said yes.
-	uninformed atomic.Bool
-	informed   func() bool
+	// Until there is one, relayedAt is that of another gateway, whose map this node has taken, or nil. compared says that any has answered.
+	relayedAt atomic.Pointer[time.Time]
+	compared  atomic.Bool
 
 	mu sync.Mutex
 	// current is under way, and next begins once it has ended. Either may be nil.
@@ -72,20 +68,6 @@ func (n *news) keepUp(ctx context.Context) {
 	}
 }
 
-// awaitInformed refuses while the map is only what the node's disk had, which may be an old image.
-func (n *news) awaitInformed(ctx context.Context) error {
-	if !n.uninformed.Load() {
-		return nil
-	}
-	for began := time.Now(); n.uninformed.Load() && !n.informed(); time.Sleep(informedPoll) {
-		if ctx.Err() != nil || time.Since(began) > refusalPatience {
-			return errs.New(errs.Unavailable, "this node has restarted, and has not yet heard from any other which keys and rights still hold")
-		}
-	}
-	n.uninformed.Store(false)
-	return nil
-}
-
 // catchUp reports whether the map now holds all that the root had done when it was called.
 func (n *news) catchUp(ctx context.Context) bool {
 	n.mu.Lock()
@@ -111,7 +93,6 @@ func (n *news) begin(q *question) {
 		_, err := n.root.Refresh(ctx)
 		if q.answered = err == nil; q.answered {
 			n.heardAt.Store(&q.began)
-			n.uninformed.Store(false)
 		}
 		n.askedAt.Store(&q.began)
 		close(q.ended)

@@ -43,30 +43,50 @@ func (goneRoot) Refresh(ctx context.Context) (uint32, error) {
 	return 0, ctx.Err()
 }
 
-func TestAGatewayThatStartsAloneOpensNoNamespaceUntilItHasHeardFromAnotherNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		defer time.Sleep(time.Minute)
-		authority, err := trust.NewAuthority(trust.NewToken())
-		wantCode(t, err, "")
-		root := &farRoot{truth: cluster.NewCache(), gateway: cluster.NewCache()}
-		root.put(writerOf("tiles"))
-		root.put(&clusterpb.Key{AccessKey: trust.FirstAccessKey, Name: "admin", Admin: true})
-		root.gateway.Merge(root.truth.Map().Since(0))
-		root.put(&clusterpb.Key{AccessKey: "K", Name: "lab", Revoked: true})
-		guard := New(authority, root.gateway, goneRoot{root})
-		guard.TrustFor(time.Hour)
-		guard.AfterRestart(func() bool { return root.gateway.Map().Epoch() == root.truth.Map().Epoch() })
+func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatewaysWord(t *testing.T) {
+	for name, c := range map[string]struct {
+		answers, otherAdmin bool
+		wordAge             time.Duration
+		opensFor            time.Duration
+	}{
+		"no gateway answers":                         {},
+		"one has had word lately":                    {true, true, 20 * time.Minute, 40 * time.Minute},
+		"one has had word too long ago":              {true, false, 2 * time.Hour, 0},
+		"all have restarted, and it may be revoked":  {true, true, 0, 0},
+		"all have restarted, and it is the only one": {true, false, 0, time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				defer time.Sleep(time.Minute)
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				authority, err := trust.NewAuthority(trust.NewToken())
+				wantCode(t, err, "")
+				root := &farRoot{truth: cluster.NewCache(), gateway: cluster.NewCache()}
+				root.put(&clusterpb.Key{AccessKey: "K", Name: "other", Admin: c.otherAdmin})
+				root.put(&clusterpb.Key{AccessKey: trust.FirstAccessKey, Name: "admin", Admin: true})
+				root.gateway.Merge(root.truth.Map().Since(0))
+				guard := New(authority, root.gateway, goneRoot{root})
+				guard.TrustFor(time.Hour)
+				guard.Among(Gateways{Ask: func(context.Context) (lastWord time.Time, answered bool) {
+					if c.wordAge > 0 {
+						lastWord = time.Now().Add(-c.wordAge)
+					}
+					return lastWord, c.answers
+				}})
+				go guard.KeepWord(ctx)
 
-		_, err = guard.Caller(t.Context(), "K")
-		wantCode(t, err, errs.Unavailable)
-		admin, err := guard.Caller(t.Context(), trust.FirstAccessKey)
-		wantCode(t, err, "")
-		wantCode(t, admin.MayOperate(), "")
-		wantCode(t, admin.May(t.Context(), Read, "tiles"), errs.Unavailable)
-
-		time.AfterFunc(time.Second, func() { root.gateway.Merge(root.truth.Map().Since(0)) })
-		wantCode(t, admin.May(t.Context(), Read, "tiles"), "")
-		_, err = guard.Caller(t.Context(), "K")
-		wantCode(t, err, errs.Denied)
-	})
+				_, err = guard.Caller(ctx, "K")
+				wantCode(t, err, errs.Unavailable)
+				admin, err := guard.Caller(ctx, trust.FirstAccessKey)
+				if wantCode(t, err, ""); c.opensFor > 0 {
+					time.Sleep(c.opensFor - time.Minute)
+					wantCode(t, admin.May(ctx, Read, "tiles"), "")
+					time.Sleep(time.Minute)
+				}
+				wantCode(t, admin.May(ctx, Read, "tiles"), errs.Unavailable)
+				wantCode(t, admin.MayOperate(), "")
+			})
+		})
+	}
 }

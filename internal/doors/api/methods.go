@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
 	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
@@ -37,7 +39,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"FinishUpgrade":    method(f.FinishUpgrade, operator),
 		"RecoverNamespace": method(s.RecoverNamespace, operator),
 		// An import chooses committers and times, which no other write can.
-		"Import": onlyOperator(d.admitCommit(methodUpTo(maxCommitBytes, g.Import, operator))),
+		"Import": onlyOperator(d.admitCommit(methodUpTo(maxCommitBytes, g.Import, importer))),
 
 		"CreateNamespace": method(g.CreateNamespace, creator),
 		"UpdateNamespace": method(g.Commits.UpdateNamespace, d.configurer),
@@ -70,12 +72,12 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 	}
 }
 
-// deposited is for a change of keys, which must outlast the loss of the root.
+// deposited is for a change of keys, which must outlast the loss of the root. So must one that is pending.
 func deposited[In, Out any](g *gateway.Gateway, change func(context.Context, In) (Out, error)) func(context.Context, In) (Out, error) {
 	return func(ctx context.Context, in In) (Out, error) {
 		out, err := change(ctx, in)
-		if err == nil {
-			err = g.Deposit(ctx)
+		if err == nil || len(errs.From(err, errs.Unknown).UnheardBy) > 0 {
+			err = cmp.Or(err, g.Deposit(ctx))
 		}
 		return out, err
 	}
@@ -89,6 +91,14 @@ type atRef interface {
 }
 
 func operator[In any](_ context.Context, c access.Caller, _ In) error { return c.MayOperate() }
+
+// importer is an operator who writes to a namespace, which needs a map that is still trusted.
+func importer(ctx context.Context, c access.Caller, r *varvepb.ImportRequest) error {
+	if err := c.MayOperate(); err != nil {
+		return err
+	}
+	return c.May(ctx, access.Admin, r.Namespace)
+}
 
 // onlyOperator refuses anybody else before a large body is read.
 func onlyOperator(next endpoint) endpoint {

@@ -75,8 +75,9 @@ func (v *visit) signIn() error {
 	if !v.guard.Open() {
 		v.guard.CatchUp(v.r.Context())
 	}
-	// It must begin after the key's last signing out. To wait for that keeps a key from changing its record more than once a second.
-	beginUnix := max(time.Now().Unix(), v.guard.SignedOut(accessKey)+1)
+	// It counts as begun just after the key's last signing out, so that the next ends it, whatever this gateway's clock says.
+	// To wait for that second keeps a key from changing its record more than once in each.
+	beginUnix := v.guard.SignedOut(accessKey) + 1
 	time.Sleep(min(time.Until(time.Unix(beginUnix, 0)), time.Second))
 	v.setSession(v.session(accessKey, beginUnix, time.Now().Add(sessionLife).Unix()), sessionLife)
 	return v.redirect(v.Next())

@@ -134,14 +134,20 @@ func (f *Fleet) GetDrain(ctx context.Context, r *varvepb.GetDrainRequest) (*varv
 }
 
 // drainOf believes a namespace's count only once its log knows of the drain: until then its gate lets new shards in.
+// And a count of none stands only once the backup has it, since a recovery would go back to that.
 func (f *Fleet) drainOf(ctx context.Context, m *cluster.Map, node *clusterpb.Node) *varvepb.Drain {
 	drain := &varvepb.Drain{Draining: node.Draining, Replicas: replicasByPeer(m)[cluster.Peer(node)]}
 	if node.Store {
-		for _, c := range f.countAll(ctx, orderPatience, m, census{suspects: suspects(m, nil), holder: node.Id, fresh: true}) {
+		counts := f.countAll(ctx, orderPatience, m, census{suspects: suspects(m, nil), holder: node.Id, fresh: true})
+		for _, c := range counts {
 			drain.Packs += c.answer.Held
 			drain.Stuck = appendIf(c.answer.HeldLost > 0 && len(drain.Stuck) < maxCulprits, drain.Stuck, c.ns.Name)
 			unsure := c.err != nil || c.answer.NodesEpoch < cluster.FateEpoch(node)
 			drain.Uncounted = appendIf(unsure && len(drain.Uncounted) < maxCulprits, drain.Uncounted, c.ns.Name)
+		}
+		if node.Draining && drain.Packs == 0 && len(drain.Uncounted) == 0 {
+			behind := f.backupsNeeding(ctx, m, leavers{node}, counts)
+			drain.Uncounted = behind[:min(len(behind), maxCulprits)]
 		}
 	}
 	drain.Drained = node.Draining && drain.Packs == 0 && drain.Replicas == 0 && len(drain.Uncounted) == 0

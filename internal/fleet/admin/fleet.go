@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -35,6 +37,8 @@ type Fleet struct {
 	meta     *route.Client
 	silences *silences
 	turns    sync.Map // node → *semaphore.Weighted
+	// replacements are the checks of CheckReplaceable that are under way.
+	replacements singleflight.Group
 }
 
 // New returns a Fleet, which needs no closing. downAfter is how long a node may be silent before it is marked down.

@@ -51,7 +51,7 @@ func (r removal) objections(ctx context.Context, m *cluster.Map, patience time.D
 		needy = appendIf(found.answer > 0, needy, fmt.Sprintf("at least %d of %s", found.answer, found.ns.Name))
 		uncounted = appendIf(found.err != nil, uncounted, found.ns.Name)
 	}
-	why.addIfAny("the other stores lack too many shards of packs that it holds, which may be lost for good", needy)
+	why.addIfAny(lackShards, needy)
 	why.addIfAny(cannotSay, uncounted)
 	return why
 }

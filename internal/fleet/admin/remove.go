@@ -7,9 +7,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -19,7 +23,10 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-const cannotSay = "these namespaces cannot say whether their packs need it"
+const (
+	cannotSay  = "these namespaces cannot say whether their packs need it"
+	lackShards = "the other stores lack too many shards of packs that it holds, which may be lost for good"
+)
 
 // leavers are the nodes that one request removes.
 type leavers []*clusterpb.Node
@@ -44,6 +51,13 @@ func (l leavers) stillNeeded(why any) error {
 
 func (l leavers) has(peer transport.Peer) bool {
 	return slices.ContainsFunc(l, func(node *clusterpb.Node) bool { return cluster.Peer(node) == peer })
+}
+
+func (l leavers) stores() (ids []uint32) {
+	for _, node := range l {
+		ids = appendIf(node.Store, ids, node.Id)
+	}
+	return ids
 }
 
 // leaversOf leaves out the incarnations that have been removed already.
@@ -125,6 +139,9 @@ func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, nodes leavers, 
 			return nil, nodes.stillNeeded(group + " would lose its majority for good")
 		}
 	}
+	if err := f.checkPermitAtRoot(ctx, m); err != nil {
+		return nil, err
+	}
 	// A replica keeps only so many words, so those about the root's known voters go first.
 	for _, voters := range []bool{true, false} {
 		var words sync.WaitGroup
@@ -146,6 +163,32 @@ func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, nodes leavers, 
 	return records, nil
 }
 
+// checkPermitAtRoot checks the caller's right by the maps of a root that decides nothing. Its nodes will act on a word by themselves,
+// and this node may have been cut off from a revocation. Most of them have heard of that, and without most the word is of no use.
+func (f *Fleet) checkPermitAtRoot(ctx context.Context, m *cluster.Map) error {
+	var heard atomic.Int32
+	var fetches sync.WaitGroup
+	asking, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
+	for _, voter := range m.Leaders(cluster.RootGroup) {
+		fetches.Go(func() {
+			for ; asking.Err() == nil; background.Sleep(asking, applyPoll) {
+				if membership.FetchMap(asking, f.net, f.maps, peerOf(voter)) == nil {
+					if 2*int(heard.Add(1)) > len(m.Root()) {
+						time.AfterFunc(applyPoll, cancel)
+					}
+					return
+				}
+			}
+		})
+	}
+	fetches.Wait()
+	if err := route.Permitted(ctx); err != nil || 2*int(heard.Load()) > len(m.Root()) {
+		return err
+	}
+	return errs.New(errs.Unavailable, "most of the root's replicas do not answer, so no node can be removed; nothing was applied")
+}
+
 // checkDrained refuses a live node that still holds something. No force overrules it: groups take a removed voter's
 // silence for granted.
 func (f *Fleet) checkDrained(ctx context.Context, m *cluster.Map, node *clusterpb.Node, answers bool) error {
@@ -161,6 +204,9 @@ func (f *Fleet) checkDrained(ctx context.Context, m *cluster.Map, node *clusterp
 	case len(drain.Stuck) > 0:
 		return errs.New(errs.Conflict, "%s; bring their other nodes back, or upload again or delete and expire what `varve lost NS` lists",
 			naming("node "+node.Name+" holds what is left of packs that cannot be read, and so cannot be moved, in", drain.Stuck))
+	case drain.Packs == 0 && len(drain.Uncounted) > 0:
+		return errs.New(errs.Conflict, "%s; `varve node drain %s` waits for them",
+			naming("node "+node.Name+" is still draining, since these namespaces have not counted their packs, or not backed that up", drain.Uncounted), node.Name)
 	case node.Draining:
 		return errs.New(errs.Conflict, "node %s is still draining, with shards of %d packs and %d replicas; `varve node drain %s` waits until it is empty",
 			node.Name, drain.Packs, drain.Replicas, node.Name)
@@ -170,8 +216,21 @@ func (f *Fleet) checkDrained(ctx context.Context, m *cluster.Map, node *clusterp
 
 // checkDown refuses, unless forced, to give up disks that packs or majorities may need. It returns what the operator should know.
 func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t turnout, waiting []uint64, force bool) (notes reasons, err error) {
-	var why reasons
-	var stalled, lost, uncounted, unchecked []string
+	why, unchecked, behind := f.knownNeeds(ctx, m, nodes, t, waiting)
+	if stores := nodes.stores(); len(stores) > 0 && len(why) == 0 && !force {
+		why = removal{Fleet: f, nodes: stores, answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
+	}
+	if why.addIfAny(backupsBehind, behind); len(why) > 0 && !force {
+		return nil, nodes.stillNeeded(why)
+	}
+	why.addIfAny("these namespaces were waiting for it, and so could count their packs only by rows that may be old", unchecked)
+	return why, nil
+}
+
+// knownNeeds says what may need some nodes that are down, without reading a shard. It also names the namespaces that wait for them,
+// and those whose backups may need them.
+func (f *Fleet) knownNeeds(ctx context.Context, m *cluster.Map, nodes leavers, t turnout, waiting []uint64) (why reasons, unchecked, behind []string) {
+	var stalled, lost, uncounted []string
 	for _, g := range groups(m) {
 		others := countFunc(g.replicas, func(replica uint64) bool {
 			return t.answered[peerOf(replica).Node] && !m.Lost(g.id, consensus.ReplicaID(replica))
@@ -179,30 +238,29 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 		stalled = appendIf(holdsOneOf(g.replicas, nodes) && 2*others <= len(g.replicas), stalled, g.name)
 	}
 	why.addIfAny("these groups have no majority on the nodes that answer, and may never have one again", stalled)
-	var stores []uint32
-	for _, node := range nodes {
-		stores = appendIf(node.Store, stores, node.Id)
-	}
-	for _, c := range f.countHeldLost(ctx, t.failed.markIn(m), stores, t) {
-		lost = appendIf(c.answer > 0, lost, fmt.Sprintf("up to %d of %s", c.answer, c.ns.Name))
+	counts := f.countHeldLost(ctx, t.failed.markIn(m), nodes.stores(), t)
+	for _, c := range counts {
+		lost = appendIf(c.answer.HeldLost > 0, lost, fmt.Sprintf("up to %d of %s", c.answer.HeldLost, c.ns.Name))
 		// A group that waits for one of the nodes cannot count until that is removed.
 		waits := slices.Contains(waiting, c.ns.Id)
 		uncounted, unchecked = appendIf(c.err != nil && !waits, uncounted, c.ns.Name), appendIf(c.err != nil && waits, unchecked, c.ns.Name)
 	}
 	why.addIfAny("packs that cannot be read now may be lost for good (`varve lost NS` lists their files)", lost)
 	why.addIfAny(cannotSay, uncounted)
-	if len(stores) > 0 && len(why) == 0 && !force {
-		why = removal{Fleet: f, nodes: stores, answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
+	if len(why) == 0 {
+		// A keeper that is back is sent nothing until it is marked up, which a root that waits for these very nodes cannot do.
+		isBack := func(disk uint32) bool {
+			keeper := m.Current(cluster.DiskOf(disk))
+			return keeper.GetDown() && t.answered[keeper.Id] && slices.Contains(waiting, cluster.RootGroup)
+		}
+		counts = filter(counts, func(c finding[*pb.Counted]) bool { return !slices.ContainsFunc(m.KeepersOf(c.ns.Id).Current, isBack) })
+		behind = f.backupsNeeding(ctx, m, nodes, counts)
 	}
-	if len(why) > 0 && !force {
-		return nil, nodes.stillNeeded(why)
-	}
-	why.addIfAny("these namespaces were waiting for it, and so could count their packs only by rows that may be old", unchecked)
-	return why, nil
+	return why, unchecked, behind
 }
 
 // countHeldLost sums, for each namespace, the packs on each of some stores that cannot be read from the stores that answer.
-func (f *Fleet) countHeldLost(ctx context.Context, m *cluster.Map, stores []uint32, t turnout) []finding[uint64] {
+func (f *Fleet) countHeldLost(ctx context.Context, m *cluster.Map, stores []uint32, t turnout) []finding[*pb.Counted] {
 	if len(stores) == 0 {
 		return nil
 	}
@@ -212,14 +270,15 @@ func (f *Fleet) countHeldLost(ctx context.Context, m *cluster.Map, stores []uint
 		store.Down = !t.answered[store.Node] || m.Node(store.Node).GetStoreDead()
 	}
 	silent = filter(silent, func(store *pb.Store) bool { return store.Down || store.Incarnation > 1 })
-	return askAll(ctx, orderPatience, m, likeliestFirst(liveNamespaces(m), silent), func(ctx context.Context, ns *clusterpb.Namespace) (packs uint64, err error) {
+	return askAll(ctx, orderPatience, m, likeliestFirst(liveNamespaces(m), silent), func(ctx context.Context, ns *clusterpb.Namespace) (*pb.Counted, error) {
+		sum := &pb.Counted{}
 		for _, store := range stores {
 			counted, _, err := f.count(ctx, ns, census{suspects: silent, holder: store, fresh: true})
-			if packs += counted.HeldLost; err != nil {
-				return packs, err
+			if sum.HeldLost, sum.Applied = sum.HeldLost+counted.HeldLost, counted.Applied; err != nil {
+				return sum, err
 			}
 		}
-		return packs, nil
+		return sum, nil
 	})
 }
 

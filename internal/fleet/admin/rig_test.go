@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-imaging/varve/internal/backup"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
@@ -70,7 +71,10 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 	mesh, maps, log := transporttest.New(t, lastNode+more), cluster.NewCache(), slog.New(slog.DiscardHandler)
 	net := mesh.Net(headNode)
 	r := &rig{Fleet: New(net, maps, route.NewClient(net, maps), time.Minute), t: t, mesh: mesh, stores: map[uint32]*store.Store{}}
-	server, err := host.Open(host.Config{FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 4 << 20})
+	server, err := host.Open(host.Config{
+		FS: vfs.NewMem(), Dir: "meta", Net: net, Maps: maps, Log: log, MaxLogBytes: 4 << 20,
+		BackupEvery: backup.DefaultEvery / 10, CompareEvery: time.Hour, ScrubEvery: time.Hour,
+	})
 	must(t, err)
 	t.Cleanup(func() { _ = server.Close() })
 	r.server = server
@@ -80,6 +84,7 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 	}
 	sure, report := func() bool { return false }, func() *fleetpb.Report { return &fleetpb.Report{} }
 	Serve(net, server, sure, sure, report)
+	membership.NewMember(membership.Config{Log: log}, membership.Parts{Net: net, Maps: maps}) // It gives its map to those who ask.
 	must(t, membership.FoundRoot(server.Host(), &membershippb.Identity{ClusterId: transporttest.ClusterID, Node: cluster.FirstNode(record(headNode))}))
 	for id := uint32(headNode + 1); id <= lastNode; id++ {
 		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -92,6 +97,7 @@ func newRigWith(t *testing.T, more int, join func(*rig)) *rig {
 		must(t, err)
 		t.Cleanup(func() { _ = s.Close() })
 		s.Serve(mesh.Net(id))
+		backup.Keep(backup.KeeperConfig{FS: vfs.NewMem(), Dir: "/backup", Net: mesh.Net(id), Maps: maps, Log: log})
 		Serve(mesh.Net(id), nil, sure, s.Dead, report)
 		r.stores[id] = s
 		must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{NewestLevel: level.Newest, Node: record(id)}}}))

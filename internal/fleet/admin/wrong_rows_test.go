@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -68,7 +69,7 @@ func newSpoiledRig(t *testing.T, compareEvery time.Duration, spoil func(*tables.
 		for id := uint32(firstMeta); id < firstMeta+metas-1; id++ {
 			name := nameOf(id)
 			node := &clusterpb.Node{Name: name, Zone: name, Address: name + ":1", DiskId: name, Meta: true}
-			must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: node}}}))
+			must(t, r.order(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_Join{Join: &clusterpb.Join{Node: node, NewestLevel: level.Newest}}}))
 			r.disks[id] = vfs.NewMem()
 			r.startServer(id)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
@@ -23,6 +24,7 @@ const (
 	mostDeposits = 3
 	// Another node is asked after each depositHedge, up to depositPatience, which outlasts slow syncs.
 	depositHedge, depositPatience = 200 * time.Millisecond, 15 * time.Second
+	offerPatience                 = 3 * time.Second
 	// maxWaitingSaves bounds the deposits that wait for one node's disk.
 	maxWaitingSaves = 1024
 )
@@ -47,10 +49,15 @@ func depositaries(m *cluster.Map, suspect func(node uint32) bool) []*clusterpb.N
 	return nodes
 }
 
-// Deposit returns nil once enough nodes outside the root have synced a map as new as m.
+// Deposit returns nil once enough nodes outside the root have synced a map as new as m. A cluster that has too few of those
+// to insist on any waits for every node that answers instead.
 func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 	unasked := depositaries(m, net.Suspect)
 	needed, asking, saved := depositsNeeded(len(unasked)), 0, make(chan bool, len(unasked))
+	if needed == 0 {
+		offerToAll(ctx, net, m)
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, depositPatience)
 	defer cancel()
 	askNext := func() {
@@ -80,6 +87,26 @@ func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 			"start those that are down, or `varve node rm` them. It is safe to ask again")
 	}
 	return nil
+}
+
+// offerToAll waits for each node that answers, the root's own too, of which only a majority need have the change.
+// One that fails to save it is done without: a small cluster that is full must still be able to delete a namespace.
+func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) {
+	ctx, cancel := context.WithTimeout(ctx, offerPatience)
+	defer cancel()
+	greeting, cancelGreeting := context.WithTimeout(ctx, 2*depositHedge)
+	defer cancelGreeting()
+	var offers sync.WaitGroup
+	for _, node := range m.Members() {
+		if peer := cluster.Peer(node); !node.Down && !node.StoreDead && !node.SettingAside {
+			offers.Go(func() {
+				if _, err := net.Call(greeting, peer, transport.Control, kindPing, newPush(m, m.Epoch())); err == nil {
+					depositAt(ctx, net, m, peer)
+				}
+			})
+		}
+	}
+	offers.Wait()
 }
 
 func depositAt(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {

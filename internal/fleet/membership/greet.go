@@ -79,7 +79,7 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 	if err := m.checkNotOutgrown(ctx); err != nil {
 		return nil, err
 	}
-	if err := m.checkSuccession(ctx, application.Join.GetNode()); err != nil {
+	if err := m.checkSuccession(ctx, application.Join); err != nil {
 		return nil, err
 	}
 	result, err := m.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_Join{Join: application.Join}})
@@ -98,8 +98,9 @@ func (m *Member) sponsor(ctx context.Context, application *membershippb.Applicat
 }
 
 // checkSuccession refuses a disk that would take the place of one which a group needs beside a voter that has just died.
-// The root checks the same by its marks, and says so itself.
-func (m *Member) checkSuccession(ctx context.Context, node *clusterpb.Node) error {
+// The root checks the same by its marks, and says so itself. Another disk at another address must not shut a last copy out either.
+func (m *Member) checkSuccession(ctx context.Context, join *clusterpb.Join) error {
+	node := join.GetNode()
 	if m.Maps.Map().NodeNamed(node.GetName()) == nil {
 		return nil
 	}
@@ -114,6 +115,9 @@ func (m *Member) checkSuccession(ctx context.Context, node *clusterpb.Node) erro
 	if group := m.Meta.NeededNow(current, holder); group != "" {
 		return errs.New(errs.Unavailable, "node %s has an empty, old or damaged disk, but %s would lose its majority for good "+
 			"without the old one, unless nodes that do not answer return", holder.Name, group)
+	}
+	if holder.Store && holder.Address != node.Address && join.FormerIncarnation == 0 {
+		return m.CheckReplaceable(ctx, holder)
 	}
 	return nil
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
@@ -37,6 +38,7 @@ const (
 	kindDoubt                                     // Doubt, one way, to the root's replicas
 	kindInquire                                   // Doubt, answered by a Testimony
 	kindSave                                      // Ping, answered once the map is synced up to its epoch
+	kindWord                                      // empty, answered by a Word
 )
 
 // Config is what a node needs both before and after it is a member.
@@ -80,6 +82,8 @@ type Parts struct {
 	Pace cluster.Pace
 	// FenceStore returns once the store erases nothing more on the word of an era that the map shows to have ended. It may be nil.
 	FenceStore func() error
+	// CheckReplaceable fails while a store that is down may hold the last copy of something.
+	CheckReplaceable func(context.Context, *clusterpb.Node) error
 	// RootSettled reports whether the root's replicas are where they should be. It comes with Host.
 	RootSettled func() bool
 	// MayBeOutgrown reports whether this node is the root's only voter, on a disk that may be an old image. It comes with Host too.

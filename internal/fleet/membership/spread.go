@@ -133,7 +133,12 @@ func (m *Member) fetchMaps(ctx context.Context) {
 func (m *Member) fetchMap(ctx context.Context, from transport.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*m.round)
 	defer cancel()
-	response, err := m.Net.Call(ctx, from, transport.Calls, kindFetch, &membershippb.Ping{Epoch: m.Maps.Map().Epoch()})
+	return FetchMap(ctx, m.Net, m.Maps, from)
+}
+
+// FetchMap takes in what another node's map has beyond this one's.
+func FetchMap(ctx context.Context, net *transport.Net, maps *cluster.Cache, from transport.Peer) error {
+	response, err := net.Call(ctx, from, transport.Calls, kindFetch, &membershippb.Ping{Epoch: maps.Map().Epoch()})
 	if err != nil {
 		return err
 	}
@@ -141,7 +146,7 @@ func (m *Member) fetchMap(ctx context.Context, from transport.Peer) error {
 	if err := delta.UnmarshalVT(response); err != nil {
 		return err
 	}
-	m.Maps.Merge(delta)
+	maps.Merge(delta)
 	return nil
 }
 

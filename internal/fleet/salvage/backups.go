@@ -61,7 +61,7 @@ func (s *Salvage) findBackups(ctx context.Context, m *cluster.Map, group uint64,
 
 // account goes through the disks that the root lists. It adds the candidates, since a root that was lost may have listed those.
 func (b *backups) account(m *cluster.Map, group uint64, heard map[transport.Peer]*backuppb.Holding) {
-	b.record = m.NamespaceByID(group).GetKeepers()
+	b.record = m.KeepersOf(group)
 	disks := slices.Concat(b.record.GetCurrent(), b.record.GetFormer())
 	for _, node := range m.KeeperCandidates(group) {
 		disks = append(disks, cluster.DiskNumber(cluster.Peer(node)))
@@ -116,6 +116,26 @@ func (b backups) check(name string, survivors findings, force bool) error {
 	return nil
 }
 
+// CheckNothingLeft fails unless a namespace has neither a replica nor a backup that it could be recovered from.
+// Without its log nobody can say whether it has snapshots, so only then may it be deleted unasked.
+func (s *Salvage) CheckNothingLeft(ctx context.Context, ns *clusterpb.Namespace) error {
+	m := s.Maps.Map()
+	found := s.survey(ctx, m.Members(), &fleetpb.Survey{Group: ns.Id}, nil)
+	kept := s.findBackups(ctx, m, ns.Id, found.where(answered).nodes())
+	holders := found.where(func(f finding) bool { return survives(f) || f.GetRestoring() || f.node == kept.keeper })
+	switch {
+	case ctx.Err() != nil:
+		return errs.From(ctx.Err(), errs.Unavailable)
+	case len(holders) > 0:
+		return errs.New(errs.Conflict, "%[1]s has lost its replicas, and may have snapshots, but can be recovered from %[2]v; "+
+			"have the cluster's admin run `varve ns recover %[1]s` first", ns.Name, holders)
+	case len(kept.unheard) > 0:
+		return errs.New(errs.Conflict, "%s has lost its replicas, but there is no answer from %v, which may have its backup; "+
+			"start them, or remove them with `varve node rm --force` if they are gone for good too", ns.Name, kept.unheard)
+	}
+	return nil
+}
+
 // choice is where a namespace goes on, and from what.
 type choice struct {
 	heir finding
@@ -132,12 +152,12 @@ func (s *Salvage) choose(ctx context.Context, m *cluster.Map, group uint64, fenc
 		return c, err
 	}
 	if len(survivors) > 0 {
-		if c.heir = survivors.newest(); c.keeper == nil {
-			return c, nil
+		weighed := s.survey(ctx, survivors.nodes(), &fleetpb.Survey{Group: group, Backup: c.end, Weigh: len(survivors) > 1}, nil)
+		if failed := weighed.where(func(f finding) bool { return !survives(f) }); len(failed) > 0 {
+			return c, fmt.Errorf("its replica on %v no longer answers", failed)
 		}
-		asked := s.survey(ctx, []*clusterpb.Node{c.heir.node}, &fleetpb.Survey{Group: group, Backup: c.end}, nil)[0]
-		if asked.err != nil || asked.HoldsBackup {
-			return c, asked.err
+		if c.heir = weighed.preferring(finding.GetHoldsBackup).fullest(); c.heir.HoldsBackup || c.keeper == nil {
+			return c, nil
 		}
 	}
 	hosts := fenced.where(func(f finding) bool { return f.node.Meta })

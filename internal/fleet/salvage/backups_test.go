@@ -40,3 +40,18 @@ func TestOnlyAForcedRecoveryGoesOnWhereABackupMayHaveHadMore(t *testing.T) {
 		}
 	}
 }
+
+func TestANamespaceThatHasNeverHadABackupNeedsForceWhereAStoreCouldHaveOne(t *testing.T) {
+	const group = 7
+	for _, hasStore := range []bool{true, false} {
+		m := cluster.NewMap(&clusterpb.Delta{
+			Nodes:      []*clusterpb.Node{{Id: 1, Name: "n1", Incarnation: 1, Store: hasStore}, {Id: 2, Name: "n2", Incarnation: 1}},
+			Namespaces: []*clusterpb.Namespace{{Id: group}},
+		})
+		var found backups
+		found.account(m, group, map[transport.Peer]*backuppb.Holding{cluster.Peer(m.Node(1)): {}})
+		if got := found.check("tiles", findings{{node: m.Node(2)}}, false); strings.Contains(fmt.Sprint(got), "--force") != hasStore {
+			t.Errorf("with a store: %v, the recovery gives %v", hasStore, got)
+		}
+	}
+}

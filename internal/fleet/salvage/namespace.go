@@ -40,7 +40,7 @@ func (s *Salvage) RecoverNamespace(ctx context.Context, r *varvepb.RecoverNamesp
 		keeper := m.Node(consensus.ReplicaID(m.Replica(ns.Id, m.Heir(ns.Id)).GetBackup().GetKeeper()).Peer().Node)
 		return s.awaitEra(ctx, ns, choice{heir: restoring[0], backups: backups{keeper: keeper}, fromBackup: true})
 	}
-	if err := s.checkLost(ctx, m, ns, found, r.Force); err != nil {
+	if err := cmp.Or(s.checkLost(ctx, m, ns, found, r.Force), route.Permitted(ctx)); err != nil {
 		return nil, err
 	}
 	if !m.BetweenEras(ns.Id) {

@@ -75,14 +75,15 @@ func checkRootLost(m *cluster.Map, found findings, force bool) error {
 	// Two recoveries on two sides of a cut cannot both have most of these.
 	outside := found.where(func(f finding) bool { return !holdsOneOf(f.node, voters) })
 	switch away := outside.where(silent); {
+	case !slices.ContainsFunc(found, canHost):
+		return errs.New(errs.Conflict, "no node with the meta role and a sound disk answers, and a new one cannot join without the root; "+
+			"restart a member with meta added to its --roles, and run this again")
 	case len(outside) == 0 && !force:
 		return errs.New(errs.Conflict, "there is no answer from %v, and no node outside the root to show that it is not this one that is cut off; "+
 			"make sure that they have stopped, and give --force", found.where(silent))
 	case 2*len(away) >= len(outside) && !force:
 		return errs.New(errs.Conflict, "most of the nodes outside the root must answer, or it may be this node that is cut off, and there is no answer from %v; "+
 			"start them, or give --force if they are gone for good too", away)
-	case !slices.ContainsFunc(found.where(answered).nodes(), (*clusterpb.Node).GetMeta):
-		return errs.New(errs.Conflict, "no node with the meta role answers")
 	case m.NextEra(found.promisedEra()) > era.Last:
 		return errs.New(errs.Invalid, "the root has no era left")
 	}
@@ -113,11 +114,11 @@ func (s *Salvage) beginRootEra(ctx context.Context, newest *cluster.Cache, found
 	for _, f := range fenced {
 		newest.Merge(f.Delta)
 	}
-	m, survivor := newest.Map(), fenced.where(func(f finding) bool { return f.node.Meta }).newest()
+	m, survivor := newest.Map(), fenced.preferring(canHost).fullest()
 	if m.NextEra(0) > next || m.Current(cluster.Peer(survivor.node)) == nil {
 		return nil, errors.New("the old root has changed the map meanwhile")
 	}
-	begin := &clusterpb.BeginEra{Map: m.Since(0), Replica: uint64(m.RootHeir(survivor.node, next)), Era: next}
+	begin := &clusterpb.BeginEra{Map: withNewRoles(m, fenced), Replica: uint64(m.RootHeir(survivor.node, next)), Era: next}
 	for _, node := range found.where(silent).nodes() {
 		begin.Silent = append(begin.Silent, node.Id)
 	}
@@ -132,6 +133,19 @@ func (s *Salvage) beginRootEra(ctx context.Context, newest *cluster.Cache, found
 	response := describeRoot(m, found, survivor)
 	response.Notes = append(response.Notes, s.awaitGrowth(ctx, cluster.RootGroup)...)
 	return response, nil
+}
+
+func canHost(f finding) bool { return answered(f) && (f.node.Meta || f.Meta) && !f.NoHost }
+
+// withNewRoles returns the whole map, in which the members that have been restarted with the meta role have it.
+func withNewRoles(m *cluster.Map, fenced findings) *clusterpb.Delta {
+	whole := m.Since(0).CloneVT()
+	for _, f := range fenced.where(func(f finding) bool { return f.Meta && !f.node.Meta }) {
+		for _, node := range whole.Nodes {
+			node.Meta = node.Meta || cluster.Peer(node) == cluster.Peer(f.node)
+		}
+	}
+	return whole
 }
 
 func (s *Salvage) refoundRoot(ctx context.Context, begin *clusterpb.BeginEra) (*fleetpb.Remains, error) {

@@ -44,7 +44,9 @@ type Config struct {
 	Member *membership.Member
 	// Server is nil without the meta role.
 	Server *host.Server
-	Log    *slog.Logger
+	// KeepRoles makes a meta role that the node was given at this start a lasting one, before a new root counts on it.
+	KeepRoles func() error
+	Log       *slog.Logger
 }
 
 // Salvage is one node's part. It needs no closing.

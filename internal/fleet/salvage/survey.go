@@ -60,11 +60,25 @@ func (all findings) majority(voters []uint64) findings {
 	return running
 }
 
-// newest returns the one whose log Raft would prefer.
-func (all findings) newest() finding {
+// fullest returns the one whose heir would keep the most. Of equals, or if one is of a build that does not say, it is the one
+// whose log Raft would prefer.
+func (all findings) fullest() finding {
+	if !slices.ContainsFunc(all, func(f finding) bool { return survives(f) && f.Keeps == 0 }) {
+		most := slices.MaxFunc(all, func(a, b finding) int { return cmp.Compare(a.Keeps, b.Keeps) }).Keeps
+		all = all.where(func(f finding) bool { return f.Keeps == most })
+		all = all.preferring(func(f finding) bool { return !f.Disputed }).preferring(finding.GetKeepsAll)
+	}
 	return slices.MaxFunc(all, func(a, b finding) int {
 		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 	})
+}
+
+// preferring returns those that pass a test, or all if none does.
+func (all findings) preferring(test func(finding) bool) findings {
+	if passed := all.where(test); len(passed) > 0 {
+		return passed
+	}
+	return all
 }
 
 // survey asks some nodes at once. Unless `tell` is nil, each is first brought up to that map.
@@ -106,6 +120,13 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 		}
 	}
 	remains := s.remainsOf(survey.Group, survey.Backup)
+	if remains.Meta = s.Server != nil; survey.Weigh && remains.Replica != 0 {
+		keeps, loss := s.Server.Weigh(ctx, survey.Group)
+		remains.Keeps, remains.KeepsAll = max(remains.Keeps, keeps), loss.None
+	}
+	if remains.HoldsBackup {
+		remains.Keeps = max(remains.Keeps, survey.Backup.GetIndex())
+	}
 	if survey.Group != cluster.RootGroup {
 		return remains, nil
 	}
@@ -133,7 +154,7 @@ func (s *Salvage) remainsOf(group uint64, backup *clusterpb.BackupEnd) *fleetpb.
 		return &fleetpb.Remains{NoHost: disk.Failure != nil || disk.Damage != nil || disk.Blank}
 	}
 	return &fleetpb.Remains{
-		Replica: uint64(left.Replica), LastTerm: left.LastTerm, LastIndex: left.LastIndex, Stopped: left.Stopped, Disputed: left.Disputed,
+		Replica: uint64(left.Replica), LastTerm: left.LastTerm, LastIndex: left.LastIndex, Keeps: left.Committed, Stopped: left.Stopped, Disputed: left.Disputed,
 		HoldsBackup: s.Server.Host().Holds(group, consensus.Position{Index: backup.GetIndex(), Term: backup.GetTerm()}),
 		Checked:     slices.ContainsFunc(s.Server.Led(), func(led host.Led) bool { return led.Group == group && led.CrashIndex == 0 }),
 	}
@@ -151,6 +172,11 @@ func (s *Salvage) fence(ctx context.Context, group uint64, next uint32) error {
 	s.Log.Warn("an operator is recovering a group, so this node does no more for its old replicas", "group", group, "era", next)
 	if s.Server != nil {
 		s.Server.RetireIfDue(group)
+	}
+	if group == cluster.RootGroup {
+		if err := s.KeepRoles(); err != nil {
+			return err
+		}
 	}
 	if err := s.Member.Fence(); err != nil {
 		return err

@@ -59,5 +59,6 @@ func (n *Namespaces) checkHope(ns *clusterpb.Namespace) error {
 	if !n.maps.Map().Hopeless(ns.Id) {
 		return nil
 	}
-	return errs.New(errs.Damaged, "every replica of namespace %[1]s is gone; `varve ns rm %[1]s --yes` removes it", ns.Name)
+	return errs.New(errs.Damaged, "every replica of namespace %[1]s is gone; `varve ns recover %[1]s` brings it back from its backup, "+
+		"and if it has none, `varve ns rm %[1]s --yes` removes it", ns.Name)
 }

@@ -67,6 +67,18 @@ func (m *Map) keeperCandidates(set *clusterpb.ReplicaSet) []*clusterpb.Node {
 	return stores
 }
 
+// KeepersOf returns a namespace's record. One from before there were any has had no backup yet, and needs no root if it can have none.
+func (m *Map) KeepersOf(group uint64) *clusterpb.Keepers {
+	ns := m.NamespaceByID(group)
+	switch {
+	case ns.GetKeepers() != nil:
+		return ns.Keepers
+	case ns != nil && len(m.KeeperCandidates(group)) == 0:
+		return &clusterpb.Keepers{Lack: clusterpb.Lack_LACK_OF_STORES, Incomplete: true}
+	}
+	return &clusterpb.Keepers{Incomplete: true}
+}
+
 // firstKeepers lets a new namespace be backed up while the root is down.
 func (m *Map) firstKeepers(set *clusterpb.ReplicaSet) *clusterpb.Keepers {
 	keepers := &clusterpb.Keepers{}

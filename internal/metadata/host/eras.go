@@ -82,14 +82,27 @@ func (s *Server) refoundNamespace(ctx context.Context, group uint64, heir consen
 		entry.Clock, entry.UnixMs = rand.Uint64(), time.Now().UnixMilli()
 		return route.Encode(entry)
 	}
-	// A replica that an earlier recovery did without has missed a whole era, and so have its notaries.
-	until, _ := s.listedUntil.Load(group)
-	outlived := until != heir.Generation()
+	outlived := s.outlived(m, group)
 	next, end := consensus.Refounding{Heir: heir, Era: m.NamespaceByID(group).Era, Command: command, OnlyCommitted: outlived}, m.Replica(group, heir).GetBackup()
 	if next.Committed = (consensus.Position{Index: end.GetIndex(), Term: end.GetTerm()}); end.GetKeeper() != 0 {
 		next.Backup = &backup.Reader{Net: s.net, Store: consensus.ReplicaID(end.Keeper).Peer(), Group: group}
 	}
 	return s.refound(ctx, group, next)
+}
+
+// outlived reports whether an earlier recovery may have done without the node's replica. It has then missed a whole era, and so have its notaries.
+func (s *Server) outlived(m *cluster.Map, group uint64) bool {
+	until, _ := s.listedUntil.Load(group)
+	return until != m.ReplicaSet(group).GetEraGeneration()
+}
+
+// Weigh is that of consensus.Host, for a namespace that is between eras.
+func (s *Server) Weigh(ctx context.Context, group uint64) (keep uint64, loss consensus.Loss) {
+	m := s.maps.Map()
+	if !m.BetweenEras(group) {
+		return 0, loss
+	}
+	return s.host.Weigh(ctx, group, consensus.Refounding{Era: m.NamespaceByID(group).Era, OnlyCommitted: s.outlived(m, group)})
 }
 
 // RefoundRoot makes this node the root's only voter, in the era that it has promised.

@@ -1,0 +1,34 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/node"
+)
+
+func TestInASmallClusterAChangeOfNamesIsOnEveryDiskWhenItIsAcknowledged(t *testing.T) {
+	s := newSite(t)
+	s.adjustFounded = func(c *node.Config) { c.DownAfter = patience } // Unasked, a node then saves its map four times a second at most.
+	nodes := s.found("abcd")
+	c, created := s.client(nodes[0]), 0
+	// A node that stalls is done without, so a run may have to begin again.
+	s.await("ten names in a row are on every disk", func() bool {
+		for range 10 {
+			created++
+			name := fmt.Sprint("tiles-", created)
+			_, err := c.CreateNamespace(t.Context(), name, copiesOn(2))
+			must(t, err)
+			for _, p := range nodes {
+				if membership.LoadMap(p.FS, p.Dir, s.id, p.Log).Map().Namespace(name) == nil {
+					return false
+				}
+			}
+		}
+		return true
+	})
+	must(t, nodes[3].stop())
+	_, err := c.CreateNamespace(t.Context(), "without-one", copiesOn(2))
+	must(t, err)
+}
