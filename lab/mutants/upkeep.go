@@ -1,10 +1,11 @@
 package mutants
 
-// upkeepClauses are those of stripes that are only tried (rule 1), and of moves (rule 6).
+// upkeepClauses are those of stripes that are only tried (rule 1), of what a block is owed (rule 4), and of moves (rule 6).
 func upkeepClauses() []clause {
 	by := func(name, test, file, find, with string) clause {
 		return clause{mutant: mutant{name: name, edits: []edit{{file, find, with}}}, test: test}
 	}
+	const owedTest, owedFile = "TestABlockEndsAsStrongAsItIsOwedAndTheUpgradeMendsWhatLevelOneLeft", "internal/metadata/namespace/owed.go"
 	return []clause{
 		by("copies-under-their-stripes-names", "TestAStripeThatWouldWaitForAStoreIsCopiesUnderNewNames",
 			"internal/storage/packs/stripes.go", "= w.sent, w.passedOver()", "= w.sent-1, w.passedOver()"),
@@ -12,6 +13,10 @@ func upkeepClauses() []clause {
 			"internal/storage/packs/copy.go", "xxh3.Hash(data) != old.Hash", "§ && false"),
 		by("slice-a-block-twice", "TestBlocksThatAreSortedByKindAreStillSlicedEachOnce",
 			"internal/metadata/namespace/slices.go", "b.offset, nil, run[1:]", "b.offset, b.hash, run[1:]"),
+		by("admit-an-old-stripe", owedTest, owedFile, "present.GetParity() > scheme.Parity && s.fit(present)", "§ && false"),
+		by("skip-unqueued-copies", owedTest, owedFile, "recoded && h.Settings.Stripe.Data > 1", "§ && false"),
+		by("leave-the-queue", owedTest, owedFile, "recoded || old.recodableMs != 0 || s.leavesStripe(old, to)", "(§) && false"),
+		by("forget-what-was-asked", owedTest, "internal/metadata/namespace/raise.go", "owed.GetParity() > max(had.GetParity(), usual.GetParity(), own.GetParity())", "§ && false"),
 		by("take-anothers-read-back", "TestNamespacesThatShareAReadBackEachLearnOfTheirOwnPacks",
 			"internal/upkeep/collect/read_back.go", "b.standings[first:]", "b.standings"),
 	}

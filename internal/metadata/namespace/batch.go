@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -21,7 +22,11 @@ func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 	s.expectRows(batch)
 	room := s.budget()
 	room.until += (piecesPerEntry - 1) * s.pieceWork
-	if shared := (&pb.Commit{Packs: batch.GetPacks(), Protection: batch.GetProtection()}); s.gateShared(shared) == nil {
+	switch shared := (&pb.Commit{Packs: batch.GetPacks(), Protection: batch.GetProtection()}); {
+	case s.gateShared(shared) != nil:
+	case s.header.Level >= level.Two:
+		s.enterPacks(shared) // Only a commit that succeeds asks anything of a block.
+	default:
 		s.enterCommit(shared)
 	}
 	s.unentered = s.leftOut(batch.GetPacks())

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -56,6 +57,7 @@ func (s step) enter(pack *blockpb.Pack, take func(i int, offset uint32) (moved, 
 func (s step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
 	entry := s.blocks.entry(s.rows, b.Sha256)
 	if entry.row != nil {
+		entry.row.Asked = uint32(s.askedOf(entry.row))
 		s.blocks.noteMove(b, s.blocks.vacate(entry), entry.row.Offset, nameOf(pack.Id))
 	} else {
 		entry.row, entry.room.Size = &entry.room, b.Size
@@ -80,22 +82,17 @@ func comparePacks(a, b *blockpb.PackId) int {
 
 func samePack(a, b *blockpb.PackId) bool { return comparePacks(a, b) == 0 }
 
-// enterCommit takes in a commit's packs. Where the namespace has a block already, the old copy gives way:
-// the stores have just vouched for the new one, while the old may have rotted without anyone knowing.
-// Only for a batch's pack does the gate leave an old copy that is stronger and whole, and that stays.
+// enterCommit takes in a commit's packs, and notes what it asks of their blocks and of those that it has skipped.
 func (s step) enterCommit(commit *pb.Commit) {
+	s.enterPacks(commit)
 	ask := func(b *blockpb.Block) {
 		row := s.changeBlock(b.Sha256)
+		if s.header.Level >= level.Two {
+			row.Asked = uint32(s.askedOf(row) | asking(commit.Protection))
+		}
 		row.ParityAsked = max(row.ParityAsked, block.SchemeFor(s.header.Settings, commit.Protection, int(b.Size)).GetParity())
 	}
-	auto := cmp.Or(commit.Protection, s.header.Settings.GetProtection()) == block.Auto
 	for _, pack := range commit.Packs {
-		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
-			if moved = s.takesOver(pack, pack.Blocks[i]); moved {
-				s.point(pack.Blocks[i], pack, offset)
-			}
-			return moved, auto
-		})
 		for _, b := range pack.Blocks {
 			ask(b)
 		}
@@ -107,6 +104,22 @@ func (s step) enterCommit(commit *pb.Commit) {
 		for _, b := range change.Blocks {
 			ask(b)
 		}
+	}
+}
+
+// enterPacks takes in those of a commit or a batch. Where the namespace has a block already, the old copy gives way:
+// the stores have just vouched for the new one, while the old may have rotted without anyone knowing.
+// Only for a batch's pack does the gate leave an old copy that is stronger and whole, and that stays.
+func (s step) enterPacks(commit *pb.Commit) {
+	auto := cmp.Or(commit.Protection, s.header.Settings.GetProtection()) == block.Auto
+	for _, pack := range commit.Packs {
+		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
+			if moved = s.takesOver(pack, pack.Blocks[i]); moved {
+				recodable = auto || s.staysQueued(pack.Blocks[i], pack)
+				s.point(pack.Blocks[i], pack, offset)
+			}
+			return moved, recodable
+		})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -92,10 +93,10 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 			if size := uploaded.find(block.Hash(b.Sha256)); size != nil && *size == b.Size {
 				continue
 			}
-			row, owed := s.blocks.get(s.rows, b.Sha256), block.SchemeFor(s.header.Settings, commit.Protection, int(b.Size))
+			row := s.blocks.get(s.rows, b.Sha256)
 			held := holder != 0 && row.GetSize() == b.Size && marked(s.rows, numberTextKey(tableHolds, holder, b.Sha256)) &&
-				s.stores.covers(s.blocks.pack(s.rows, row.Pack).Pack.GetScheme(), owed)
-			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.rows, &s.stores, b, owed) && !lostAtSource(s.header, row, b) {
+				s.stores.serves(s.header, s.blocks.pack(s.rows, row.Pack), commit.Protection, b.Size)
+			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.rows, s.header, &s.stores, b, commit.Protection) && !lostAtSource(s.header, row, b) {
 				err := errs.New(errs.Unavailable, "%q has a block that was not uploaded, and that the namespace cannot vouch for; nothing was applied", change.Change.Path)
 				err.SendBytes = true
 				return failed(err)
@@ -106,19 +107,19 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 }
 
 // reusable reports whether a block has a row that can stand in for an upload.
-func (known *blockRows) reusable(rows *tables.Reader, stores *stores, b *blockpb.Block, owed *block.Scheme) bool {
+func (known *blockRows) reusable(rows *tables.Reader, h *pb.Header, stores *stores, b *blockpb.Block, protection string) bool {
 	row := known.get(rows, b.Sha256)
 	if row.GetSize() != b.GetSize() || row == nil {
 		return false
 	}
-	pack := known.pack(rows, row.Pack).Pack
-	return stores.covers(pack.GetScheme(), owed) && stores.whole(pack)
+	pack := known.pack(rows, row.Pack)
+	return stores.serves(h, pack, protection, b.Size) && stores.whole(pack.Pack)
 }
 
 // checkStrength returns the scheme that a commit's pack is owed, and whether it has it.
 //
 // An upload takes the place of the copy that the namespace has, since nobody has asked that copy's stores whether it is still
-// there. So it must be as strong as a whole copy, and as strong as a degraded one was ever asked to be. A batch's pack is
+// there. So it must be as strong as a whole copy, and give a degraded one's blocks all that they are owed. A batch's pack is
 // shared, and is not turned away for one block's sake: a stronger whole copy stays, and its commit goes on alone.
 func (s step) checkStrength(pack *blockpb.Pack, protection string, shared bool) (*block.Scheme, error) {
 	var owed *block.Scheme
@@ -132,6 +133,12 @@ func (s step) checkStrength(pack *blockpb.Pack, protection string, shared bool) 
 		if whole := s.stores.whole(old); whole && !shared || !whole && row.ParityAsked > owed.GetParity() || s.stores.exposes(old.GetScheme(), owed) {
 			owed = s.stores.stronger(owed, old.GetScheme())
 		}
+		if s.header.Level >= level.Two && (!shared || s.takesOver(pack, b)) {
+			owed = s.owedToSuccessor(row, s.blocks.pack(s.rows, row.Pack), owed)
+		}
+	}
+	if s.header.Level >= level.Two {
+		owed = s.stores.withItsKind(s.header.Settings, pack.Scheme, owed)
 	}
 	weaker := !s.stores.covers(pack.Scheme, owed)
 	differs := pack.Scheme.Data != owed.GetData() || pack.Scheme.Parity != owed.GetParity()

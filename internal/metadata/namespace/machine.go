@@ -198,6 +198,9 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 		if s.takeUpOldRaises(); s.header.Level == level.Zero {
 			s.header.DeletionsForgotten = s.header.Oldest // That level has noted none.
 		}
+		if s.header.Level < level.Two && entry.Level >= level.Two {
+			s.takeUpWeakBlocks()
+		}
 		s.header.Level = entry.Level
 	}
 	s.blocks.levelZero = s.header.Level == level.Zero

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -320,8 +319,7 @@ func (q query) find(find *pb.Find) (found []bool, err error) {
 	}
 	known, stores := blockRows{}, loadStores(q.rows)
 	for _, b := range find.GetBlocks() {
-		owed := block.SchemeFor(q.header.Settings, find.Protection, int(b.Size))
-		reusable := known.reusable(q.rows, &stores, b, owed)
+		reusable := known.reusable(q.rows, q.header, &stores, b, find.Protection)
 		if found = append(found, reusable); reusable {
 			row := known.get(q.rows, b.Sha256)
 			q.answer.Places = append(q.answer.Places, &blockpb.Place{Block: b, Pack: known.pack(q.rows, row.Pack).Pack, Offset: row.Offset})

@@ -66,14 +66,16 @@ func (s *stores) improves(had, scheme *block.Scheme) bool {
 
 func (s *stores) fit(scheme *block.Scheme) bool { return block.Width(scheme) <= s.machines }
 
-// stronger returns the scheme that a block of this pack should move to, or nil if there is none for now. A block is owed as much as
-// the default gives, and as much as the namespace's present scheme of its pack's kind, which its commit may have chosen.
-func stronger(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+// stronger returns the scheme that a block of this pack should move to, or nil if there is none for now. A raise gives it as much as
+// the default does, as much as the namespace's present scheme of its pack's kind, and all that it is owed.
+func stronger(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32, a asked) *block.Scheme {
 	had := row.Pack.GetScheme()
 	usual, own := defaultFor(h.Settings, stores, row, blockBytes), ofItsKind(h.Settings, had)
 	// Of two that are as strong, the stripe takes less room.
 	ownServesBetter := own.GetParity() > usual.GetParity() || own.GetParity() == usual.GetParity() && had.GetData() > 1
-	switch {
+	switch owed, _ := stores.owed(h.Settings, a, blockBytes); {
+	case owed.GetParity() > max(had.GetParity(), usual.GetParity(), own.GetParity()):
+		return stores.stronger(had, owed)
 	case stores.improves(had, own) && stores.fit(own) && (ownServesBetter || !stores.improves(had, usual)):
 		return own
 	case own.GetParity() > usual.GetParity() && had.GetData() > 1:
@@ -101,13 +103,13 @@ func awaitsZones(rows *tables.Reader, h *pb.Header, stores *stores) bool {
 
 // strongerInPass is stronger for the leader's pass, which also takes the queued copies that are older than the settings. A re-coding
 // of those into the stripe of that time may be on its way, and nothing would follow it if it arrived after the pass.
-func strongerInPass(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32) *block.Scheme {
+func strongerInPass(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32, a asked) *block.Scheme {
 	if row.Pack == nil {
 		return nil
 	}
-	owed := stronger(h, stores, row, blockBytes)
+	owed := stronger(h, stores, row, blockBytes, a)
 	if owed == nil && row.RecodableMs != 0 && row.Pack.GetId().GetLease() < h.SettingsIndex {
-		return stronger(h, stores, &pb.Pack{Pack: row.Pack}, blockBytes)
+		return stronger(h, stores, &pb.Pack{Pack: row.Pack}, blockBytes, a)
 	}
 	return owed
 }
@@ -125,9 +127,14 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 		if packs.Read(row); samePack(start.Pack, from.Pack) {
 			start.Offset = from.Offset
 		}
-		schemeFor := func(bytes uint32) *block.Scheme { return strongerInPass(h, &stores, row, bytes) }
+		schemeFor := func(bytes uint32, a asked) *block.Scheme {
+			if h.Level < level.Two {
+				a = 0
+			}
+			return strongerInPass(h, &stores, row, bytes, a)
+		}
 		heldUp := func(bytes uint32) bool {
-			return schemeFor(bytes) == nil && strongerInPass(h, &allBack, row, bytes) != nil
+			return schemeFor(bytes, 0) == nil && strongerInPass(h, &allBack, row, bytes, 0) != nil
 		}
 		waits := heldUp(1) || heldUp(block.MaxBytes)
 		if waits && len(s.places) == 0 {
@@ -135,8 +142,15 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 		}
 		if waits || s.rows.Work() > maxPageWork {
 			found.Next = start
-		} else if schemeFor(1) != nil || schemeFor(block.MaxBytes) != nil {
-			found.Next = s.addWeak(found, start, schemeFor)
+		} else if schemeFor(1, askedAll) != nil || schemeFor(block.MaxBytes, askedAll) != nil {
+			found.Next = s.addWeak(found, start, func(b *blockpb.Block) *block.Scheme {
+				scheme := schemeFor(b.Size, 0)
+				// A block's own row is dear to find, and seldom has anything to add.
+				if schemeFor(b.Size, askedAll).GetParity() > scheme.GetParity() {
+					scheme = schemeFor(b.Size, stores.askedOf(h.Settings, s.known.named(s.rows, b.Sha256), s.known.namedPack(s.rows, nameOf(start.Pack))))
+				}
+				return scheme
+			})
 		}
 	}
 	return found, nil
@@ -157,7 +171,7 @@ func (s *stores) withNoneWrittenOff() stores {
 }
 
 // addWeak returns where to go on if the pack's blocks did not all fit.
-func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(uint32) *block.Scheme) (next *pb.PackOffset) {
+func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(*blockpb.Block) *block.Scheme) (next *pb.PackOffset) {
 	before := len(s.places)
 	if !s.add(s.known.namedPack(s.rows, nameOf(start.Pack)), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
 		if next = start; len(s.places) > before {
@@ -167,7 +181,7 @@ func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(
 	added := s.places[before:]
 	s.places = s.places[:before]
 	for _, place := range added {
-		if scheme := schemeFor(place.Block.Size); scheme != nil {
+		if scheme := schemeFor(place.Block); scheme != nil {
 			s.places, found.Schemes = append(s.places, place), append(found.Schemes, scheme)
 		} else {
 			s.bytes -= uint64(place.Block.Size)
@@ -183,9 +197,11 @@ func (s step) noteWeak(pack *blockpb.Pack) {
 		if s.header.Level == level.Zero {
 			return weakAtLevelZero(s.header, &s.stores, row, b.Size)
 		}
-		return stronger(s.header, &s.stores, row, b.Size) != nil
+		return stronger(s.header, &s.stores, row, b.Size, 0) != nil || s.header.Level >= level.Two &&
+			stronger(s.header, &s.stores, row, b.Size, askedAll) != nil && stronger(s.header, &s.stores, row, b.Size, s.askedOf(s.blocks.get(s.rows, b.Sha256))) != nil
 	}
-	if s.header.RaisedIndex != 0 && s.rows.Get(packKey(pack.Id), row) && slices.ContainsFunc(pack.Blocks, weak) {
+	belowItsKind := s.header.Level >= level.Two && pack.Scheme.Parity < ofItsKind(s.header.Settings, pack.Scheme).GetParity()
+	if (s.header.RaisedIndex != 0 || belowItsKind) && s.rows.Get(packKey(pack.Id), row) && slices.ContainsFunc(pack.Blocks, weak) {
 		s.header.RaisedIndex = s.index
 	}
 }

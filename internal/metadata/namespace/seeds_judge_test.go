@@ -269,6 +269,9 @@ func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForeca
 			if !uploaded[string(b.Sha256)] {
 				old := s.packHolding(b)
 				strong := old != nil && old.Scheme.Parity >= simScheme(commit.Protection, b).Parity
+				if strong && commit.Protection == "" && old.Scheme.Data == 1 && old.Scheme.Parity <= 2 {
+					strong = readPack(&s.batch.Reader, old.Id).RecodableMs != 0 // Under auto, copies must be on their way to a stripe.
+				}
 				g.skips, g.mustSendBytes = true, g.mustSendBytes || !strong || !s.isWhole(old) && !held[string(b.Sha256)]
 			}
 		}

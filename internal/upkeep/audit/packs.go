@@ -160,9 +160,7 @@ func (p *pass) liveBytes(key []byte, packRow *pb.Pack) (live uint64) {
 			}
 			p.take(bookPlaces, blockKey, 1)
 			live += uint64(b.Size)
-			if row.ParityAsked > pack.Scheme.Parity {
-				p.fault("%s was asked to survive %d losses, and %s survives %d", describe(blockKey), row.ParityAsked, describe(key), pack.Scheme.Parity)
-			}
+			p.checkProtection(blockKey, key, row, packRow)
 		}
 		offset += uint64(b.Size)
 	}

@@ -21,6 +21,8 @@ type pass struct {
 	counted pb.Header
 	// versions counts the rows of those that retention covers.
 	versions uint64
+	// rising counts the blocks that wait for the leader's pass.
+	rising uint64
 	// transactions are the leases of the open ones.
 	transactions map[uint64]bool
 	// stores is what the log has been told of nodes.
@@ -69,6 +71,9 @@ func (p *pass) run(ctx context.Context) {
 	p.scan(ctx, 1, 0xff, p.row)
 	p.checkSums()
 	p.checkProgress()
+	if p.rising > 0 {
+		p.note("%d blocks are weaker than the settings ask, and are being re-coded", p.rising)
+	}
 }
 
 // scan visits the rows of some tables. It passes over malformed keys, which the scan of all tables reports.

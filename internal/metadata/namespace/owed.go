@@ -1,0 +1,146 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A block is owed what the present settings give to each protection that a commit has asked of it. Its row remembers those,
+// since its pack cannot: equal bytes share one, and upkeep may turn a stripe into copies. The gate, the queue for re-coding
+// and the leader's pass all go by owed. Beside that, a pack is owed the present scheme of its own kind.
+
+// asked is a set of protections, as Block.Asked has it.
+type asked uint32
+
+const (
+	// askedDefault is for a commit that chose none, and follows the namespace's.
+	askedDefault asked = 1 << iota
+	askedAuto
+	askedReplicated
+	askedErasure
+	askedAll = askedErasure<<1 - 1
+)
+
+// protections are in the order of their bits.
+func protections() [4]string { return [...]string{"", block.Auto, block.Replicated, block.Erasure} }
+
+func asking(protection string) asked {
+	all := protections()
+	return 1 << max(0, slices.Index(all[:], protection))
+}
+
+// owed returns the scheme that a block must have now, and whether copies must also wait to be re-coded.
+// It leaves out a scheme for which the cluster has too few stores, and is nil if that leaves none.
+func (s *stores) owed(settings *varvepb.Settings, a asked, blockBytes uint32) (now *block.Scheme, recoded bool) {
+	for i, protection := range protections() {
+		if a>>i&1 == 0 {
+			continue
+		}
+		if scheme := block.SchemeFor(settings, protection, int(blockBytes)); s.fit(scheme) {
+			now = s.stronger(now, scheme)
+		}
+		recoded = recoded || cmp.Or(protection, settings.GetProtection()) == block.Auto
+	}
+	return now, recoded
+}
+
+// serves reports whether a pack gives one of its blocks all that a protection does, so that this need not be uploaded.
+func (s *stores) serves(h *pb.Header, pack *packRow, protection string, blockBytes uint32) bool {
+	if h.Level >= level.Two && pack.data == 1 && pack.recodableMs == 0 && pack.parity <= h.Settings.GetStripe().GetParity() {
+		if _, recoded := s.owed(h.Settings, asking(protection), blockBytes); recoded && h.Settings.Stripe.Data > 1 {
+			return false
+		}
+	}
+	return s.covers(pack.Pack.GetScheme(), block.SchemeFor(h.Settings, protection, int(blockBytes)))
+}
+
+// askedOf returns what has been asked of a block, given the pack that it lies in. A row from before level 2 does not say, and
+// then counts as having been asked all that could have brought it there.
+func (s *stores) askedOf(settings *varvepb.Settings, row *pb.Block, pack *packRow) asked {
+	if row.Asked != 0 || row.References == 0 {
+		return asked(row.Asked)
+	}
+	a, raised := askedDefault, pack.parity > row.ParityAsked && pack.name.number != 0
+	if pack.data == 1 || raised {
+		a |= askedReplicated
+	}
+	switch {
+	case pack.recodableMs != 0 || raised && block.Recodes(settings) && !block.IsLarge(settings, int(row.Size)):
+		a |= askedAuto
+	case pack.data > 1 && block.Recodes(settings) && !block.IsLarge(settings, int(row.Size)) && row.ParityAsked <= settings.Copies.Parity:
+		a |= askedAuto
+	case pack.data > 1 || raised && settings.GetStripe().GetData() > 1 && s.fit(settings.Stripe):
+		a |= askedErasure
+	}
+	return a
+}
+
+// askedOf is that of the stores, for a row that the entry has read. It is empty before level 2.
+func (s step) askedOf(row *pb.Block) asked {
+	if s.header.Level < level.Two || row.GetAsked() != 0 || row.GetReferences() == 0 {
+		return asked(row.GetAsked())
+	}
+	return s.stores.askedOf(s.header.Settings, row, s.blocks.namedPack(s.rows, nameOf(row.Pack)))
+}
+
+// owedToSuccessor returns what a new pack must be at least, beyond `least`, to take a block over from its old one.
+// A degraded pack gives way to a weaker only if that will be re-coded to as much as the old would be once its nodes are back.
+func (s step) owedToSuccessor(row *pb.Block, old *packRow, least *block.Scheme) *block.Scheme {
+	settings := s.header.Settings
+	if now, _ := s.stores.owed(settings, s.askedOf(row), row.Size); now != nil {
+		least = s.stores.stronger(least, now)
+	}
+	atLast := least.Parity
+	if (old.data > 1 || old.recodableMs != 0) && block.Recodes(settings) && !s.stores.exposes(settings.Copies, settings.Stripe) {
+		atLast = max(atLast, settings.Stripe.Parity)
+	}
+	if old.parity > atLast+countShards(old.Pack, s.stores.lost) {
+		least = s.stores.stronger(least, old.Pack.GetScheme())
+	}
+	return least
+}
+
+// withItsKind raises what a pack is owed to the present scheme of its own kind, and of the kind that it should have.
+func (s *stores) withItsKind(settings *varvepb.Settings, has, owed *block.Scheme) *block.Scheme {
+	for _, scheme := range [...]*block.Scheme{has, owed} {
+		if present := ofItsKind(settings, scheme); present.GetParity() > scheme.Parity && s.fit(present) {
+			owed = s.stronger(owed, present)
+		}
+	}
+	return owed
+}
+
+// staysQueued reports whether a block's new copies must wait to be re-coded for the sake of earlier commits.
+func (s step) staysQueued(b *blockpb.Block, to *blockpb.Pack) bool {
+	row := s.blocks.get(s.rows, b.Sha256)
+	if s.header.Level < level.Two || row == nil {
+		return false
+	}
+	old := s.blocks.namedPack(s.rows, nameOf(row.Pack))
+	_, recoded := s.stores.owed(s.header.Settings, s.askedOf(row), row.Size)
+	return recoded || old.recodableMs != 0 || s.leavesStripe(old, to)
+}
+
+// takeUpWeakBlocks comes as the level rises to 2, and calls for a pass if the earlier rules may have left any block below what it is owed.
+func (s step) takeUpWeakBlocks() {
+	h, copies, stripe := s.header, s.header.Settings.GetCopies(), s.header.Settings.GetStripe()
+	changed, copiedBytes, belowStripe := h.SettingsIndex != 0, uint64(0), false
+	for l := range layouts(s.rows, nil) {
+		if had := l.sample.Scheme; had.Data == 1 {
+			copiedBytes, belowStripe = copiedBytes+l.ShardBytes, belowStripe || had.Parity < stripe.GetParity()
+		}
+		if changed && l.sample.Scheme.Parity < max(copies.GetParity(), ofItsKind(h.Settings, l.sample.Scheme).GetParity()) {
+			h.RaisedIndex = s.index
+		}
+	}
+	mayBeOwed := block.Recodes(h.Settings) || changed && stripe.GetData() > 1 && s.stores.fit(stripe)
+	if belowStripe && copiedBytes > h.RecodablePackBytes && mayBeOwed {
+		h.RaisedIndex = s.index
+	}
+}

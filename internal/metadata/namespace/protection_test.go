@@ -1,0 +1,245 @@
+package namespace
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// oneBlock is a namespace with a single small block, in the file "a". The test plays its gateways and its leader.
+type oneBlock struct {
+	*rig
+	test *testing.T
+}
+
+func newOneBlock(t *testing.T, atLevel uint32, settings *varvepb.Settings, protection string) oneBlock {
+	b := oneBlock{rigAt(t, openTables(t), 7, settings, atLevel), t}
+	b.upload(protection, nil)
+	return b
+}
+
+func (b oneBlock) settings() *varvepb.Settings { return b.machine.header.Settings }
+
+func (b oneBlock) set(settings *varvepb.Settings) {
+	b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: settings}}).Error, "")
+	b.lease = b.openLease()
+}
+
+func (b oneBlock) packAs(scheme *block.Scheme) *blockpb.Pack {
+	nodes := slices.DeleteFunc([]uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}, func(node uint32) bool { return b.machine.stores.byNode[node].Down })
+	pack := b.pack(put("", "x").Blocks, nodes[:block.Width(scheme)]...)
+	pack.Scheme = scheme
+	return pack
+}
+
+// upload begins with a scheme, or else with the usual one, and writes the pack again if the gate asks for that.
+func (b oneBlock) upload(protection string, scheme *block.Scheme) {
+	if scheme == nil {
+		scheme = block.SchemeFor(b.settings(), protection, 1)
+	}
+	result := b.name(protection, b.packAs(scheme))
+	if len(result.Refusals) > 0 {
+		result = b.name(protection, b.packAs(result.Refusals[0].Scheme))
+	}
+	b.wantCode(result.Error, "")
+}
+
+func (b oneBlock) name(protection string, packs ...*blockpb.Pack) *pb.Result {
+	return b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put("a", "x")}, Packs: packs, Protection: protection}}})
+}
+
+// skip uploads only if it is told to.
+func (b oneBlock) skip(protection string) {
+	found := b.ask(&pb.Query{Op: &pb.Query_Find{Find: &pb.Find{Protection: protection, Blocks: put("", "x").Blocks}}}).Found[0]
+	if told := b.name(protection).Error.GetSendBytes(); told == found {
+		b.t.Fatalf("the block was found: %t, and its bytes are asked for: %t", found, told)
+	} else if told {
+		b.upload(protection, nil)
+	}
+}
+
+func (b oneBlock) loseInABatch(protection string) {
+	member := &pb.Commit{Changes: []*pb.Change{ifVersion(0, put("a", "x"))}, Protection: protection}
+	b.apply(&pb.Command{Op: &pb.Command_Batch{Batch: &pb.Batch{
+		Protection: protection, Packs: []*blockpb.Pack{b.packAs(block.SchemeFor(b.settings(), protection, 1))},
+		Commands: []*pb.Command{{Request: b.newID(), Op: &pb.Command_Commit{Commit: member}}},
+	}}})
+}
+
+func (b oneBlock) moveTo(scheme *block.Scheme, from *blockpb.Pack) {
+	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: &pb.Swap{Packs: []*blockpb.Pack{b.packAs(scheme)}, From: []*blockpb.PackId{from.Id}}}}).Error, "")
+}
+
+// passAround lets something happen between the pass's survey and its swap.
+func (b oneBlock) passAround(meanwhile func()) {
+	if !b.machine.Progress().Raising {
+		return
+	}
+	found := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{}}}})
+	if meanwhile(); len(found.Places) > 0 {
+		b.moveTo(found.Weak.Schemes[0], found.Places[0].Pack)
+	}
+	b.apply(&pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: found.Weak.RaisedIndex}}})
+}
+
+func (b oneBlock) recodeIfDue() {
+	if pack := b.packOf("a"); b.machine.Progress().RecodableBytes > 0 && pack.Scheme.Parity <= b.settings().Stripe.Parity {
+		b.moveTo(b.settings().Stripe, pack)
+	}
+}
+
+// atRest returns the block's scheme once upkeep has nothing left to do.
+func (b oneBlock) atRest() *block.Scheme {
+	for range 3 {
+		b.passAround(func() {})
+		b.recodeIfDue()
+	}
+	if faults := b.weakness(); b.machine.Progress().Raising || len(faults) > 0 {
+		b.t.Fatalf("the passes do not end, or the audit finds %q", faults)
+	}
+	return b.packOf("a").Scheme
+}
+
+func (b oneBlock) weakness() []string {
+	rows := b.db.View(b.group)
+	defer rows.Close()
+	return audit.Recount(b.test.Context(), rows)
+}
+
+func TestABlockEndsAsStrongAsItIsOwedAndTheUpgradeMendsWhatLevelOneLeft(t *testing.T) {
+	auto := withSchemes(block.Auto, 3, 6, 3)
+	for name, c := range map[string]struct {
+		settings     *varvepb.Settings
+		chosen, want string
+		story        func(b oneBlock)
+	}{
+		"uploaded again during a raise": {auto, "", "6+4", func(b oneBlock) {
+			b.recodeIfDue()
+			b.set(withSchemes(block.Auto, 3, 6, 4))
+			b.passAround(func() { b.upload("", nil) })
+		}},
+		"the old stripe under a new lease": {withSchemes(block.Auto, 3, 4, 2), "", "6+3", func(b oneBlock) {
+			b.set(auto)
+			b.passAround(func() { b.upload("", &block.Scheme{Data: 4, Parity: 2}) })
+		}},
+		"copies in place of a degraded stripe": {auto, "", "6+3", func(b oneBlock) {
+			b.recodeIfDue()
+			b.tell(1, 1, true)
+			b.upload(block.Replicated, nil)
+			b.tell(1, 1, false)
+		}},
+		"skipped for another's copies": {auto, block.Replicated, "6+3", func(b oneBlock) { b.skip("") }},
+		"taken over by a refused put":  {auto, "", "6+3", func(b oneBlock) { b.loseInABatch(block.Replicated) }},
+		"a stripe that became copies": {withSchemes(block.Replicated, 3, 2, 2), block.Erasure, "2+4", func(b oneBlock) {
+			b.set(withSchemes(block.Replicated, 4, 2, 2))
+			b.passAround(func() {})
+			b.set(withSchemes(block.Replicated, 4, 2, 4))
+			b.passAround(func() {})
+		}},
+		"copies that became a stripe": {withSchemes(block.Erasure, 2, 2, 1), block.Replicated, "4x", func(b oneBlock) {
+			b.set(withSchemes(block.Erasure, 2, 2, 2))
+			b.passAround(func() {})
+			b.set(withSchemes(block.Erasure, 4, 2, 2))
+			b.passAround(func() {})
+		}},
+	} {
+		for _, atLevel := range []uint32{level.One, level.Two} {
+			b := newOneBlock(t, atLevel, c.settings, c.chosen)
+			c.story(b)
+			b.level = level.Two
+			b.apply(advancing())
+			if got := block.FormatScheme(b.atRest()); got != c.want {
+				t.Errorf("%s, at level %d: it ends as %s, want %s", name, atLevel, got, c.want)
+			}
+		}
+	}
+}
+
+func TestChosenCopiesStayCopiesAndAnUpgradeLeavesSoundNamespacesAlone(t *testing.T) {
+	b := newOneBlock(t, level.Two, withSchemes(block.Auto, 3, 6, 3), block.Replicated)
+	b.upload(block.Replicated, nil)
+	if b.skip(block.Replicated); b.atRest().Data != 1 {
+		t.Error("copies that were chosen have become a stripe")
+	}
+	for _, protection := range []string{block.Auto, block.Replicated, block.Erasure} {
+		b = newOneBlock(t, level.One, withSchemes(protection, 3, 6, 3), "")
+		b.level = level.Two
+		if b.apply(advancing()); b.machine.Progress().Raising {
+			t.Errorf("under %s the upgrade calls for a pass", protection)
+		}
+	}
+}
+
+func TestTheAuditFindsABlockThatNothingWillStrengthen(t *testing.T) {
+	b := newOneBlock(t, level.One, withSchemes(block.Auto, 3, 6, 3), "")
+	b.recodeIfDue()
+	if b.set(withSchemes(block.Auto, 3, 6, 4)); len(b.weakness()) > 0 {
+		t.Fatalf("during a pass it finds %q", b.weakness())
+	}
+	b.passAround(func() { b.upload("", nil) })
+	if faults := b.weakness(); len(faults) != 1 || !strings.Contains(faults[0], "is owed the survival of 4 losses") {
+		t.Fatalf("it finds %q", faults)
+	}
+}
+
+func TestNoHistoryOfPutsAndRaisesLeavesABlockBelowWhatWasAsked(t *testing.T) {
+	db, all := openTables(t), protections()
+	for seed := range uint64(400) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		b := oneBlock{rigWith(t, db, 7+seed, withSchemes(all[1+r.IntN(3)], 2, 2, 1)), t}
+		var chosen []string
+		choose := func() string {
+			chosen = append(chosen, all[r.IntN(4)])
+			return chosen[len(chosen)-1]
+		}
+		stripes := []*block.Scheme{nil, b.settings().Stripe}
+		write := func() {
+			switch r.IntN(3) {
+			case 0:
+				b.upload(choose(), stripes[r.IntN(len(stripes))])
+			case 1:
+				b.skip(choose())
+			default:
+				b.loseInABatch(all[r.IntN(4)])
+			}
+		}
+		b.upload(choose(), nil)
+		for range 10 {
+			switch s := b.settings(); r.IntN(6) {
+			case 0:
+				b.set(withSchemes(all[1+r.IntN(3)], min(5, s.Copies.Parity+1+r.Uint32N(2)), 2, min(4, s.Stripe.Parity+r.Uint32N(2))))
+				stripes = append(stripes, b.settings().Stripe)
+			case 1:
+				b.tell(1, 1, r.IntN(2) == 0)
+			case 2:
+				b.passAround(write)
+			case 3:
+				b.passAround(b.recodeIfDue)
+				b.recodeIfDue()
+			default:
+				write()
+			}
+			if faults := b.weakness(); len(faults) > 0 {
+				t.Fatalf("seed %d: %q", seed, faults)
+			}
+		}
+		got, s := b.atRest(), b.settings()
+		for _, protection := range chosen {
+			want := block.SchemeFor(s, protection, 1).Parity
+			if block.Recodes(s) {
+				want = max(want, block.SchemeFor(s, protection, block.MaxBytes).Parity)
+			}
+			if got.Parity < want {
+				t.Fatalf("seed %d: it was put as %q, and ends as %v under %v", seed, chosen, got, s)
+			}
+		}
+	}
+}

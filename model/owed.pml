@@ -1,0 +1,100 @@
+/*
+ * What a block is owed, while the settings are raised and equal bytes are put again (rules 4 and 6).
+ *
+ * One small block, of commits that each choose a protection and upload or skip it. The owner raises the copies and the stripe,
+ * the leader makes its passes and re-codes, and the block's pack may be degraded for a time. A d_step is one entry.
+ *
+ * check: holds
+ * check: weakIsNoticed -DNO_PRESENT_SCHEME
+ * check: weakIsNoticed -DNO_QUEUE_STAYS
+ * check: weakIsNoticed -DNO_SKIP_NEEDS_QUEUE
+ * check: weakIsNoticed -DNO_ASKED_AT_GATE
+ * check: weakIsNoticed -DNO_ASKED_IN_PASS
+ */
+#include "promise.h"
+
+#define AUTO 0
+#define REPLICATED 1
+#define ERASURE 2
+#define TOP 3
+
+byte copies = 1, stripe = 1; /* the parities that the settings give */
+byte asked;                  /* the set of protections in the block's row */
+byte parity;                 /* of its pack, or 0 while it has none */
+bool coded, queued, degraded;
+bool raising;                /* the header calls for a pass, and `status` says so */
+bool surveyed;               /* the pass has been at the pack that the block then lay in */
+bool moved;                  /* the block has left that since, so the pass's swap does nothing */
+
+mtype = { weakIsNoticed }
+
+#define ofItsKind(isCoded) ((isCoded) -> stripe : copies)
+#define owedNow(set) most((has(set, ERASURE) -> stripe : 0), (has(set, AUTO) || has(set, REPLICATED) -> copies : 0))
+#define owedAtLast most(owedNow(asked), (has(asked, AUTO) -> stripe : 0))
+
+#ifdef NO_PRESENT_SCHEME
+#define present(isCoded, p) true
+#else
+#define present(isCoded, p) (p >= ofItsKind(isCoded))
+#endif
+#ifdef NO_ASKED_AT_GATE
+#define earlier 0
+#else
+#define earlier asked
+#endif
+#ifdef NO_QUEUE_STAYS
+#define staysQueued false
+#else
+#define staysQueued has(asked, AUTO)
+#endif
+#ifdef NO_SKIP_NEEDS_QUEUE
+#define serves(choice) true
+#else
+#define serves(choice) (choice != AUTO || coded || queued || parity > stripe)
+#endif
+#ifdef NO_ASKED_IN_PASS
+#define target most(ofItsKind(coded), (has(asked, AUTO) -> most(copies, stripe) : copies))
+#else
+#define target most(ofItsKind(coded), owedAtLast)
+#endif
+
+/* A gateway may have any older settings, and so brings a pack of any scheme. */
+active proctype gateway() {
+	byte choice, p;
+	bool isCoded;
+	do
+	:: atomic {
+		select(choice : AUTO .. ERASURE);
+		select(p : 1 .. TOP);
+		if :: isCoded = true :: isCoded = false fi;
+		if
+		:: p >= owedNow(earlier | 1 << choice) && present(isCoded, p) && (degraded || p >= parity) ->
+			parity = p; coded = isCoded; degraded = false; moved = true;
+			queued = !coded && (choice == AUTO || staysQueued);
+			asked = asked | 1 << choice
+		:: parity >= owedNow(1 << choice) && !degraded && serves(choice) -> asked = asked | 1 << choice
+		:: skip
+		fi;
+		choice = 0; p = 0; isCoded = false
+	}
+	od
+}
+
+active proctype others() {
+	do
+	:: d_step { copies < TOP -> copies++; raising = true; surveyed = false }
+	:: d_step { stripe < TOP -> stripe++; raising = true; surveyed = false }
+	:: d_step { parity != 0 -> degraded = !degraded }
+	:: d_step { queued && stripe >= parity -> parity = stripe; coded = true; queued = false; surveyed = false }
+	:: d_step { raising && !surveyed -> surveyed = true; moved = false }
+	:: d_step {
+		raising && surveyed;
+		if
+		:: parity != 0 && !moved && target > parity -> parity = target; coded = parity == stripe; queued = queued && !coded
+		:: else
+		fi;
+		raising = false; surveyed = false
+	}
+	:: d_step { promise(weakIsNoticed, parity >= owedAtLast || raising || queued && parity >= owedNow(asked)) }
+	od
+}
