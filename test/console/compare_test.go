@@ -74,6 +74,7 @@ func TestABranchThatMayConflictInADeletedFolderDoesNotLookClean(t *testing.T) {
 	publish(t, admin, "A colleague's", put("d/new", "1"))
 	b.open("ns/tiles/diff?at=fix")
 	b.want(`$("#behind a").innerText`, "Others have committed since the base")
+	b.want(`$("#elsewhere").innerText`, "d/new conflict: written in v2")
 	b.follow("Others have committed since the base")
 	b.want(changes, "added d/new")
 }

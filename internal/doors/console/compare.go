@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -17,8 +18,10 @@ type comparison struct {
 	Branch bool
 	// Behind says that others have committed since the base.
 	Behind bool
-	// Conflicts says what other commits have done since the base, for the paths of this page that they have changed too.
+	// Conflicts says what other commits have done since the base, for each path at which a merge would stop.
 	Conflicts map[string]string
+	// Elsewhere are the first of those that are not among this page's differences.
+	Elsewhere []string
 }
 
 // diff compares two versions. A branch does not follow the newest version, so against anything but its base it would seem to undo
@@ -73,20 +76,22 @@ func (v *visit) diffBranch(base uint64) error {
 		return err
 	}
 	page.Branch, page.Behind, page.Conflicts = true, newest.At != base, map[string]string{}
-	for _, d := range page.Differences {
-		if !page.Behind {
-			break
+	for _, c := range page.Contested {
+		switch {
+		case c.Doubted:
+			page.Conflicts[c.Path] = "a file may have come and gone"
+		case c.Version > base:
+			page.Conflicts[c.Path] = "written in " + names.VersionRef(c.Version)
+		case c.Version != 0:
+			page.Conflicts[c.Path] = "its array was written since"
+		default:
+			page.Conflicts[c.Path] = "deleted since"
 		}
-		list, err := v.firstFile("", d.Path)
-		if err != nil {
-			return err
-		}
-		if exists := len(list.Files) > 0 && list.Files[0].Path == d.Path; exists && list.Files[0].Version > base {
-			page.Conflicts[d.Path] = "written in " + names.VersionRef(list.Files[0].Version)
-		} else if !exists && d.Kind != "added" {
-			page.Conflicts[d.Path] = "deleted since"
+		if !slices.ContainsFunc(page.Differences, func(d *varvepb.Difference) bool { return d.Path == c.Path }) {
+			page.Elsewhere = append(page.Elsewhere, c.Path)
 		}
 	}
+	page.Elsewhere = page.Elsewhere[:min(len(page.Elsewhere), pageRows)]
 	return v.show("diff", page)
 }
 
@@ -112,7 +117,7 @@ func (v *visit) compare(fromRef string) (*comparison, error) {
 	v.Path = strings.TrimLeft(v.Path, "/")
 	folder := asFolder(v.Path)
 	diff, err := call[varvepb.DiffResponse](v, "Diff", &varvepb.DiffRequest{
-		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: folder, From: cursor, Limit: pageRows,
+		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: folder, From: cursor, Limit: pageRows, Contested: true,
 	})
 	if err != nil {
 		return nil, err

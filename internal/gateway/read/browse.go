@@ -68,7 +68,12 @@ func (rd *Reader) Log(ctx context.Context, r *varvepb.LogRequest) (*varvepb.LogR
 func (rd *Reader) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.DiffResponse, error) {
 	diff := &pb.Diff{FromRef: r.FromRef, Prefix: r.Prefix, From: r.From, Limit: r.Limit}
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Ref: r.ToRef, Op: &pb.Query_Diff{Diff: diff}})
-	return answer.GetDiff(), err
+	page := answer.GetDiff()
+	if err == nil && page != nil && r.Contested && (answer.Branch || names.IsTransaction(r.ToRef)) {
+		page = page.CloneVT() // Other requests may share the answer.
+		page.Contested, page.MoreContested, err = rd.contested(ctx, r.Namespace, r.ToRef)
+	}
+	return page, err
 }
 
 // Feed returns one page of versions, with their changes.

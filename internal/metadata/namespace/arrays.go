@@ -78,24 +78,33 @@ func (a arrays) check(l *pb.StagedCommit, path string) {
 	t := a.lease.Transaction
 	for _, m := range a.above(folderOf(path)) {
 		if a.mayReplace(m, path) {
-			a.guardArray(a.lease, m.path)
+			a.guardArray(a.lease, m.path, a.header.Level >= level.Two && m.path == path && !a.claimed(a.lease.Id, folderOf(path)))
 		}
 		if m.path != path && m.changed > max(t.Base, m.own.GetBase()) && !a.overridesArray(a.lease, m.path) {
-			addConflict(l, m.path)
+			a.addConflict(l, m.path)
 		}
 	}
 }
 
-// mayReplace reports whether a written path shows that an array needs a guard. To write only its metadata, as a resize does, needs none.
-// Nor does a folder that was deleted or restored, unless "theirs" would keep chunks there.
+// mayReplace reports whether a written path shows that an array needs a guard. Its metadata alone does, since that may have another grid.
+// A folder that was deleted or restored needs none, unless "theirs" would keep chunks there.
 func (a arrays) mayReplace(m metadataFile, path string) bool {
 	switch {
-	case m.own == nil || m.own.Base != 0 || m.changed == 0:
+	case m.own == nil || m.own.Base != 0 && a.header.Level < level.Two || m.changed == 0:
 		return false
 	case a.claimed(a.lease.Id, folderOf(m.path)):
 		return m.own.File != nil && a.lease.Transaction.OnConflict == theirs
 	}
-	return m.path != path
+	return m.path != path || m.own.File != nil && a.header.Level >= level.Two
+}
+
+// liesBeneath reports whether a path in the folder of some metadata belongs to an array or a group further down.
+func (a arrays) liesBeneath(metadata, path string) bool {
+	if folderOf(path) == folderOf(metadata) {
+		return false
+	}
+	nearest := a.above(folderOf(path))
+	return names.IsZarrMetadata(path) || len(nearest) > 0 && len(folderOf(nearest[0].path)) > len(folderOf(metadata))
 }
 
 // overridesArray reports whether the commit makes an array's whole folder what the transaction sees. Any other choice of a side
@@ -107,19 +116,34 @@ func (s step) overridesArray(lease *pb.Lease, metadata string) bool {
 // guardArray is for a transaction that deletes an array's metadata, or writes both that and chunks. That is how a tool replaces an
 // array if it cannot delete a folder, as through S3, but also how one appends. So the chunks that others have written there may be
 // neither kept nor dropped, and all that a guard ever does is to conflict. Its row is a claim on the metadata's path.
-func (s step) guardArray(lease *pb.Lease, metadata string) {
-	if key := numberTextKey(tableClaims, lease.Id, metadata); !marked(s.rows, key) {
-		s.batch.Put(key, &pb.Mark{})
+//
+// A shallow guard is for one that only overwrites the metadata. That may be a group's, which the arrays in it do not rest on.
+func (s step) guardArray(lease *pb.Lease, metadata string, shallow bool) {
+	switch key := numberTextKey(tableClaims, lease.Id, metadata); {
+	case marked(s.rows, key) && (shallow || !s.isShallow(lease.Id, metadata)):
+	case s.review != nil:
+		s.review.guard(metadata, shallow)
+	default:
+		s.batch.Put(key, &pb.Claim{Shallow: shallow})
 		s.leases.renew(lease, s.header.LoggedMs)
 	}
+}
+
+func (s step) isShallow(lease uint64, claimed string) bool {
+	claim := &pb.Claim{}
+	return s.header.Level >= level.Two && names.IsZarrMetadata(claimed) && s.rows.Get(numberTextKey(tableClaims, lease, claimed), claim) && claim.Shallow
 }
 
 // checkGuard is for a path in a guarded array's folder that another commit has changed, last at the given version.
 func (s step) checkGuard(l *pb.StagedCommit, lease *pb.Lease, metadata, path string, changed uint64) {
 	t, intent := lease.Transaction, s.intentAt(lease.Id, path)
 	kept := t.OnConflict == theirs || intent == nil && !s.claimed(lease.Id, path)
-	if kept && path != metadata && changed > max(t.Base, intent.GetBase()) && s.intentAt(lease.Id, metadata).GetBase() == 0 {
-		addConflict(l, metadata)
+	if !kept || path == metadata || changed <= max(t.Base, intent.GetBase()) {
+		return
+	}
+	// To write the metadata again answers for the chunks that were there at its conflict, and for no later ones.
+	if answered := s.intentAt(lease.Id, metadata).GetBase(); answered == 0 || changed > answered && s.header.Level >= level.Two {
+		s.addConflict(l, metadata)
 	}
 }
 
@@ -128,8 +152,12 @@ func (s step) meetGuards(l *pb.StagedCommit, lease *pb.Lease, path string) {
 	for folder := path; folder != ""; {
 		folder = folderOf(folder)
 		for _, name := range names.ZarrMetadata() {
-			if marked(s.rows, numberTextKey(tableClaims, lease.Id, folder+name)) {
-				s.checkGuard(l, lease, folder+name, path, math.MaxUint64)
+			switch metadata := folder + name; {
+			case !marked(s.rows, numberTextKey(tableClaims, lease.Id, metadata)):
+			case !s.isShallow(lease.Id, metadata) || folder == folderOf(path):
+				s.checkGuard(l, lease, metadata, path, math.MaxUint64)
+			case !s.arraysOf(lease).liesBeneath(metadata, path) && !slices.Contains(l.Conflicts, metadata):
+				l.Recheck = true // The same commit may be about to bring nearer metadata.
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -31,7 +32,7 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 	t := lease.Transaction
 	switch {
 	case t.OnConflict == "" || t.OnConflict == ours && intent.GetConditional() || t.OnConflict == theirs && intent.GetMoved():
-		addConflict(l, path)
+		s.addConflict(l, path)
 	case intent != nil:
 		s.setYields(lease, path, intent, t.OnConflict == theirs)
 	case t.OnConflict == ours:
@@ -48,13 +49,19 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 }
 
 func (s step) setYields(lease *pb.Lease, path string, intent *pb.Intent, yields bool) {
-	if intent.Yields != yields {
+	if intent.Yields != yields && s.review == nil {
 		intent.Yields = yields
 		s.batch.Put(numberTextKey(tableIntents, lease.Id, path), intent)
 	}
 }
 
-func addConflict(l *pb.StagedCommit, path string) { l.Conflicts = withPath(l.Conflicts, path) }
+func (s step) addConflict(l *pb.StagedCommit, path string) {
+	if s.review != nil {
+		s.review.add(path)
+	} else {
+		l.Conflicts = withPath(l.Conflicts, path)
+	}
+}
 
 func withPath(paths []string, path string) []string {
 	if i, found := slices.BinarySearch(paths, path); !found && len(paths) < maxPathsInError {
@@ -64,8 +71,11 @@ func withPath(paths []string, path string) []string {
 }
 
 // hasLost reports whether a commit has conflicts, and no reason to look for more.
-func hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
-	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || len(l.Mend) > 0 || t.Kind == pb.Transaction_KIND_SPILL
+// Whoever then chooses a side does so for the paths that were listed, so the list must be whole.
+func (s step) hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
+	spill := t.Kind == pb.Transaction_KIND_SPILL
+	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || spill && l.IntentsChecked ||
+		s.header.Level < level.Two && (spill || len(l.Mend) > 0)
 	return len(l.Conflicts) > 0 && enough || len(l.Doubts) > 0 && l.ClaimsChecked
 }
 
@@ -123,12 +133,18 @@ func (p *plan) markConditions(changes []*pb.Change) {
 
 // rewrite gives a new intent what it takes over from the old one. To write a path that a conflict has listed is to answer that
 // conflict. But a condition is checked against the transaction, and says nothing of the newest version, so it answers none.
-func rewrite(t *pb.Transaction, path string, old, intent *pb.Intent, e *edit) {
+func (s step) rewrite(t *pb.Transaction, path string, old, intent *pb.Intent, e *edit) {
 	intent.Base, intent.Conditional = old.GetBase(), e.conditional || old.GetConditional()
 	intent.Moved = e.moved || old.GetMoved() && e.after != nil
-	if _, listed := slices.BinarySearch(t.Contested, path); listed && !e.conditional {
+	if _, listed := slices.BinarySearch(t.Contested, path); listed && !e.conditional && !s.takesBack(t, old, e) {
 		intent.Base, intent.Conditional, intent.Moved = t.ContestedAt, false, e.moved
 	}
+}
+
+// takesBack reports whether an edit only gets the transaction's own file out of the way. That says nothing of the other side's.
+func (s step) takesBack(t *pb.Transaction, old *pb.Intent, e *edit) bool {
+	return s.header.Level >= level.Two && e.after == nil &&
+		(e.movedAway || old.GetMoved() || e.before == nil || treeAt(s.rows, s.header, t.Base).file(e.path) == nil)
 }
 
 // movesFromBase reports whether a long transaction's move of a file takes away a path of its base, now or by an earlier move.

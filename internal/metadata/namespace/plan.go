@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -69,8 +70,8 @@ type edit struct {
 	deletes, uploaded bool
 	restored          bool
 	conditional       bool
-	// moved is as in an Intent.
-	moved bool
+	// moved is as in an Intent, and movedAway says that `before` goes to another path.
+	moved, movedAway bool
 }
 
 func (s step) newPlan(base tree, pieces int) *plan { return new(plan).begin(s, base, pieces) }
@@ -203,6 +204,8 @@ func (p *plan) eachSource(change *varvepb.Change, source tree, from string) erro
 		}
 	} else if file := source.file(path); file != nil {
 		return p.take(change, path, file)
+	} else if change.GetDelete().GetMissingOk() && p.lease != 0 && !p.deferred && p.header.Level >= level.Two {
+		p.delete(path, nil) // The transaction wants the path absent, which another commit can contest.
 	}
 	if !found && !change.GetDelete().GetMissingOk() && !change.GetCopy().GetMissingOk() {
 		p.checkCondition(change.Path, p.base.file(change.Path), change.IfVersion)
@@ -251,6 +254,7 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 	to := targetPath(change, path)
 	if change.GetCopy().Move {
 		p.delete(path, file)
+		p.edits.find(path).movedAway = true
 	}
 	if to == "" {
 		return nil // The top folder has no marker.

@@ -145,8 +145,10 @@ func (q query) run(asked *pb.Query) error {
 		}
 	case *pb.Query_Survey:
 		survey(q.rows, q.header, op.Survey, q.scratch)
+	case *pb.Query_Review:
+		q.answer.Reviewed, err = q.review(asked.Ref, op.Review, reviewWork)
 	default:
-		err = errs.New(errs.Invalid, "unknown query")
+		err = errUnknownQuery()
 	}
 	return err
 }

@@ -52,7 +52,7 @@ func (m *model) restsOn(t *modelTxn, written string, changed map[string]uint64) 
 func (m *model) guardsOf(t *modelTxn, how string, changed map[string]uint64) []string {
 	guards := slices.DeleteFunc(slices.Clone(t.claims), func(claim string) bool { return !describesArray(claim) || isFolder(claim) })
 	for p, own := range t.edits {
-		if !describesArray(p) || t.since[p] != 0 || m.history[m.newest()].files[p] == nil && changed[p] == 0 {
+		if !describesArray(p) || m.history[m.newest()].files[p] == nil && changed[p] == 0 {
 			continue
 		}
 		restsOnIt := func(written string) bool { return slices.Contains(m.restsOn(t, written, changed), p) }
@@ -73,11 +73,13 @@ func (m *model) lostArrays(t *modelTxn, how string, changed map[string]uint64) (
 			}
 		}
 	}
-	for _, p := range m.guardsOf(t, how, changed) {
+	guards := m.guardsOf(t, how, changed)
+	for _, p := range slices.Concat(guards, m.overwrittenMetadata(t, changed)) {
 		for other := range changed {
+			nearest := folderWith(other) == folderWith(p) || !describesArray(other) && slices.Contains(m.restsOn(t, other, changed), p)
 			_, written := t.edits[other]
 			outlasts := changed[other] > t.since[other] && (how == theirs || !written && !t.hasClaimed(other))
-			if outlasts && other != p && covers(folderWith(p), other) && !t.answered(p) {
+			if outlasts && other != p && covers(folderWith(p), other) && changed[other] > t.since[p] && (nearest || slices.Contains(guards, p)) {
 				lost = append(lost, p)
 			}
 		}
@@ -85,8 +87,12 @@ func (m *model) lostArrays(t *modelTxn, how string, changed map[string]uint64) (
 	return lost
 }
 
-// answered reports whether a path was written again after a conflict had listed it.
-func (t *modelTxn) answered(p string) bool { return t.since[p] != 0 }
+// overwrittenMetadata guards only the paths for which it is the nearest.
+func (m *model) overwrittenMetadata(t *modelTxn, changed map[string]uint64) []string {
+	return slices.DeleteFunc(keysOf(t.edits), func(p string) bool {
+		return !describesArray(p) || t.edits[p].file == nil || m.history[m.newest()].files[p] == nil && changed[p] == 0
+	})
+}
 
 // noteRemovedArrays comes before a long transaction's write.
 func (s *sim) noteRemovedArrays(t *modelTxn, changes []*pb.Change, written edits) {
@@ -104,7 +110,8 @@ func (s *sim) noteRemovedArrays(t *modelTxn, changes []*pb.Change, written edits
 // observeArrays learns which guards an attempt to commit has got as far as making. They outlast it.
 func (s *sim) observeArrays(t *modelTxn) {
 	for p := range t.edits {
-		if !t.isSpill() && describesArray(p) && !slices.Contains(t.claims, p) && marked(&s.batch.Reader, numberTextKey(tableClaims, t.lease, p)) {
+		claim := &pb.Claim{}
+		if !t.isSpill() && describesArray(p) && !slices.Contains(t.claims, p) && s.batch.Get(numberTextKey(tableClaims, t.lease, p), claim) && !claim.Shallow {
 			t.claims, s.reached["array guarded"] = append(t.claims, p), true
 		}
 	}

@@ -55,13 +55,13 @@ func (m *model) resolve(t *modelTxn, how string) resolution {
 	return r
 }
 
-// judgeConflict wants every lost path listed, at its present version. A commit need not wait for a mend to find them all.
+// judgeConflict wants every lost path listed, at its present version.
 func (s *sim) judgeConflict(t *modelTxn, want resolution, got *errs.Error) {
 	base, head, changed := s.history[t.base].files, s.history[s.newest()].files, s.lastChanges(t.base)
 	untrue := func(p *varvepb.PathVersion) bool {
 		return !slices.Contains(want.lost, p.Path) || p.Version != head[p.Path].at()
 	}
-	if got.Head != s.newest() || len(got.Paths) == 0 || slices.ContainsFunc(got.Paths, untrue) || !t.mayWait && len(got.Paths) != len(want.lost) {
+	if got.Head != s.newest() || len(got.Paths) == 0 || slices.ContainsFunc(got.Paths, untrue) || len(got.Paths) != len(want.lost) {
 		breakf("%s got %v at %d on %v, want the paths %v", t.ref, got, got.Head, got.Paths, want.lost)
 	}
 	t.told = got
@@ -87,13 +87,19 @@ func (s *sim) noteResolved(t *modelTxn, r resolution, how string) {
 }
 
 // noteRewrites remembers conditions, and lets a write without one answer the conflict that listed its path.
+// To take back the transaction's own file answers none.
 func (s *sim) noteRewrites(t *modelTxn, changes []*pb.Change, written edits) {
+	movedAway := map[string]bool{}
+	for _, e := range written {
+		movedAway[e.movedFrom] = true
+	}
 	for path, e := range written {
 		movedNow := e.movedFrom != "" && (s.history[t.base].files[e.movedFrom] != nil || t.edits[e.movedFrom].moved)
 		e.moved = movedNow || t.edits[path].moved && e.file != nil
 		switch {
 		case slices.ContainsFunc(changes, func(c *pb.Change) bool { return c.Change.IfVersion != nil && covers(c.Change.Path, path) }):
 			t.conditional[path] = true
+		case e.file == nil && (movedAway[path] || t.edits[path].moved || s.seenBy(t)[path] == nil || s.history[t.base].files[path] == nil):
 		case slices.ContainsFunc(t.told.GetPaths(), func(p *varvepb.PathVersion) bool { return p.Path == path }):
 			t.since[path], t.conditional[path], e.moved = t.told.Head, false, movedNow
 		}
@@ -142,6 +148,12 @@ func (s *sim) contestSome() {
 	for i := 0; i < 3 && s.open[t.ref] == t && len(s.open) <= maxOpenInSim; i++ {
 		if s.oneIn(2) {
 			s.touch(oneOf(s, append(keysOf(t.edits), s.drawPath(s.seenBy(t)))...))
+		}
+		if s.open[t.ref] == t && !t.busy {
+			got, want := reviewed(&s.batch.Reader, s.machine.header, t.ref, 1+i*40), s.resolve(t, "").lost
+			if !slices.Equal(got, want) {
+				breakf("the review of %s marks %q, want %q", t.ref, got, want)
+			}
 		}
 		s.commitTransaction(t.ref)
 		for i := 0; i < 8 && t.waiting != nil; i++ {

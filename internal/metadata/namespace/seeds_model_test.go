@@ -223,7 +223,9 @@ type planner struct {
 	edits  edits
 	faults faults
 	// A spill's conditions on writes are about the head at its commit, not about the tree.
-	spill      bool
+	spill bool
+	// In a long transaction, to delete an absent path is a write too.
+	long       bool
 	protection string
 	// sources, if set, are what refs meant when the changes were sent.
 	sources map[string]files
@@ -252,6 +254,9 @@ func (p planner) add(c *pb.Change) {
 		for _, path := range p.find(change, source, change.Path, op.Delete.MissingOk) {
 			p.require(path, change.IfVersion)
 			p.delete(path)
+		}
+		if p.long && op.Delete.MissingOk && !change.Recursive {
+			p.delete(change.Path)
 		}
 	case *varvepb.Change_Copy:
 		for _, path := range p.find(change, source, op.Copy.From, op.Copy.MissingOk) {

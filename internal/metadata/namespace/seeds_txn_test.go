@@ -112,7 +112,7 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 		s.reached["jobs full"] = true
 		return wantInProgress(result, errs.Overloaded)
 	}
-	p := planner{model: s.model, tree: s.seenBy(t), edits: edits{}, faults: faults{}, protection: commit.Protection}
+	p := planner{model: s.model, tree: s.seenBy(t), edits: edits{}, faults: faults{}, protection: commit.Protection, long: !t.isSpill()}
 	if p.spill = t.kind == pb.Transaction_KIND_SPILL; p.spill {
 		p.tree, p.edits = s.history[t.base].files, maps.Clone(t.edits)
 	}

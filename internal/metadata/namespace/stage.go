@@ -321,9 +321,9 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 				e.after.UnixMs, t.Written = s.unixMs, s.index
 			}
 			intent.Written = s.index
-			rewrite(t, path, old, intent, e)
+			s.rewrite(t, path, old, intent, e)
 			if e.before != nil && e.after == nil && names.IsZarrMetadata(path) && s.heedsArrays(t) && !s.claimed(lease.Id, folderOf(path)) {
-				s.guardArray(lease, path)
+				s.guardArray(lease, path, false)
 			}
 		case old.GetFile() != nil && e.after != nil:
 			return errWrittenTwice(path)

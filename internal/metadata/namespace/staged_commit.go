@@ -116,7 +116,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 		return nil
 	}
 	done := s.check(l, lease, b)
-	if hasLost(l, t) {
+	if s.hasLost(l, t) {
 		return s.lose(lease, l)
 	}
 	// Only its check finds the files that "ours" puts back, so the stores are asked after that.
@@ -247,7 +247,7 @@ func (s step) advanceStagedCommit() {
 		return
 	}
 	switch done := s.check(l, lease, s.budget()); {
-	case hasLost(l, t):
+	case s.hasLost(l, t):
 		s.lose(lease, l)
 	case done && s.refuseChecked(lease, l) == nil && s.vouchedFor(l, t):
 		s.publish(lease, l, t.Commit)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -18,7 +19,7 @@ func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
 	if l.IntentsChecked && !l.ClaimsChecked {
 		l.ClaimsChecked = s.checkClaims(l, lease, b)
 	}
-	if done = l.ClaimsChecked && len(l.Stale) == 0; done && l.Recheck && len(l.Conflicts) == 0 {
+	if done = l.ClaimsChecked && len(l.Stale) == 0; done && l.Recheck && (len(l.Conflicts) == 0 || s.header.Level >= level.Two) {
 		l.Reset()
 		l.Lease, done = lease.Id, false
 	}
@@ -45,7 +46,7 @@ func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b budget) (done b
 		if l.Claim = string(claims.Key()[numberedBytes:]); !first && (b.spent() || len(l.Stale) >= staleAtOnce) {
 			return false
 		}
-		if first = false; !s.checkClaim(l, lease, b) {
+		if first = false; !s.checkClaim(l, lease, s.isShallow(lease.Id, l.Claim), b) {
 			return false
 		}
 	}
@@ -67,8 +68,12 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
 		intents.Next()
+		// A commit that has lost waits for no mending.
+		if s.review == nil && (len(l.Conflicts) == 0 || s.header.Level < level.Two) {
+			s.findDegraded(l, intent)
+		}
 		// Past a degraded pack it only gathers more to mend, and will come this way again.
-		if s.findDegraded(l, intent); len(l.Mend) > 0 {
+		if len(l.Mend) > 0 {
 			continue
 		}
 		if heedsArrays && !intent.Implied {
@@ -79,7 +84,7 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 			s.contest(l, lease, path, intent)
 		} else if intent.IfVersion != nil && *intent.IfVersion != file.GetBirth() {
 			if !s.doubtCopy(l, lease, path, intent) {
-				addConflict(l, path)
+				s.addConflict(l, path)
 			}
 		} else {
 			s.setYields(lease, path, intent, false)
@@ -130,8 +135,8 @@ func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
 
 // checkClaim looks under a claimed folder for a file that has come, changed or gone since the base. One that
 // has gone may have no intent to guard it, since a restore leaves alone what is already as it should be.
-func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
-	t, under := lease.Transaction, l.Claim
+func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b budget) (done bool) {
+	t, under, arrays := lease.Transaction, l.Claim, s.arraysOf(lease)
 	guard := s.heedsArrays(t) && names.IsZarrMetadata(l.Claim)
 	if guard {
 		under = folderOf(l.Claim)
@@ -141,6 +146,7 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bo
 		case then.GetBirth() == now.GetBirth() && (now != nil || !s.changedSince(t.Base, path)):
 		case t.Kind == pb.Transaction_KIND_SPILL:
 			markStale(l, path)
+		case shallow && arrays.liesBeneath(l.Claim, path):
 		case guard:
 			_, changed := s.head().lastChange(path)
 			s.checkGuard(l, lease, l.Claim, path, changed)
@@ -203,7 +209,9 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 		intent = s.contest(l, lease, path, intent)
 	case passed && intent != nil && intent.IfVersion != nil && !s.doubtCopy(l, lease, path, intent) && !doubtSource(l, lease.Transaction, intent):
 		// The commit that came first may be this one's twin, with the same idempotency key.
-		if s.prejudgeTransaction(lease, lease.Transaction.Commit) == nil {
+		if len(l.Conflicts) > 0 && s.header.Level >= level.Two {
+			s.addConflict(l, path)
+		} else if s.prejudgeTransaction(lease, lease.Transaction.Commit) == nil {
 			s.discard(lease, errConflict(s.header, "a condition failed", []*varvepb.PathVersion{{Path: path, Version: s.header.Head * uint64(countOf(after))}}))
 		}
 	case !long && read:
