@@ -105,10 +105,15 @@ func (c *Client) Import(ctx context.Context, in *varvepb.ImportRequest) (outcome
 
 // Hold uploads up to 1,000 blocks, which the transaction keeps until it ends. None may be larger than the namespace's block size.
 func (t *Transaction) Hold(ctx context.Context, blocks [][]byte) error {
+	return t.HoldAs(ctx, "", blocks)
+}
+
+// HoldAs is Hold with a protection, as in PublishOptions.
+func (t *Transaction) HoldAs(ctx context.Context, protection string, blocks [][]byte) error {
 	if err := t.check(); err != nil {
 		return err
 	}
-	u := &upload{client: t.client, to: t.Address(""), arrived: func() {}}
+	u := &upload{client: t.client, to: t.Address(""), options: PublishOptions{Protection: protection}, arrived: func() {}}
 	for i, data := range blocks {
 		u.changes, u.fileBytes = append(u.changes, Put(strconv.Itoa(i), Bytes(data))), u.fileBytes+int64(len(data))
 	}

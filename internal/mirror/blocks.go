@@ -27,6 +27,8 @@ type piece struct {
 	file    *pb.File
 	offset  uint64
 	data    []byte
+	// protection is the block's at the source, if that had to be asked for.
+	protection string
 	// lost says that the source has proof of its loss.
 	lost bool
 }
@@ -107,23 +109,38 @@ func (sh *shipper) send(ctx context.Context, s *shipment) {
 			return stopped(ctx)
 		}
 		defer sh.parcels.Release(1)
-		missing, err := sh.findMissing(ctx, parcel)
-		if err != nil || len(missing) == 0 {
-			return err
-		}
-		if err := sh.fetch(ctx, missing); err != nil {
-			return err
-		}
-		holder, err := begin()
+		chosen, err := sh.byProtection(ctx, parcel)
 		if err != nil {
 			return err
 		}
-		lost, fetched := partition(missing, func(p *piece) bool { return p.lost })
-		if err := sh.holdLost(ctx, holder, lost); err != nil || len(fetched) == 0 {
-			return err
+		for protection, some := range chosen {
+			if err := sh.sendAs(ctx, protection, some, begin); err != nil {
+				return err
+			}
 		}
-		return sh.upload(ctx, holder, fetched)
+		// The import asks for the default too, which may survive a zone where the chosen scheme does not.
+		return sh.sendAs(ctx, "", parcel, begin)
 	})
+}
+
+// sendAs sends the blocks that the mirror does not have with a protection. begin gives the transaction that is to hold them.
+func (sh *shipper) sendAs(ctx context.Context, protection string, parcel []*piece, begin func() (string, error)) error {
+	missing, err := sh.findMissing(ctx, protection, parcel)
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	if err := sh.fetch(ctx, missing); err != nil {
+		return err
+	}
+	holder, err := begin()
+	if err != nil {
+		return err
+	}
+	lost, fetched := partition(missing, func(p *piece) bool { return p.lost })
+	if err := sh.holdLost(ctx, holder, lost); err != nil || len(fetched) == 0 {
+		return err
+	}
+	return sh.upload(ctx, holder, protection, fetched)
 }
 
 func parcelsOf(pieces []*piece) (parcels [][]*piece) {
@@ -137,8 +154,8 @@ func parcelsOf(pieces []*piece) (parcels [][]*piece) {
 	return parcels
 }
 
-func (sh *shipper) findMissing(ctx context.Context, parcel []*piece) (missing []*piece, _ error) {
-	request := &pb.FindBlocksRequest{Namespace: sh.Name}
+func (sh *shipper) findMissing(ctx context.Context, protection string, parcel []*piece) (missing []*piece, _ error) {
+	request := &pb.FindBlocksRequest{Namespace: sh.Name, Protection: protection}
 	for _, p := range parcel {
 		request.Blocks = append(request.Blocks, p.block)
 	}
@@ -232,12 +249,12 @@ func (sh *shipper) holdLost(ctx context.Context, holder string, pieces []*piece)
 }
 
 // upload leaves the hashing to the gateway. Wrong bytes would make another block, and the import would not find its own.
-func (sh *shipper) upload(ctx context.Context, holder string, pieces []*piece) error {
+func (sh *shipper) upload(ctx context.Context, holder, protection string, pieces []*piece) error {
 	blocks, bytes := make([][]byte, len(pieces)), int64(0)
 	for i, p := range pieces {
 		blocks[i], bytes, p.data = p.data, bytes+int64(len(p.data)), nil
 	}
-	if err := sh.To.Transaction(sh.Name, holder).Hold(sh.mirror.bind(ctx), blocks); err != nil {
+	if err := sh.To.Transaction(sh.Name, holder).HoldAs(sh.mirror.bind(ctx), protection, blocks); err != nil {
 		return err
 	}
 	if sh.sentBytes.Add(bytes); sh.Sent != nil {

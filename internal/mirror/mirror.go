@@ -63,9 +63,10 @@ type job struct {
 	// old is set if the source runs an earlier release.
 	old bool
 	// byChance is set if this run has made the mirror, and the source gave it no place.
-	byChance  bool
-	agreed    agreed
-	sentBytes atomic.Int64
+	byChance    bool
+	agreed      agreed
+	protections protections
+	sentBytes   atomic.Int64
 	// steps counts what has been imported, by which a failure is known to have followed progress.
 	steps atomic.Int64
 }
@@ -135,6 +136,9 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 		j.feed = oldFeed{j.source, j.mirror}
 	}
 	if mirror.Mirror != nil {
+		if err := j.learnProtections(ctx, source.Settings, mirror.Settings); err != nil {
+			return nil, nil, err
+		}
 		_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Source{Source: j.Source + " at " + j.Where}})
 	}
 	return source, mirror, err
@@ -270,6 +274,9 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace) (Report,
 	}
 	if source.Public && !mirror.Public {
 		r.Notes = append(r.Notes, "the source is public, and this is not; `varve ns set "+j.Name+" --public` opens it")
+	}
+	if j.protections.weaker.Load() {
+		r.Notes = append(r.Notes, "some files chose a protection at the source that this namespace has no equal of, and are weaker here; `varve ns set "+j.Name+"` raises it")
 	}
 	if j.byChance {
 		r.Notes = append(r.Notes, "the source has set no version numbers aside for this mirror, so only chance keeps it from those of its other mirrors")

@@ -37,11 +37,17 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 			return err
 		}
 	}
+	// A commit can choose the scheme that the default leaves unused. So that comes too, unless this cluster is too small for it.
+	both := options
+	both.Protection, both.Copies, both.Stripe = s.GetProtection(), 1+s.GetCopies().GetParity(), client.Stripe{Data: s.GetStripe().GetData(), Parity: s.GetStripe().GetParity()}
+	if err := j.To.CreateMirror(ctx, j.Name, id, source, both); !errs.Is(err, errs.Invalid) {
+		return err
+	}
 	if options.Protection = s.GetProtection(); options.Protection != "erasure" {
-		options.Copies = 1 + s.GetCopies().GetParity()
+		options.Copies = both.Copies
 	}
 	if options.Protection != "replicated" {
-		options.Stripe = client.Stripe{Data: s.GetStripe().GetData(), Parity: s.GetStripe().GetParity()}
+		options.Stripe = both.Stripe
 	}
 	return j.To.CreateMirror(ctx, j.Name, id, source, options)
 }

@@ -5,8 +5,10 @@ import (
 	"encoding/hex"
 	"strings"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -17,11 +19,16 @@ type feedPage struct {
 	*varvepb.FeedResponse
 	rows           *tables.Reader
 	changes, bytes int
+	// blocks is nil below level 2, which tells no block's protection.
+	blocks *blockRows
 }
 
 // feed gives versions in order. It keeps nothing for its reader, whose place is a version and a path.
 func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	h, page := q.header, &feedPage{FeedResponse: &varvepb.FeedResponse{}, rows: q.rows}
+	if h.Level >= level.Two {
+		page.blocks = &q.scratch.blocks
+	}
 	after, from := cmp.Or(asked.GetAfter(), h.Origin), asked.GetFrom()
 	if err := names.CheckPrefix(from); err != nil {
 		return nil, err
@@ -149,7 +156,7 @@ func (p *feedPage) add(part *varvepb.FeedVersion, path string, file *pb.File, by
 	if file != nil {
 		describeInto(change.File, path, file).Metadata = metadataMap(file.Metadata)
 		for _, b := range file.Blocks {
-			change.File.Blocks = append(change.File.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(b.Sha256), Size: uint64(b.Size)})
+			change.File.Blocks = append(change.File.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(b.Sha256), Size: uint64(b.Size), Protection: p.protectionOf(b.Sha256)})
 		}
 		change.S3Object, _ = file.Object.MarshalVT() // It cannot fail.
 	} else if byLast {
@@ -157,4 +164,11 @@ func (p *feedPage) add(part *varvepb.FeedVersion, path string, file *pb.File, by
 	}
 	part.Changes, p.changes, p.bytes = append(part.Changes, change), p.changes+1, p.bytes+change.SizeVT()
 	return change
+}
+
+func (p *feedPage) protectionOf(hash []byte) string {
+	if p.blocks == nil {
+		return ""
+	}
+	return block.FormatScheme(p.blocks.namedPack(p.rows, nameOf(p.blocks.named(p.rows, hash).Pack)).scheme())
 }

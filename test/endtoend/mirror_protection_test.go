@@ -1,0 +1,36 @@
+package endtoend
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/test/harness"
+)
+
+func TestAMirrorKeepsTheProtectionThatAFileChoseOrSaysThatItCannot(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 5})
+	c.Varve("ns", "create", "tiles", "--protection", "replicated", "--copies", "2", "--stripe", "2+2").OK(t)
+	for _, protection := range []string{"replicated", "erasure"} {
+		put := []client.Change{client.Put(protection, client.Bytes([]byte(protection)))}
+		if _, err := c.Client().Publish(t.Context(), "tiles", put, client.PublishOptions{Protection: protection}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for name, m := range map[string]struct {
+		flags []string
+		want  string
+	}{"alike": {nil, "2+2"}, "narrow": {[]string{"--protection", "replicated", "--copies", "2"}, "2x"}} {
+		told := c.Varve(append([]string{"mirror", "create", name, "--from", c.ConfigFile(), "--source", "tiles", "--once"}, m.flags...)...).OK(t).String()
+		if strings.Contains(told, "weaker here") != (m.want == "2x") {
+			t.Errorf("the mirror %s says %s", name, told)
+		}
+		for path, want := range map[string]string{"replicated": "2x", "erasure": m.want} {
+			stat, err := c.Client().Stat(t.Context(), client.Address{Namespace: name, Path: path})
+			if err != nil || stat.Blocks[0].Protection != want {
+				t.Errorf("in the mirror %s, %q has %v and %v, want %s", name, path, stat.Blocks, err, want)
+			}
+		}
+	}
+}
