@@ -79,10 +79,11 @@ func writeWhole(ctx context.Context, name string, write func(io.Writer) error) e
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(write(out), file.Close()); err != nil {
+	if err = errors.Join(write(out), syncFile(file), file.Close()); err != nil {
 		_ = os.Truncate(name, 0)
+		return err
 	}
-	return err
+	return syncOpened(os.Open(folderAbove(name)))
 }
 
 // isDescriptor finds the names of files that the process has open, whose holder would not see a new one.
@@ -100,8 +101,9 @@ func replaceWhole(name string, mode os.FileMode, write func(io.Writer) error) er
 	}
 	if err != nil {
 		_ = os.Remove(file.Name())
+		return err
 	}
-	return err
+	return syncOpened(os.Open(folderAbove(name)))
 }
 
 func citedFiles(ctx context.Context, c *client.Client, cited *cite.Citation) iter.Seq2[cite.File, error] {

@@ -45,6 +45,8 @@ type fetcher struct {
 	dryRun bool
 	// spell, in tests, stands for a file system that takes several names for one.
 	spell func(name string) string
+	// beforeRename, in tests, lets another process act just before a partial file is renamed.
+	beforeRename func()
 }
 
 // download says how the local file differed, which has no Kind if it did not. A time alone is mended, and does not count.
@@ -55,7 +57,10 @@ func (f fetcher) download(ctx context.Context, file seenFile) (client.Difference
 	if lacking {
 		err = in.save(ctx, file)
 	}
-	return d, err
+	if err != nil {
+		return d, err
+	}
+	return d, syncOpened(f.root.Open(path.Dir(file.local)))
 }
 
 // downloadBatch is download for each file, with one request for those that are lacking. `done` is told of each, and may end it.
@@ -137,7 +142,8 @@ func (l *lastFolder) examine(ctx context.Context, file seenFile) (d client.Diffe
 	if f.bar.done.Add(file.stat.Size); want.kind == kindLink {
 		return d, false, nil
 	}
-	return d, false, want.applyTo(f.root, base)
+	// Whoever wrote it may not have synced it.
+	return d, false, cmp.Or(want.applyTo(f.root, base), syncOpened(f.root.Open(base)))
 }
 
 func (l *lastFolder) save(ctx context.Context, file seenFile) error {
@@ -253,8 +259,14 @@ func (f fetcher) makeFile(ctx context.Context, file seenFile, want attributes, n
 	// The lock lasts until the file has its name.
 	defer out.Close()
 	err = f.complete(ctx, file, out)
-	if partial == partialName(name) && !hasName(out, f.root, partial) { // Another download may have begun under that name since.
-		return cmp.Or(err, invalid("%s was removed while it was being written", inFolder(f.root.Name(), partial)))
+	if partial == partialName(name) {
+		if err != nil && worthKeeping(out, err) {
+			return err
+		}
+		var gone error
+		if partial, gone = f.withdraw(out, partial); gone != nil {
+			return cmp.Or(err, gone)
+		}
 	}
 	if err == nil {
 		err = want.applyTo(f.root, partial)
@@ -262,10 +274,31 @@ func (f fetcher) makeFile(ctx context.Context, file seenFile, want attributes, n
 	if err == nil {
 		err = f.root.Rename(partial, name)
 	}
-	if err != nil && (partial != partialName(name) || !worthKeeping(out, err)) {
+	if err != nil {
 		_ = f.root.Remove(partial)
 	}
 	return err
+}
+
+// withdraw gives a partial file a name that no other download knows. Under the shared one, it may be deleted at any moment, and
+// another download may begin there. So only a look after the move tells whose file it is.
+func (f fetcher) withdraw(out *os.File, shared string) (private string, _ error) {
+	private = partialName(shared + rand.Text())
+	gone := invalid("%s was removed while it was being written", inFolder(f.root.Name(), shared))
+	if !hasName(out, f.root, shared) {
+		return "", gone
+	}
+	if f.beforeRename != nil {
+		f.beforeRename()
+	}
+	if err := f.root.Rename(shared, private); errors.Is(err, os.ErrNotExist) {
+		return "", gone
+	} else if err != nil || hasName(out, f.root, private) {
+		return private, err
+	}
+	// The other gets it back, or else fails as this one does.
+	_, _ = f.root.Link(private, shared), f.root.Remove(private)
+	return "", gone
 }
 
 func sameBlocks(a, b []client.Block) bool {
@@ -320,6 +353,9 @@ func (f fetcher) complete(ctx context.Context, file seenFile, out *os.File) erro
 		if err := out.Truncate(file.stat.Size); err != nil {
 			return err
 		}
+	}
+	if err := syncFile(out); err != nil {
+		return err
 	}
 	// Some file systems report a failed write only on closing. Closing a second handle hears of it, and keeps the lock.
 	second, err := syscall.Dup(int(out.Fd()))

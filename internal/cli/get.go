@@ -92,12 +92,13 @@ func (s *selection) getFolder(ctx context.Context, c *client.Client, from client
 func (s *selection) saveFolder(ctx context.Context, f fetcher, from client.Address, dir string) (tally, error) {
 	// The folder is made only when there is something to put in it.
 	openRoot := sync.OnceValue(func() (err error) {
-		if err = os.MkdirAll(dir, 0o777); err == nil {
+		if err = makeFolder(dir); err == nil {
 			f.root, err = os.OpenRoot(dir)
 		}
 		return err
 	})
 	var lost casualties
+	var used usedFolders
 	var skipped atomic.Int64
 	var mu sync.Mutex
 	renamed := map[string]string{}
@@ -109,6 +110,9 @@ func (s *selection) saveFolder(ctx context.Context, f fetcher, from client.Addre
 		}
 		if err == nil && d.Kind == "" {
 			skipped.Add(1)
+		}
+		if err == nil {
+			used.add(file.local)
 		}
 		return lost.absorb(file.Address, err)
 	}
@@ -122,6 +126,7 @@ func (s *selection) saveFolder(ctx context.Context, f fetcher, from client.Addre
 		err = openRoot()
 	}
 	if f.root != nil {
+		err = cmp.Or(err, used.sync(f.root))
 		_ = f.root.Close()
 	}
 	t.Renamed, t.Skipped = renamed, int(skipped.Load())
@@ -155,7 +160,7 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 		dir, name = filepath.Split(local)
 		dir = cmp.Or(dir, ".")
 	}
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+	if err := makeFolder(dir); err != nil {
 		return t, err
 	}
 	root, err := os.OpenRoot(dir)

@@ -42,13 +42,14 @@ func TestCtrlCDoesNotDenyADrainThatGoesOn(t *testing.T) {
 	}
 }
 
-func TestCtrlCDoesNotDenyWhatASyncDownwardsHasDeleted(t *testing.T) {
+func TestCtrlCDoesNotDenyWhatASyncDownwardsHasChanged(t *testing.T) {
 	s, dir := newShell(t), folderOf(t, map[string]string{"unwanted": "x"})
-	s.put("a", "a")
+	s.put("made/a", "a")
 	said := s.interruptedAt("ReadFiles", "sync", "--delete", "varve://tiles/", dir)
-	if _, err := os.Stat(filepath.Join(dir, "unwanted")); err == nil {
-		t.Fatal("nothing was deleted")
+	if _, err := os.Stat(filepath.Join(dir, "made")); err != nil {
+		t.Fatal("nothing was changed")
 	}
+	wantContents(t, dir, "unwanted=x")
 	if strings.Contains(said, "Nothing was applied") {
 		t.Errorf("it said %q", said)
 	}

@@ -13,6 +13,37 @@ import (
 // linkAdvice goes with the refusal of a link whose text would pass for the file that it points to.
 const linkAdvice = "Give --follow-links to publish the files that links point to, or --keep-links to publish the links themselves."
 
+// checkLinkedFolder is for a link that is not chosen by its own name. If it leads to a folder, files in that may be.
+func (s *selection) checkLinkedFolder(dir, within string) error {
+	name := inFolder(dir, within)
+	if info, err := os.Stat(name); err != nil || !info.IsDir() {
+		return nil //nolint:nilerr // Nothing is known to lie behind it. A sync asks again before it deletes there.
+	}
+	target, err := os.Readlink(name)
+	if err != nil {
+		return err
+	}
+	return s.checkLink(dir, within, target)
+}
+
+// isAbsent is for a path that walkLocal has not visited. That passes over partial files, and does not look behind links.
+func (s *selection) isAbsent(dir, within string) (bool, error) {
+	if isPartial(path.Base(within)) {
+		_, err := os.Lstat(inFolder(dir, within))
+		return err != nil, nil
+	}
+	for folder := path.Dir(within); folder != "." && !s.keepLinks && len(s.include) > 0; folder = path.Dir(folder) {
+		name := inFolder(dir, folder)
+		if target, notLink := os.Readlink(name); notLink == nil && !s.takes(folder) {
+			if _, err := os.Stat(name); err != nil || s.followLinks {
+				return false, invalid("%s is a link to %q, which cannot be followed, so it is not known whether %q is gone; remove the link, or leave it out with --exclude",
+					name, target, within)
+			}
+		}
+	}
+	return true, nil
+}
+
 // checkLink says why a link within dir would come back from a download without what it points to, if so.
 // One that points to nothing here loses nothing, unless it is meant to find something outside.
 func (s *selection) checkLink(dir, within, target string) error {

@@ -127,6 +127,8 @@ func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit fun
 			if err == nil {
 				visit(file)
 			}
+		case entry.Type() == fs.ModeSymlink && !s.keepLinks && s.mayTakeIn(within):
+			err = s.checkLinkedFolder(dir, within)
 		}
 		if err != nil {
 			unusable = append(unusable, fmt.Sprintf("\n  %q: %s", name, messageOf(err)))

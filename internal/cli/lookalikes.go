@@ -22,14 +22,19 @@ type lookalikes map[string][]string
 
 // add returns the earlier paths that a file system might take for this one.
 func (l lookalikes) add(local string) (earlier []string) {
+	key := looksOf(local)
+	earlier = slices.Clip(l[key])
+	l[key] = append(l[key], local)
+	return earlier
+}
+
+// looksOf is the same for all paths that a file system might confuse.
+func looksOf(local string) string {
 	parts := strings.Split(local, "/")
 	for i, part := range parts {
 		parts[i] = strings.TrimRight(fold(part), ". ") // FAT drops final dots and spaces.
 	}
-	key := strings.Join(parts, "\x00")
-	earlier = slices.Clip(l[key])
-	l[key] = append(l[key], local)
-	return earlier
+	return strings.Join(parts, "\x00")
 }
 
 // fold also drops invisible characters, which HFS+ and ext4 pass over.

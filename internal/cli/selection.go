@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
@@ -51,6 +52,26 @@ func globFlag(into *[]string) parsed {
 // takes is given a file's path within the folder.
 func (s *selection) takes(path string) bool {
 	return (len(s.include) == 0 || matchesAny(s.include, path)) && !matchesAny(s.exclude, path)
+}
+
+// mayTakeIn reports whether some file in a folder could be taken.
+func (s *selection) mayTakeIn(folder string) bool {
+	coversAll := func(pattern string) bool {
+		above, all := strings.CutSuffix(pattern, "/**/*")
+		return all && doublestar.MatchUnvalidated(above, folder)
+	}
+	return !slices.ContainsFunc(s.exclude, coversAll) && !matchesAny(s.exclude, folder) &&
+		(len(s.include) == 0 || slices.ContainsFunc(s.include, func(pattern string) bool { return leadsInto(pattern, folder) }))
+}
+
+// leadsInto reports whether a pattern's beginning matches a folder. One that has a slash within braces may.
+func leadsInto(pattern, folder string) bool {
+	for end := range pattern {
+		if start := pattern[:end]; pattern[end] == '/' && (!doublestar.ValidatePattern(start) || doublestar.MatchUnvalidated(start, folder)) {
+			return true
+		}
+	}
+	return false
 }
 
 // checkUnused is for a transfer of one file.

@@ -29,6 +29,8 @@ type syncer struct {
 	lost map[writtenFile]bool
 	// heal is given the local files before that is looked up.
 	heal func([]client.Source) error
+	// lacks has the last word before a path is deleted.
+	lacks func(path string) (bool, error)
 
 	mu sync.Mutex
 	batch
@@ -159,6 +161,7 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 	if err := s.walkLocal(ctx, dir, to.Path, func(file localFile) { s.unmatched[file.path] = file }); err != nil {
 		return err
 	}
+	s.lacks = func(path string) (bool, error) { return s.isAbsent(dir, strings.TrimPrefix(path, to.Path)) }
 	if s.delete && len(s.unmatched) == 0 {
 		return invalid("%s holds no files to publish, and may be a volume that is not mounted; to delete all of %s, use rm -r", dir, asked)
 	}
@@ -218,7 +221,11 @@ func (s *syncer) comparePage(ctx context.Context, files []client.File, blockSize
 				return s.compareFile(ctx, local, remote, blockSize)
 			})
 		case s.delete:
-			s.note(s.ifStill(client.Delete(remote.Path), remote), client.Difference{Kind: deleted, SizeBefore: remote.Size})
+			if absent, err := s.lacks(remote.Path); err != nil {
+				return cmp.Or(group.Wait(), err)
+			} else if absent {
+				s.note(s.ifStill(client.Delete(remote.Path), remote), client.Difference{Kind: deleted, SizeBefore: remote.Size})
+			}
 		}
 	}
 	return group.Wait()

@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path"
-	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -60,7 +57,7 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 		err = invalid("%s holds no files, so --delete would remove all that is in %s", from, dir)
 	}
 	if s.report.Version, s.report.Transaction = t.Version, t.Transaction; err == nil && !s.dryRun {
-		err = os.MkdirAll(dir, 0o777)
+		err = makeFolder(dir)
 	}
 	if err != nil {
 		return err
@@ -71,25 +68,36 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 		return err
 	}
 	defer f.root.Close()
-	// Deleting comes first, to make room where a file has become a folder, or a folder a file.
-	if s.delete {
-		if err := s.deleteUnwanted(ctx, f.root, wanted); err != nil {
-			return err
-		}
+	if !s.delete {
+		return s.fetchAll(ctx, f, wanted, t)
 	}
-	return s.fetchAll(ctx, f, wanted, t)
+	extra, err := s.findUnwanted(ctx, f.root, wanted)
+	if err != nil {
+		return err
+	} else if s.dryRun {
+		return s.fetchAll(ctx, f, wanted, t)
+	}
+	if err = extra.makeRoom(); err == nil {
+		err = s.fetchAll(ctx, f, wanted, t)
+	}
+	if err != nil {
+		return extra.putBack(err)
+	}
+	return extra.delete(ctx)
 }
 
 func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted []*seenFile, t tally) error {
 	var lost casualties
+	var used usedFolders
 	done := func(file seenFile, d client.Difference, err error) error {
 		if err == nil {
 			s.count(d)
+			used.add(file.local)
 		}
 		return lost.absorb(file.Address, err)
 	}
 	fetch := func(ctx context.Context, files []seenFile) error { return f.downloadBatch(ctx, files, done) }
-	return lost.err(t, visitBatches(ctx, fetch, func(ctx context.Context, add func(seenFile)) error {
+	err := visitBatches(ctx, fetch, func(ctx context.Context, add func(seenFile)) error {
 		for _, file := range wanted {
 			if ctx.Err() != nil {
 				return interrupted(ctx)
@@ -97,56 +105,9 @@ func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted []*seenFile, t 
 			add(*file)
 		}
 		return nil
-	}))
-}
-
-// deleteUnwanted follows no link, and leaves what is not selected. A folder goes with its last file.
-// One that is to become a file also loses what an earlier try may have left: partial files and empty folders.
-func (s *syncer) deleteUnwanted(ctx context.Context, root *os.Root, files []*seenFile) error {
-	wanted := make(map[string]bool, len(files))
-	for _, file := range files {
-		wanted[file.local] = true
-	}
-	var inTheWay []string
-	defer func() {
-		for _, name := range slices.Backward(inTheWay) {
-			_ = root.Remove(name) // A folder that stays is reported by the download.
-		}
-	}()
-	var becomesFile string
-	return walkFolder(root.Name(), "", func(within string, entry fs.DirEntry, err error) error {
-		isWanted := wanted[within]
-		switch {
-		case ctx.Err() != nil:
-			return interrupted(ctx)
-		case err != nil:
-			return err
-		case entry.IsDir() && matchesAny(s.exclude, within):
-			return filepath.SkipDir
-		case entry.IsDir() || isPartial(entry.Name()):
-			if entry.IsDir() && isWanted {
-				becomesFile = within + "/"
-			}
-			if becomesFile != "" && strings.HasPrefix(within+"/", becomesFile) && !s.dryRun {
-				inTheWay = append(inTheWay, within)
-			}
-			return nil
-		case isWanted || !s.takes(within):
-			return nil
-		}
-		info, err := entry.Info()
-		if err != nil {
-			return err
-		}
-		if s.count(client.Difference{Path: within, Kind: deleted, SizeBefore: info.Size()}); s.dryRun {
-			return nil
-		}
-		if err := root.Remove(within); err != nil {
-			return err
-		}
-		for folder := path.Dir(within); folder != "." && root.Remove(folder) == nil; {
-			folder = path.Dir(folder)
-		}
-		return nil
 	})
+	if !s.dryRun {
+		err = cmp.Or(err, used.sync(f.root))
+	}
+	return lost.err(t, err)
 }

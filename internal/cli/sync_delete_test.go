@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestASyncDownwardsThatFailsDeletesNothing(t *testing.T) {
+	s := newShell(t)
+	for _, path := range []string{"final/scan", "was-file/scan", "was-folder", "CASE"} {
+		s.put(path, "bytes")
+	}
+	dir := folderOf(t, map[string]string{"draft/scan": "1", "was-file": "2", "was-folder/deep/scan": "3", "case": "4"})
+	s.refusing(func(route string) bool { return route == "ReadFiles" }).want(5, "sync", "--delete", "varve://tiles/", dir, "--retry-for", "1ms")
+	wantContents(t, dir, "case=4 draft/scan=1 was-file=2 was-folder/deep/scan=3")
+	must(t, os.WriteFile(filepath.Join(dir, partialPrefix+"killed"+asideSuffix), nil, 0o600))
+	if report := result[syncReport](s, "sync", "--delete", "varve://tiles/", dir); report.Deleted != 4 || report.Added != 4 {
+		t.Errorf("the report is %+v", report)
+	}
+	wantContents(t, dir, "CASE=bytes final/scan=bytes was-file/scan=bytes was-folder=bytes")
+}
+
+func TestAFilterDoesNotHideAFolderThatHasBecomeALink(t *testing.T) {
+	s := newShell(t)
+	dir, larger := folderOf(t, map[string]string{"may/a.tif": "5", "june/a.tif": "6"}), filepath.Join(t.TempDir(), "june")
+	sync := []string{"sync", "--delete", dir, "varve://tiles/", "--include"}
+	s.want(0, append(sync, "*.tif")...)
+	must(t, os.Rename(filepath.Join(dir, "june"), larger))
+	must(t, os.Symlink(larger, filepath.Join(dir, "june")))
+	s.want(2, "put", "-r", dir, "varve://tiles/", "--include", "*.tif", "-L")
+	for range 2 {
+		for _, flags := range []string{"*.tif", "*.tif -L", "june/ --include may/ -L", "{may/a,june/a}.tif"} {
+			s.want(2, append(sync, strings.Fields(flags)...)...)
+		}
+		s.want(0, append(sync, "may/*.tif", "-L")...)
+		s.want(0, append(sync, "*.tif", "--exclude", "june/", "-L")...)
+		must(t, os.RemoveAll(larger)) // Its disk is not mounted.
+	}
+	s.holds("varve://tiles/", "june/a.tif=6 may/a.tif=5")
+}
+
+func TestASyncUpwardsDeletesNoFileThatItHasOnlyPassedOver(t *testing.T) {
+	s := newShell(t)
+	s.put(partialName("a"), "kept")
+	s.put(partialName("b"), "gone")
+	s.want(0, "sync", "--delete", folderOf(t, map[string]string{partialName("a"): "kept", "c": "new"}), "varve://tiles/")
+	s.holds("varve://tiles/", partialName("a")+"=kept c=new")
+}
