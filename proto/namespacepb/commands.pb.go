@@ -4457,8 +4457,10 @@ func (x *References) GetRanges() []uint32 {
 }
 
 type ListTransactions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Branches      bool                   `protobuf:"varint,1,opt,name=branches,proto3" json:"branches,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Branches bool                   `protobuf:"varint,1,opt,name=branches,proto3" json:"branches,omitempty"`
+	// As in the API. It needs level 2.
+	EndedFrom     *string `protobuf:"bytes,600,opt,name=ended_from,json=endedFrom,proto3,oneof" json:"ended_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4498,6 +4500,13 @@ func (x *ListTransactions) GetBranches() bool {
 		return x.Branches
 	}
 	return false
+}
+
+func (x *ListTransactions) GetEndedFrom() string {
+	if x != nil && x.EndedFrom != nil {
+		return *x.EndedFrom
+	}
+	return ""
 }
 
 // Judge asks whether shards may be erased (rule 5). Any replica may answer, however stale.
@@ -6855,9 +6864,12 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"overwrites\x12\x12\n" +
 	"\x04head\x18\n" +
 	" \x01(\x04R\x04head\x12\x16\n" +
-	"\x06ranges\x18\v \x03(\rR\x06ranges\".\n" +
+	"\x06ranges\x18\v \x03(\rR\x06ranges\"b\n" +
 	"\x10ListTransactions\x12\x1a\n" +
-	"\bbranches\x18\x01 \x01(\bR\bbranches\"4\n" +
+	"\bbranches\x18\x01 \x01(\bR\bbranches\x12#\n" +
+	"\n" +
+	"ended_from\x18\xd8\x04 \x01(\tH\x00R\tendedFrom\x88\x01\x01B\r\n" +
+	"\v_ended_from\"4\n" +
 	"\x05Judge\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\fR\x05names\x12\x15\n" +
 	"\x05final\x18\x8c\x01 \x01(\bR\x05final\"\xd5\x02\n" +
@@ -7428,6 +7440,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_Feed)(nil),
 		(*Query_Review)(nil),
 	}
+	file_namespacepb_commands_proto_msgTypes[46].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[48].OneofWrappers = []any{}
 	file_namespacepb_commands_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}

@@ -1896,6 +1896,10 @@ func (m *ListTransactions) CloneVT() *ListTransactions {
 	}
 	r := new(ListTransactions)
 	r.Branches = m.Branches
+	if rhs := m.EndedFrom; rhs != nil {
+		tmpVal := *rhs
+		r.EndedFrom = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -7638,6 +7642,15 @@ func (m *ListTransactions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedFrom != nil {
+		i -= len(*m.EndedFrom)
+		copy(dAtA[i:], *m.EndedFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.EndedFrom)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Branches {
 		i--
 		if m.Branches {
@@ -12091,6 +12104,10 @@ func (m *ListTransactions) SizeVT() (n int) {
 	_ = l
 	if m.Branches {
 		n += 2
+	}
+	if m.EndedFrom != nil {
+		l = len(*m.EndedFrom)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23783,6 +23800,39 @@ func (m *ListTransactions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Branches = bool(v != 0)
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.EndedFrom = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6887,7 +6887,9 @@ type ListTransactionsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// Lists the branches instead.
-	Branches      bool `protobuf:"varint,2,opt,name=branches,proto3" json:"branches,omitempty"`
+	Branches bool `protobuf:"varint,2,opt,name=branches,proto3" json:"branches,omitempty"`
+	// With `branches`, gives instead a page of those that have ended. It is empty, or the last page's `next`. It is invalid below level 2.
+	EndedFrom     *string `protobuf:"bytes,600,opt,name=ended_from,json=endedFrom,proto3,oneof" json:"ended_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6936,10 +6938,18 @@ func (x *ListTransactionsRequest) GetBranches() bool {
 	return false
 }
 
+func (x *ListTransactionsRequest) GetEndedFrom() string {
+	if x != nil && x.EndedFrom != nil {
+		return *x.EndedFrom
+	}
+	return ""
+}
+
 type ListTransactionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
 	Transactions  []*Transaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Ended         *EndedBranches `protobuf:"bytes,600,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6977,6 +6987,13 @@ func (*ListTransactionsResponse) Descriptor() ([]byte, []int) {
 func (x *ListTransactionsResponse) GetTransactions() []*Transaction {
 	if x != nil {
 		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ListTransactionsResponse) GetEnded() *EndedBranches {
+	if x != nil {
+		return x.Ended
 	}
 	return nil
 }
@@ -7305,8 +7322,9 @@ type FeedRequest struct {
 	// Gives instead a page of the deletions up to this version, which may have expired. The second is the last page's `next`.
 	DeletionsUpTo uint64 `protobuf:"varint,290,opt,name=deletions_up_to,json=deletionsUpTo,proto3" json:"deletions_up_to,omitempty"`
 	DeletionsFrom []byte `protobuf:"bytes,291,opt,name=deletions_from,json=deletionsFrom,proto3" json:"deletions_from,omitempty"`
-	// Gives instead a page of the branches that have ended, with the last page's `next` as `from`. It is invalid below level 2.
-	EndedBranches bool `protobuf:"varint,600,opt,name=ended_branches,json=endedBranches,proto3" json:"ended_branches,omitempty"`
+	// For a branch: leaves out what was last written up to this `as_of`, and has the page say its own. It is invalid below level 2.
+	// With it an unfinished mirror's branch reads too, which may not be whole.
+	WrittenAfter  *uint64 `protobuf:"varint,600,opt,name=written_after,json=writtenAfter,proto3,oneof" json:"written_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7390,19 +7408,21 @@ func (x *FeedRequest) GetDeletionsFrom() []byte {
 	return nil
 }
 
-func (x *FeedRequest) GetEndedBranches() bool {
-	if x != nil {
-		return x.EndedBranches
+func (x *FeedRequest) GetWrittenAfter() uint64 {
+	if x != nil && x.WrittenAfter != nil {
+		return *x.WrittenAfter
 	}
-	return false
+	return 0
 }
 
 type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the first and the last can be parts.
-	Versions      []*FeedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	Deletions     *Deletions     `protobuf:"bytes,290,opt,name=deletions,proto3" json:"deletions,omitempty"`
-	EndedBranches *EndedBranches `protobuf:"bytes,600,opt,name=ended_branches,json=endedBranches,proto3" json:"ended_branches,omitempty"`
+	Versions  []*FeedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	Deletions *Deletions     `protobuf:"bytes,290,opt,name=deletions,proto3" json:"deletions,omitempty"`
+	// With `written_after`: the moment of this page, and that of its last write. Both count entries of the namespace's log.
+	AsOf          uint64 `protobuf:"varint,600,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	LastWritten   uint64 `protobuf:"varint,601,opt,name=last_written,json=lastWritten,proto3" json:"last_written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7451,11 +7471,18 @@ func (x *FeedResponse) GetDeletions() *Deletions {
 	return nil
 }
 
-func (x *FeedResponse) GetEndedBranches() *EndedBranches {
+func (x *FeedResponse) GetAsOf() uint64 {
 	if x != nil {
-		return x.EndedBranches
+		return x.AsOf
 	}
-	return nil
+	return 0
+}
+
+func (x *FeedResponse) GetLastWritten() uint64 {
+	if x != nil {
+		return x.LastWritten
+	}
+	return 0
 }
 
 // EndedBranches are what a namespace remembers of those that were merged or deleted, so that a repeat of that meets no later one.
@@ -8322,7 +8349,7 @@ type ImportRequest_Lost struct {
 }
 
 type ImportRequest_EndedBranches struct {
-	// The pages must come in order, after the open branches. It is invalid below level 2.
+	// The pages must come in order, and before the open branches, which then get other IDs. It is invalid below level 2.
 	EndedBranches *EndedBranches `protobuf:"bytes,600,opt,name=ended_branches,json=endedBranches,proto3,oneof"`
 }
 
@@ -9466,12 +9493,16 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\v2\x13.varve.v1.RequestIdR\trequestId\x12\x1c\n" +
 	"\tbranch_id\x18\xc9\x04 \x01(\x04R\bbranchId\"\x1a\n" +
-	"\x18AbortTransactionResponse\"S\n" +
+	"\x18AbortTransactionResponse\"\x87\x01\n" +
 	"\x17ListTransactionsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1a\n" +
-	"\bbranches\x18\x02 \x01(\bR\bbranches\"U\n" +
+	"\bbranches\x18\x02 \x01(\bR\bbranches\x12#\n" +
+	"\n" +
+	"ended_from\x18\xd8\x04 \x01(\tH\x00R\tendedFrom\x88\x01\x01B\r\n" +
+	"\v_ended_from\"\x85\x01\n" +
 	"\x18ListTransactionsResponse\x129\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x15.varve.v1.TransactionR\ftransactions\"\xa3\x02\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x15.varve.v1.TransactionR\ftransactions\x12.\n" +
+	"\x05ended\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesR\x05ended\"\xa3\x02\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x14\n" +
@@ -9503,7 +9534,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"shardBytes\x12%\n" +
 	"\x0emissing_shards\x18\v \x01(\x04R\rmissingShards\x12%\n" +
 	"\x0egarbage_shards\x18\f \x01(\x04R\rgarbageShards\x12#\n" +
-	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\xfc\x01\n" +
+	"\rgarbage_bytes\x18\r \x01(\x04R\fgarbageBytes\"\x91\x02\n" +
 	"\vFeedRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x12\n" +
@@ -9511,12 +9542,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05up_to\x18\x04 \x01(\x04R\x04upTo\x12\x17\n" +
 	"\askip_to\x18\x05 \x01(\tR\x06skipTo\x12'\n" +
 	"\x0fdeletions_up_to\x18\xa2\x02 \x01(\x04R\rdeletionsUpTo\x12&\n" +
-	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\x12&\n" +
-	"\x0eended_branches\x18\xd8\x04 \x01(\bR\rendedBranches\"\xb6\x01\n" +
+	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\x12)\n" +
+	"\rwritten_after\x18\xd8\x04 \x01(\x04H\x00R\fwrittenAfter\x88\x01\x01B\x10\n" +
+	"\x0e_written_after\"\xaf\x01\n" +
 	"\fFeedResponse\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
-	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12?\n" +
-	"\x0eended_branches\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesR\rendedBranches\"R\n" +
+	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12\x14\n" +
+	"\x05as_of\x18\xd8\x04 \x01(\x04R\x04asOf\x12\"\n" +
+	"\flast_written\x18\xd9\x04 \x01(\x04R\vlastWritten\"R\n" +
 	"\rEndedBranches\x12-\n" +
 	"\x06listed\x18\x01 \x03(\v2\x15.varve.v1.EndedBranchR\x06listed\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xcd\x01\n" +
@@ -9888,9 +9921,9 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	63,  // 64: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
 	6,   // 65: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
 	96,  // 66: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	105, // 67: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	103, // 68: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	101, // 69: varve.v1.FeedResponse.ended_branches:type_name -> varve.v1.EndedBranches
+	101, // 67: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	105, // 68: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	103, // 69: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
 	102, // 70: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
 	1,   // 71: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
 	104, // 72: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
@@ -10034,7 +10067,9 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
+	file_varvepb_varve_proto_msgTypes[91].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[93].OneofWrappers = []any{}
+	file_varvepb_varve_proto_msgTypes[96].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[107].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),

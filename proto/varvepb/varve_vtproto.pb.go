@@ -2336,6 +2336,10 @@ func (m *ListTransactionsRequest) CloneVT() *ListTransactionsRequest {
 	r := new(ListTransactionsRequest)
 	r.Namespace = m.Namespace
 	r.Branches = m.Branches
+	if rhs := m.EndedFrom; rhs != nil {
+		tmpVal := *rhs
+		r.EndedFrom = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2352,6 +2356,7 @@ func (m *ListTransactionsResponse) CloneVT() *ListTransactionsResponse {
 		return (*ListTransactionsResponse)(nil)
 	}
 	r := new(ListTransactionsResponse)
+	r.Ended = m.Ended.CloneVT()
 	if rhs := m.Transactions; rhs != nil {
 		tmpContainer := make([]*Transaction, len(rhs))
 		for k, v := range rhs {
@@ -2464,11 +2469,14 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.UpTo = m.UpTo
 	r.SkipTo = m.SkipTo
 	r.DeletionsUpTo = m.DeletionsUpTo
-	r.EndedBranches = m.EndedBranches
 	if rhs := m.DeletionsFrom; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.DeletionsFrom = tmpBytes
+	}
+	if rhs := m.WrittenAfter; rhs != nil {
+		tmpVal := *rhs
+		r.WrittenAfter = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2487,7 +2495,8 @@ func (m *FeedResponse) CloneVT() *FeedResponse {
 	}
 	r := new(FeedResponse)
 	r.Deletions = m.Deletions.CloneVT()
-	r.EndedBranches = m.EndedBranches.CloneVT()
+	r.AsOf = m.AsOf
+	r.LastWritten = m.LastWritten
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*FeedVersion, len(rhs))
 		for k, v := range rhs {
@@ -9288,6 +9297,15 @@ func (m *ListTransactionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedFrom != nil {
+		i -= len(*m.EndedFrom)
+		copy(dAtA[i:], *m.EndedFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.EndedFrom)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Branches {
 		i--
 		if m.Branches {
@@ -9337,6 +9355,18 @@ func (m *ListTransactionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ended != nil {
+		size, err := m.Ended.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.Transactions) > 0 {
 		for iNdEx := len(m.Transactions) - 1; iNdEx >= 0; iNdEx-- {
@@ -9625,13 +9655,8 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EndedBranches {
-		i--
-		if m.EndedBranches {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.WrittenAfter != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WrittenAfter))
 		i--
 		dAtA[i] = 0x25
 		i--
@@ -9717,17 +9742,19 @@ func (m *FeedResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EndedBranches != nil {
-		size, err := m.EndedBranches.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+	if m.LastWritten != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWritten))
 		i--
 		dAtA[i] = 0x25
 		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0xc8
+	}
+	if m.AsOf != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsOf))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Deletions != nil {
 		size, err := m.Deletions.MarshalToSizedBufferVT(dAtA[:i])
@@ -13584,6 +13611,10 @@ func (m *ListTransactionsRequest) SizeVT() (n int) {
 	if m.Branches {
 		n += 2
 	}
+	if m.EndedFrom != nil {
+		l = len(*m.EndedFrom)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13599,6 +13630,10 @@ func (m *ListTransactionsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Ended != nil {
+		l = m.Ended.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13747,8 +13782,8 @@ func (m *FeedRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.EndedBranches {
-		n += 3
+	if m.WrittenAfter != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WrittenAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13770,9 +13805,11 @@ func (m *FeedResponse) SizeVT() (n int) {
 		l = m.Deletions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.EndedBranches != nil {
-		l = m.EndedBranches.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.AsOf != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsOf))
+	}
+	if m.LastWritten != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWritten))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29977,6 +30014,39 @@ func (m *ListTransactionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Branches = bool(v != 0)
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedFrom", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.EndedFrom = &s
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30059,6 +30129,42 @@ func (m *ListTransactionsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Transactions = append(m.Transactions, &Transaction{})
 			if err := m.Transactions[len(m.Transactions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ended", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Ended == nil {
+				m.Ended = &EndedBranches{}
+			}
+			if err := m.Ended.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -30991,9 +31097,9 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 600:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedBranches", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenAfter", wireType)
 			}
-			var v int
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -31003,12 +31109,12 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.EndedBranches = bool(v != 0)
+			m.WrittenAfter = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31131,10 +31237,10 @@ func (m *FeedResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 600:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedBranches", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsOf", wireType)
 			}
-			var msglen int
+			m.AsOf = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -31144,28 +31250,30 @@ func (m *FeedResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				m.AsOf |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
+		case 601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastWritten", wireType)
 			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
+			m.LastWritten = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastWritten |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.EndedBranches == nil {
-				m.EndedBranches = &EndedBranches{}
-			}
-			if err := m.EndedBranches.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -80,6 +81,11 @@ func (rd *Reader) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.Di
 func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if names.IsTransaction(r.SkipTo) {
 		return nil, errs.New(errs.Invalid, "a transaction is in no feed until it commits")
+	}
+	if r.WrittenAfter != nil {
+		if err := rd.namespaces.CheckLevel(level.Two, "written_after"); err != nil {
+			return nil, err
+		}
 	}
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_Feed{Feed: r}})
 	return cmp.Or(answer.GetFeed(), &varvepb.FeedResponse{}), err
@@ -157,7 +163,13 @@ func (rd *Reader) admitted(flow admission.Flow, ask func() error) error {
 
 // ListTransactions returns those that are open.
 func (rd *Reader) ListTransactions(ctx context.Context, r *varvepb.ListTransactionsRequest) (*varvepb.ListTransactionsResponse, error) {
-	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{Branches: r.Branches}}})
+	if r.EndedFrom != nil {
+		if err := rd.namespaces.CheckLevel(level.Two, "a list of the branches that have ended"); err != nil {
+			return nil, err
+		}
+	}
+	asked := &pb.ListTransactions{Branches: r.Branches, EndedFrom: r.EndedFrom}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: asked}})
 	return cmp.Or(answer.GetTransactions(), &varvepb.ListTransactionsResponse{}), err
 }
 

@@ -89,8 +89,17 @@ func (s step) fateMeant(ref string, id uint64) (*pb.Fate, error) {
 	}
 	if fate = (&pb.Fate{}); !s.rows.Get(formerFateKey(ref, id), fate) {
 		return fate, errs.New(errs.NotFound, "no branch %.80q has had the ID %d", ref, id)
+	} else if fate.BranchId != id { // A mirror's source gave that ID.
+		return s.fateMeant(ref, fate.BranchId)
 	}
 	return fate, explainBranch(s.rows, ref, fate, true)
+}
+
+// errIDTaken has a branch begin in a later entry, since a mirror's source has given this one's number to another of its name. It is not recorded.
+func errIDTaken() error {
+	err := errs.New(errs.Unavailable, "the branch needs another ID; nothing was applied")
+	err.InProgress = true
+	return err
 }
 
 // checkBranchMeant keeps a write that gives a branch's ID from any other of that name.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -28,6 +29,8 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		return failed(errs.New(errs.Conflict, "the name %q was given to a snapshot, and so can never be a branch's", name))
 	case s.leaseOf(name) != 0:
 		return failed(errs.New(errs.Conflict, "there is already a branch %q", name))
+	case s.header.Level >= level.Two && marked(s.rows, formerFateKey(name, s.index)):
+		return failed(errIDTaken())
 	case s.leases.branches >= maxBranches:
 		return failed(s.neverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
 	}

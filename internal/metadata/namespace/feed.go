@@ -19,6 +19,7 @@ type feedPage struct {
 	*varvepb.FeedResponse
 	rows           *tables.Reader
 	changes, bytes int
+	writtenAfter   *uint64
 	// blocks is nil below level 2, which tells no block's protection.
 	blocks *blockRows
 }
@@ -36,6 +37,11 @@ func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if asked.GetDeletionsUpTo() != 0 {
 		deletions, err := q.feedDeletions(asked.DeletionsUpTo, asked.DeletionsFrom)
 		return &varvepb.FeedResponse{Deletions: deletions}, err
+	}
+	if asked != nil && asked.WrittenAfter != nil {
+		page.writtenAfter, page.AsOf = asked.WrittenAfter, h.Applied
+		q.header = h.CloneVT()
+		q.header.Mirror = nil // Its importer compares what it has brought.
 	}
 	if asked.GetSkipTo() != "" {
 		return page.FeedResponse, q.feedSkipping(page, after, from, asked.SkipTo)

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -52,6 +53,20 @@ func checkNotLost(h *pb.Header, version uint64) error {
 			}
 			err := errs.New(errs.Damaged, "version %d, if it was ever made, is lost: after the loss of its replicas the namespace went on from version %d as %d",
 				version, r.LastVersion, r.ResumedVersion)
+			err.LostVersion = true
+			return err
+		}
+	}
+	return nil
+}
+
+// checkMomentNotLost refuses a moment that names the last version before a loss. A lost one may have taken its place by then.
+func checkMomentNotLost(h *pb.Header, named uint64, unixMs int64) error {
+	for _, gap := range h.Gaps {
+		r := gap.Recovery
+		if r.LastVersion == named && unixMs >= r.LastVersionUnixMs && !r.Complete && !r.Mirrored && r.ResumedVersion > named+1 {
+			err := errs.New(errs.Damaged, "the version that was the newest at %s may be lost: after the loss of its replicas the namespace went on from version %d; name that if it will do",
+				time.UnixMilli(unixMs).UTC().Format(time.RFC3339), named)
 			err.LostVersion = true
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -134,7 +135,7 @@ func (h *history) recover() {
 	restore := &varvepb.Change{Recursive: true, Op: &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: fmt.Sprint("v", h.machine.header.Head)}}}
 	command := h.request(nil, &pb.Change{Change: restore})
 	if h.gapped {
-		h.index, command = era.Start(h.nextEra())-1, &pb.Command{Op: &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{}}}
+		h.index, command = era.Start(h.nextEra())-1, &pb.Command{Op: &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{Complete: true}}}
 	}
 	h.wantCode(h.run(command).Error, "")
 }
@@ -162,5 +163,12 @@ func (h *history) look() {
 			version, _ = lastMadeBy(rows, readHeader(rows), unixMs)
 		}
 		h.note("the moment %d names %d (%s)", unixMs, h.place(version), checked.Error.GetCode())
+	}
+}
+
+func TestADateThatALostVersionMayHaveHadIsDamaged(t *testing.T) {
+	b, _ := gappedRig(t)
+	for day, want := range map[int]string{10: "", 11: errs.Damaged, 12: "", 13: errs.Damaged, 16: ""} {
+		b.wantCode(b.ask(&pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: dayOf(day) + 1000}}}).Error, want)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -158,15 +159,19 @@ func importedIntent(c *pb.Change, from *varvepb.File) *pb.Intent {
 
 func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 	t := lease.Transaction
-	if s.intentAt(lease.Id, path) != nil {
+	old := s.intentAt(lease.Id, path)
+	if old != nil && s.header.Level < level.Two {
 		return // A branch's part has been sent twice.
+	}
+	if s.release(old.GetFile()); old.GetSummed() {
+		s.addFile(t, -1, path, old.File)
 	}
 	if intent.Summed = t.Branch && intent.File != nil; intent.Summed {
 		s.addFile(t, 1, path, intent.File)
 	}
 	intent.Written, t.Written = s.index, s.index
 	s.reference(intent.File)
-	s.replaceIntent(lease, path, nil, intent)
+	s.replaceIntent(lease, path, old, intent)
 }
 
 // newImportedVersion is newVersion for the staged one. The mirror lacks any that it skips, so retention passes them at once.

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -64,6 +65,8 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return failed(errs.New(errs.Conflict, "the namespace is a mirror of another source; nothing was applied"))
 	case command.Unconfirmed != nil:
 		return failed(command.Unconfirmed)
+	case s.header.Level < level.Two && (command.Request.GetEndedBranches() != nil || command.Request.GetFinish().GetWitness() != ""):
+		return failed(errLevelLags())
 	}
 	switch step := command.Request.Step.(type) {
 	case *varvepb.ImportRequest_Source:
@@ -86,6 +89,8 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return s.importDeletions(step.Deletions)
 	case *varvepb.ImportRequest_Lost:
 		return s.importLost(step.Lost)
+	case *varvepb.ImportRequest_EndedBranches:
+		return s.importEnded(step.EndedBranches.GetListed())
 	case *varvepb.ImportRequest_Finish:
 		return s.finishMirror(step.Finish, command.NextVersion)
 	}
@@ -116,7 +121,10 @@ func (s step) importSnapshots(snapshots []*varvepb.Snapshot) *pb.Result {
 			})
 		}
 	}
-	return succeeded(s.header.Head)
+	if s.header.Level < level.Two {
+		return succeeded(s.header.Head)
+	}
+	return withAwaited(succeeded(s.header.Head), &pb.Awaited{Made: s.header.SnapshotsIndex})
 }
 
 func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
@@ -150,6 +158,8 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 		return failed(errBusy("the mirror"))
 	case finish.GetHead() != h.Head || next <= max(h.Head, s.index) || slices.ContainsFunc(finish.GetBranchIds(), noBranch):
 		return failed(errOutOfStep(h))
+	case finish.GetWitness() != "" && s.leaseOf(finish.Witness) == 0:
+		return failed(errs.New(errs.Conflict, "the mirror has been recovered since it was compared with its source; nothing was applied"))
 	}
 	if finish.GetSettings().SizeVT() > 0 {
 		if result := s.configure(finish.Settings, nil); result.Error != nil {
@@ -158,7 +168,11 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.leases.open)) {
 		if t := s.leases.open[id].GetTransaction(); t != nil && t.Kind != pb.Transaction_KIND_READ_ONLY && !slices.Contains(finish.GetBranchIds(), id) {
-			s.discard(s.leases.open[id], nil)
+			var reason *errs.Error
+			if t.Branch && h.Level >= level.Two {
+				reason = errNotBrought() // Its name rests, as at the source.
+			}
+			s.discard(s.leases.open[id], reason)
 		}
 	}
 	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.unixMs, Complete: true, Mirrored: true}})

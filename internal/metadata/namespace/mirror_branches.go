@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -37,7 +38,10 @@ func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
 		switch {
 		case p.endsBefore(part, path):
 			return
-		case written && own.has(intent):
+		case written && own.has(intent) && (p.writtenAfter == nil || *p.writtenAfter == 0 || intent.Written > *p.writtenAfter):
+			if p.writtenAfter != nil {
+				p.LastWritten = max(p.LastWritten, intent.Written)
+			}
 			p.add(part, path, own.file(intent), false).Merge = &varvepb.MergeRules{
 				Conditional: intent.Conditional, Moved: intent.Moved, AnsweredAt: intent.Base, Claimed: claimed,
 			}
@@ -57,13 +61,21 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 	if err != nil {
 		return failed(err)
 	}
+	keepsID := s.header.Level >= level.Two && branch.GetBranchId() != 0
+	if keepsID && branch.GetBranchId() == s.index || s.header.Level >= level.Two && marked(s.rows, formerFateKey(branch.Ref, s.index)) {
+		return failed(errIDTaken())
+	}
 	if old := s.leases.open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
 		s.pin(base, true)
 		defer s.unpin(base, true)
 		s.discard(old, nil)
 	}
 	defer s.backdate(branch.BeganUnixMs)()
-	return s.beginBranch(&pb.Begin{Branch: branch.Ref, Ref: names.VersionRef(base), Author: branch.Author})
+	result := s.beginBranch(&pb.Begin{Branch: branch.Ref, Ref: names.VersionRef(base), Author: branch.Author})
+	if keepsID && result.Error == nil {
+		s.batch.Put(formerFateKey(branch.Ref, branch.GetBranchId()), &pb.Fate{BranchId: s.index})
+	}
+	return result
 }
 
 // splitClaims returns a branch's part with only the paths that it writes, and those that it claims.
@@ -87,7 +99,7 @@ func checkClaimed(path string) error {
 	return names.CheckFolder(path)
 }
 
-// importBranchPart may be given a part twice.
+// importBranchPart may be given a part twice. From level 2 on, a path's later change replaces the earlier.
 func (s step) importBranchPart(lease *pb.Lease, whole *varvepb.FeedVersion) *pb.Result {
 	part, claims, err := splitClaims(whole)
 	if err != nil {

@@ -101,7 +101,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_FindCall:
 		q.answer.Call = call{name: op.FindCall.GetCall(), attempt: op.FindCall.GetAttempt()}.find(q.rows, q.header)
 	case *pb.Query_CheckDate:
-		q.answer.DatedVersion, err = cmp.Or(q.oldTimes, &OldTimes{}).check(q.rows, q.header, op.CheckDate.GetUnixMs())
+		q.answer.DatedVersion, err = q.checkDate(op.CheckDate.GetUnixMs())
 	case *pb.Query_Log:
 		q.answer.Log, err = t.log(op.Log)
 	case *pb.Query_Diff:
@@ -127,7 +127,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Feed:
 		q.answer.Feed, err = q.feed(op.Feed)
 	case *pb.Query_ListTransactions:
-		q.answer.Transactions = &varvepb.ListTransactionsResponse{Transactions: q.transactions(op.ListTransactions.GetBranches())}
+		q.answer.Transactions = q.listTransactions(op.ListTransactions)
 	case *pb.Query_Census:
 		q.answer.Counted = census(q.rows, q.header, op.Census)
 	case *pb.Query_Inspect:
@@ -341,6 +341,13 @@ func (q query) describe() *varvepb.Namespace {
 		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches, Recoveries: recoveriesOf(h),
 		UncappedBytes: open.UncappedBytes, Origin: new(h.Origin), Mirror: h.Mirror,
 	}
+}
+
+func (q query) listTransactions(asked *pb.ListTransactions) *varvepb.ListTransactionsResponse {
+	if asked.GetBranches() && asked.EndedFrom != nil {
+		return &varvepb.ListTransactionsResponse{Ended: q.listEnded(*asked.EndedFrom)}
+	}
+	return &varvepb.ListTransactionsResponse{Transactions: q.transactions(asked.GetBranches())}
 }
 
 func (q query) transactions(branches bool) (list []*varvepb.Transaction) {

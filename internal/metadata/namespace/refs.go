@@ -49,6 +49,20 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	return version, nil
 }
 
+// checkDate is asked before every use of a date. It returns the version to use in its place, or 0.
+func (q query) checkDate(unixMs int64) (uint64, error) {
+	h, day := q.header, time.UnixMilli(unixMs).UTC().Format(time.DateOnly)
+	if ref, _ := names.ParseRef(day); h.Level >= level.Two && ref.UnixMs == unixMs && snapshotOfDay(q.rows, day) != "" {
+		return 0, nil
+	}
+	instead, err := cmp.Or(q.oldTimes, &OldTimes{}).check(q.rows, h, unixMs)
+	if err != nil || h.Level < level.Two || len(h.Gaps) == 0 {
+		return instead, err
+	}
+	named, _ := lastMadeBy(q.rows, h, unixMs) // Where there is none, a lost one may have been the first.
+	return instead, checkMomentNotLost(h, cmp.Or(instead, named, h.Origin), unixMs)
+}
+
 // firstCommit is the oldest retained version that a commit made, or will make.
 func firstCommit(h *pb.Header) uint64 { return max(h.Oldest, versionAfter(h, h.Origin)) }
 

@@ -1,0 +1,84 @@
+package namespace
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A job may repeat in a mirror the merge or the deletion that it asked of the source. So the fates of branches come too (branch_names.go).
+
+// listEnded pages through the fates. A name's own comes before its former ones.
+func (q query) listEnded(from string) *varvepb.EndedBranches {
+	page, fates := &varvepb.EndedBranches{}, q.rows.ScanPrefix(tableKey(tableFates))
+	defer fates.Close()
+	for fates.Seek(textKey(tableFates, from)); fates.Valid(); fates.Next() {
+		key, fate := string(fates.Key()[1:]), &pb.Fate{}
+		if key != from && (len(page.Listed) == MaxPieceChanges || spent(q.rows)) {
+			page.Next = key
+			break
+		}
+		name, id, _ := strings.Cut(key, "#")
+		if fates.Read(fate); !names.IsName(name) || !hasEnded(fate) {
+			continue
+		}
+		ended := &varvepb.EndedBranch{Name: name, BranchId: fate.BranchId, Version: fate.Version, RestMs: less(fate.RestsUntilMs, q.header.LoggedMs)}
+		switch id {
+		case "":
+			ended.Role = varvepb.EndedBranch_LAST
+		case "0":
+			ended.Role = varvepb.EndedBranch_PREVIOUS
+		}
+		if fate.RestsUntilMs == 0 {
+			ended.RestMs = branchRestMs // It ended at level 0, perhaps just now.
+		}
+		page.Listed = append(page.Listed, ended)
+	}
+	return page
+}
+
+func hasEnded(fate *pb.Fate) bool { return fate.Version != 0 || fate.Error != nil }
+
+// importEnded may be given a page twice.
+func (s step) importEnded(listed []*varvepb.EndedBranch) *pb.Result {
+	if len(listed) > MaxPieceChanges || slices.ContainsFunc(listed, func(e *varvepb.EndedBranch) bool { return !names.IsName(e.GetName()) }) {
+		return failed(errs.New(errs.Invalid, "import at most %d branches that have ended, each with its name", MaxPieceChanges))
+	}
+	for _, ended := range listed {
+		if !marked(s.rows, textKey(tableSnapshots, ended.Name)) { // A source that was recovered may have given the name again.
+			s.importFate(ended)
+		}
+	}
+	return succeeded(s.header.Head)
+}
+
+func (s step) importFate(ended *varvepb.EndedBranch) {
+	name, open := ended.Name, s.leaseOf(ended.Name)
+	if known := (&pb.Fate{}); open != 0 && ended.BranchId != 0 && s.rows.Get(formerFateKey(name, ended.BranchId), known) && !hasEnded(known) && known.BranchId == open {
+		return // It has ended since it was brought.
+	}
+	fate := &pb.Fate{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.header.LoggedMs+min(ended.RestMs, branchRestMs))}
+	if ended.Version == 0 || ended.Version > s.header.Head {
+		fate.Version, fate.Error = 0, errNotBrought()
+	}
+	if fate.BranchId != 0 {
+		s.batch.Put(formerFateKey(name, fate.BranchId), fate)
+	}
+	if ended.Role == varvepb.EndedBranch_FORMER {
+		return
+	}
+	key, previous := textKey(tableFates, name), &pb.Fate{}
+	if open == 0 && (ended.Role == varvepb.EndedBranch_LAST || !marked(s.rows, key)) {
+		s.batch.Put(key, fate)
+	} else if s.rows.Get(previousFateKey(name), previous); previous.RestsUntilMs <= fate.RestsUntilMs {
+		s.batch.Put(previousFateKey(name), fate)
+	}
+}
+
+func errNotBrought() *errs.Error {
+	return errs.New(errs.NotFound, "it ended at the mirror's source, and nothing that it wrote was applied here")
+}
