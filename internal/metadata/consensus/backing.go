@@ -258,19 +258,22 @@ func (r *replica) sendNote(most extent) {
 // for good is never among the majority that passes over another, so the word of all the rest is as good as that of all.
 func (r *replica) backWithoutTheGone(most extent) {
 	b, directory := &r.backing, r.host.config.Directory
-	gone := func(id ReplicaID) bool { return id != r.id && (directory.LostDisk(r.group, id) || r.left(id)) }
-	rest, _ := r.countPromises(func(id ReplicaID) bool { return gone(id) || id != r.id && slices.Contains(b.givenUp, id.Peer()) })
+	rest, _ := r.countPromises(func(id ReplicaID) bool { return r.gone(id) || id != r.id && slices.Contains(b.givenUp, id.Peer()) })
 	if b.backed.covers(rest) {
 		return
 	}
 	for _, id := range r.missing(rest) {
-		if !gone(id) {
+		if !r.gone(id) {
 			directory.DoneWithout(id.Peer())
 		}
 	}
 	if b.backed = b.backed.join(rest); b.backed.covers(most) {
 		r.publishAwaited(nil)
 	}
+}
+
+func (r *replica) gone(id ReplicaID) bool {
+	return id != r.id && (r.host.config.Directory.LostDisk(r.group, id) || r.left(id))
 }
 
 func (b *backing) giveUp(peer transport.Peer) {
@@ -287,8 +290,8 @@ func (r *replica) tickBacking() {
 		b.errand.send()
 		if b.waitedTicks++; b.waitedTicks >= unnotedTicks {
 			r.publishAwaited(slices.DeleteFunc(r.missing(b.noting), func(id ReplicaID) bool { return id == r.id }))
-			// Callers had better be refused than left in doubt. Notaries that are only slow are waited for.
-			if r.leads() && !b.errand.enough(b.errand.mayReach) {
+			// Another may reach the voter that it lacks. But one that is only catching up needs this leader's snapshot to arrive.
+			if r.leads() && b.lacksNotaries() && slices.ContainsFunc(r.missing(b.noting), r.awaitedInVain) {
 				r.stepDown()
 			}
 		}
@@ -297,6 +300,15 @@ func (r *replica) tickBacking() {
 	case r.leader != 0:
 		r.endWait()
 	}
+}
+
+// lacksNotaries reports whether too many have failed for the note that is out to count. Those that are only slow are waited for.
+func (b *backing) lacksNotaries() bool { return b.errand != nil && !b.errand.enough(b.errand.mayReach) }
+
+// awaitedInVain reports whether a leader can neither do without a voter nor hear it.
+func (r *replica) awaitedInVain(id ReplicaID) bool {
+	f := r.followers[id]
+	return f != nil && !r.gone(id) && r.isAbsent(id, f)
 }
 
 func (r *replica) endWait() {

@@ -30,9 +30,6 @@ const (
 	deferTicks = 4 * electionTicks
 	// maxUnappliedToLead entries are a fraction of a second of a hot namespace.
 	maxUnappliedToLead = 256
-	// maxDoublings of the election time-out make it 1,280 to 2,560 ticks. It must come to outlast the sync of a vote, and
-	// a disk counts as hung only after a minute.
-	maxDoublings = 7
 	// maxTicksForVotes is two of the slowest syncs at which commits go on.
 	maxTicksForVotes = 20 * electionTicks
 )
@@ -46,7 +43,6 @@ type health struct {
 
 	storedTerm, storedVote uint64       // the last that were given to the log
 	unsyncedBallots        atomic.Int32 // appends under way that change them
-	leaderlessTerms        int          // begun since a leader was last known
 	ticksForVotes          int          // left for the others to sync their votes in
 }
 
@@ -192,9 +188,7 @@ func (r *replica) electionClockRuns() bool {
 		}
 		return false
 	}
-	// The first election has the usual time-out. A pre-vote begins no term, so being cut off lengthens nothing.
-	doublings := min(max(r.leaderlessTerms-1, 0), maxDoublings)
-	return r.host.loop.ticks%(1<<doublings) == 0
+	return r.host.loop.ticks%(1<<r.doublings()) == 0
 }
 
 // waitsForVotes has a chosen successor wait twice as long as its own vote took to sync. The others' may be as slow, and have a sync
@@ -209,14 +203,6 @@ func (r *replica) waitsForVotes() bool {
 		r.ticksForVotes--
 	}
 	return r.ticksForVotes > 0
-}
-
-func (r *replica) countElections(previousTerm uint64) {
-	if r.leader != 0 {
-		r.leaderlessTerms = 0
-	} else if r.term != previousTerm {
-		r.leaderlessTerms++
-	}
 }
 
 // beginBallot reports whether an append changes the term or the vote, and if so counts it as unsynced.

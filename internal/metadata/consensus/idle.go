@@ -256,8 +256,7 @@ func (r *replica) survey() (s survey) {
 		f.silentTicks++
 		r.noteIntake(f, p)
 		streaming := f.snapshot.cancel != nil
-		suspect := f.silentTicks > 2*heartbeatTicks && r.host.loop.peer(id.Peer()).suspect
-		if !streaming && (suspect || f.silentTicks > absentTicks) {
+		if r.isAbsent(id, f) {
 			s.absent, f.absentAt, f.snapshot.pace = append(s.absent, id), r.host.loop.ticks, pace{}
 			return
 		}
@@ -280,6 +279,11 @@ func (r *replica) survey() (s survey) {
 		}
 	})
 	return s
+}
+
+func (r *replica) isAbsent(id ReplicaID, f *follower) bool {
+	suspect := f.silentTicks > 2*heartbeatTicks && r.host.loop.peer(id.Peer()).suspect
+	return f.snapshot.cancel == nil && (suspect || f.silentTicks > absentTicks)
 }
 
 // lap times how long a follower takes to get what was committed when the lap began. Under load, one whose syncs take

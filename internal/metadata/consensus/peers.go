@@ -286,6 +286,9 @@ func (r *replica) hear(m *consensuspb.Message) {
 		return
 	}
 	kind, from := raftpb.MessageType(m.Type), ReplicaID(m.From)
+	if r.leader == 0 {
+		r.hearWithoutALeader(m)
+	}
 	start := r.host.loop.peer(from.Peer()).start
 	if m.Round != 0 {
 		r.hearRound(m, start)

@@ -85,6 +85,7 @@ type replica struct {
 
 	uncommitted uncommitted
 	health
+	backoff
 	standing
 	roster  roster
 	backing backing

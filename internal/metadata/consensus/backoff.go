@@ -1,0 +1,71 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// Each term that ends without a leader doubles the election's time-out, in case votes take that long to sync. But a group that
+// lacks its notaries needs every vote, so its terms also fail while a voter is away, and whenever any but the longest log stands.
+// Neither must keep the one who can win waiting. Only time depends on this.
+const (
+	// maxDoublings make it 1,280 to 2,560 ticks. It must come to outlast the sync of a vote, and a disk counts as hung only after a minute.
+	maxDoublings = 7
+	// termsAfterAReturn make it 160 to 320 ticks, which outlasts the slowest syncs at which commits go on.
+	termsAfterAReturn = 5
+	// awayTicks of silence show that a voter was away, since those that have no leader nudge each other all the time.
+	awayTicks = 2 * absentTicks
+)
+
+// backoff is what has happened since a leader was last known.
+type backoff struct {
+	leaderlessTerms int
+	// outrunTerm is the last whose candidate had a shorter log than this replica.
+	outrunTerm uint64
+	// These are ticks of the loop.
+	firstTermAt  uint64
+	voterHeardAt map[ReplicaID]uint64
+}
+
+// doublings gives the first election the usual time-out. A pre-vote begins no term, so being cut off lengthens nothing.
+func (r *replica) doublings() int {
+	if r.term == r.outrunTerm {
+		return 0
+	}
+	return min(max(r.leaderlessTerms-1, 0), maxDoublings)
+}
+
+func (r *replica) countElections(previousTerm uint64) {
+	if r.leader != 0 {
+		r.backoff = backoff{}
+	} else if r.term != previousTerm {
+		if r.leaderlessTerms++; r.leaderlessTerms == 1 {
+			r.firstTermAt = r.host.loop.ticks
+		}
+	}
+}
+
+// hearWithoutALeader shortens the time-out if the message shows that an election may now succeed.
+func (r *replica) hearWithoutALeader(m *consensuspb.Message) {
+	if r.leaderlessTerms == 0 || !slices.Contains(r.seen.Voters, m.From) {
+		return
+	}
+	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Term >= r.term && (position{m.LogTerm, m.Index}).before(position{r.lastTerm, r.last}) {
+		r.outrunTerm = m.Term
+	}
+	from, now := ReplicaID(m.From), r.host.loop.ticks
+	switch {
+	case now < max(r.voterHeardAt[from], r.firstTermAt)+awayTicks:
+	case r.backing.waitedTicks > 0:
+		r.leaderlessTerms = 1 // A majority's votes came in time.
+	default:
+		r.leaderlessTerms = min(r.leaderlessTerms, termsAfterAReturn)
+	}
+	if r.voterHeardAt == nil {
+		r.voterHeardAt = map[ReplicaID]uint64{}
+	}
+	r.voterHeardAt[from] = now
+}
