@@ -7,6 +7,9 @@
  * and with UPGRADE there was none before it. With REMOVE that entry removes voter 2 instead.
  * Voter LOSER may be rolled back once, to an image of any moment; with
  * OLD_NOTARY a notary forgets all instead. With CRASHES any voter restarts on its own disk. Logs are as in recovery.pml.
+ * A voter that hears all the others asks the notaries too, unless each of those has recovered and reached its floor. So where no voter
+ * is passed over, two faults lose nothing: OTHER_LOSER is rolled back as well, or EMPTIED is known to have lost its disk, or with
+ * EMPTIED_NOTARY the notary is, and counts as one that has noted nothing. With ENDED the era ends while all voters are stopped.
  * With VOTERS=5 two more only vote and follow, and SECOND_LOSER may go back to the beginning. That is too slow to be listed here.
  * The search starts with voter 1 leading term 1, and its first entry on no other disk.
  *
@@ -18,6 +21,17 @@
  * check: holds -DLOSER=0 -DTERMS=2 -DREMOVE
  * check: holds -DLOSER=1 -DTERMS=2 -DREMOVE
  * check: holds -DOLD_NOTARY -DTERMS=2 -DCRASHES=1
+ * check: holds -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE
+ * check: holds -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2 -DNO_SILENCE
+ * check: holds -DLOSER=0 -DEMPTIED=1 -DTERMS=2 -DNO_SILENCE
+ * check: holds -DLOSER=1 -DEMPTIED=0 -DTERMS=2 -DNO_SILENCE
+ * check: holds -DEMPTIED=1 -DEMPTIED_NOTARY -DTERMS=2 -DNO_SILENCE -DCRASHES=1
+ * check: holds -DENDED -DTERMS=2
+ * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
+ * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_FLOOR_REACHED
+ * check: nothingLost -DLOSER=0 -DEMPTIED=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
+ * check: endedEraStops -DENDED -DTERMS=2 -DNO_ASKING
+ * check: nothingLost -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2
  * check: nothingLost -DOLD_NOTARY -DLOSER=0 -DTERMS=2
  * check: neverGoesOn -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
  * check: nothingLost -DLOSER=0 -DTERMS=2 -DNO_NOTED_COMMIT
@@ -43,6 +57,12 @@
 #endif
 #ifndef LOSER
 #define LOSER 9 /* nobody */
+#endif
+#ifndef OTHER_LOSER
+#define OTHER_LOSER 9
+#endif
+#ifndef EMPTIED
+#define EMPTIED 7 /* nobody */
 #endif
 #ifndef VOTERS
 #define VOTERS 3
@@ -75,7 +95,7 @@ typedef Voter {
 	byte floor;
 	byte heard, asked;          /* voters, and sets of notaries */
 	byte toldTerm, toldLog, toldMark;
-	bool toldApplied, toldNamed
+	bool toldApplied, toldNamed, toldUnsettled
 }
 Voter v[VOTERS];
 #define me v[self]
@@ -86,13 +106,16 @@ Notary w[2];
 byte start[VOTERS];
 byte naming; /* the entry that names set 1, or removes voter 2 */
 
-byte imageTerm, imageLog;
-bool imageVoted, imageApplied, imaged, rolledBack, forgot;
+typedef Image { byte term, log; bool voted, applied, taken, used }
+Image images[2];
+#define image images[self == OTHER_LOSER]
+bool forgot, emptied, notaryEmptied, ended;
+#define gone(n) (emptied && n == EMPTIED)
 byte crashes;
 
 byte committed[TERMS+1], elected[TERMS+1];
 
-mtype = { oneLeader, nothingLost, neverGoesOn }
+mtype = { oneLeader, nothingLost, neverGoesOn, endedEraStops }
 hidden byte i, t;
 
 #define slot(n) (v[n].log & second(v[n].term) -> 1 : 0)
@@ -159,6 +182,14 @@ hidden byte i, t;
 #define reached (most(me.log, me.toldLog) >= me.toldMark)
 #endif
 
+#if defined(NO_ASKING)
+#define settled(n) true
+#elif defined(NO_FLOOR_REACHED)
+#define settled(n) (!v[n].recovering)
+#else
+#define settled(n) (!v[n].recovering && v[n].floor == 0)
+#endif
+
 inline follow(newTerm) {
 	if
 	:: newTerm > me.term -> me.term = newTerm; me.voted = false
@@ -191,7 +222,8 @@ inline tell(n) {
 }
 
 inline forgetAnswers() {
-	me.heard = 0; me.asked = 0; me.toldTerm = 0; me.toldLog = 0; me.toldMark = 0; me.toldApplied = false; me.toldNamed = false
+	me.heard = 0; me.asked = 0; me.toldTerm = 0; me.toldLog = 0; me.toldMark = 0; me.toldApplied = false; me.toldNamed = false;
+	me.toldUnsettled = false
 }
 
 inline restart() {
@@ -222,10 +254,11 @@ inline checkLeaders() {
 	ASK(n)
 
 #define ASK(n) \
-	:: d_step { n != self && me.recovering && !has(me.heard, n) -> \
+	:: d_step { n != self && me.recovering && !gone(self) && !has(me.heard, n) -> \
 		learn(n, self, start[self]); me.heard = me.heard | 1 << n; \
 		me.toldTerm = most(me.toldTerm, v[n].term); me.toldLog = most(me.toldLog, v[n].log); \
-		me.toldApplied = me.toldApplied || v[n].applied; me.toldNamed = me.toldNamed || holdsNaming(n) }
+		me.toldApplied = me.toldApplied || v[n].applied; me.toldNamed = me.toldNamed || holdsNaming(n); \
+		me.toldUnsettled = me.toldUnsettled || !settled(n) }
 
 /* This voter takes leader n's log as far as its entry s, and acknowledges that. */
 #define ACK(n, s) \
@@ -238,7 +271,7 @@ inline checkLeaders() {
 
 /* Notary x notes what two voters have promised, unless it knows of a later start. Then it says so. */
 #define NOTE(x, s) \
-	:: d_step { has(inForce & ~me.noted[s], x) && count(me.backers[s]) >= MAJORITY && !within(voters, me.backers[s]) && !fenced(x) -> \
+	:: d_step { has(inForce & ~me.noted[s], x) && count(me.backers[s]) >= MAJORITY && !within(voters, me.backers[s]) && !fenced(x) && !notaryEmptied -> \
 		w[x].term = most(w[x].term, me.term); \
 		w[x].mark = (me.role == LEADER -> most(w[x].mark, me.log & through(first(me.term) << s)) : w[x].mark); \
 		me.noted[0] = me.noted[0] | 1 << x; me.noted[s] = me.noted[s] | 1 << x }
@@ -252,12 +285,13 @@ inline checkLeaders() {
 #define VISIT(x) \
 	NOTE(x, 0) NOTE(x, 1) \
 	:: d_step { has(inForce, x) && me.role != FOLLOWER && fenced(x) -> for (i : 0 .. 2) { learn(self, i, w[x].starts[i]) }; skip } \
-	:: d_step { me.recovering && has(toAsk & ~me.asked, x) -> \
+	:: d_step { me.recovering && !gone(self) && has(toAsk & ~me.asked, x) -> \
 		w[x].starts[self] = start[self]; me.asked = me.asked | 1 << x; \
 		me.toldTerm = most(me.toldTerm, notedTerm(x)); me.toldMark = most(me.toldMark, w[x].mark) }
 
 #define COMMIT(s) \
 	:: d_step { me.role == LEADER && commits(s) -> \
+		promise(endedEraStops, !ended); \
 		for (t : me.term .. TERMS) { committed[t] = committed[t] | me.log & through(first(me.term) << s) }; \
 		me.applied = me.applied || (me.log & through(first(me.term) << s) & naming) != 0; \
 		checkLeaders() }
@@ -271,12 +305,14 @@ proctype voter(byte self) {
 	VISIT(0) VISIT(1)
 	COMMIT(0) COMMIT(1)
 
-	:: d_step { me.recovering && count(me.heard) == VOTERS - 1 -> endRecovery() }
+	:: d_step { me.recovering && count(me.heard) == VOTERS - 1 && (!me.toldUnsettled || within(toAsk, me.asked) && reached) -> endRecovery() }
+#ifndef NO_SILENCE
 	:: d_step { me.recovering && count(me.heard) == MAJORITY - 1 && stays && hasNotaries && within(toAsk, me.asked) && reached ->
 #ifdef SHOW_PROGRESS
 		promise(neverGoesOn, false);
 #endif
 		endRecovery() }
+#endif
 
 	:: d_step { me.term < TERMS && self < 3 && has(voters, self) && !me.recovering && me.floor == 0 ->
 		follow(me.term + 1); me.role = CANDIDATE; me.voted = true; me.backers[0] = 1 << self }
@@ -287,12 +323,23 @@ proctype voter(byte self) {
 	/* The last term has one entry only, as no later leader could lack a second. */
 	:: d_step { me.role == LEADER && me.term < TERMS && slot(self) == 0 -> me.log = me.log | second(me.term); me.backers[1] = 1 << self }
 
-	:: d_step { self == LOSER && !imaged && !rolledBack ->
-		imaged = true; imageTerm = me.term; imageVoted = me.voted; imageLog = me.log; imageApplied = me.applied }
-	:: d_step { self == LOSER && imaged ->
+	:: d_step { (self == LOSER || self == OTHER_LOSER) && !image.taken && !image.used ->
+		image.taken = true; image.term = me.term; image.voted = me.voted; image.log = me.log; image.applied = me.applied }
+	:: d_step { (self == LOSER || self == OTHER_LOSER) && image.taken ->
 		for (i : 0 .. 2) { me.starts[i] = 0 };
-		restart(); me.term = imageTerm; me.voted = imageVoted; me.log = imageLog; me.applied = imageApplied;
-		rolledBack = true; imaged = false; imageTerm = 0; imageVoted = false; imageLog = 0; imageApplied = false }
+		restart(); me.term = image.term; me.voted = image.voted; me.log = image.log; me.applied = image.applied;
+		image.used = true; image.taken = false; image.term = 0; image.voted = false; image.log = 0; image.applied = false }
+	/* It never recovers. To ask it is to learn that it is gone. */
+	:: d_step { self == EMPTIED && !emptied ->
+		for (i : 0 .. 2) { me.starts[i] = 0 };
+		restart(); emptied = true; me.term = 0; me.voted = false; me.log = 0; me.applied = false }
+#ifdef EMPTIED_NOTARY
+	:: d_step { self == 0 && !notaryEmptied -> for (i : 0 .. 2) { w[0].starts[i] = 0 }; notaryEmptied = true; w[0].term = 0; w[0].mark = 0 }
+#endif
+#ifdef ENDED
+	/* A fenced notary gives no answer that counts, which is as if no log reached its mark. */
+	:: d_step { self == 0 && !ended -> for (self : 0 .. 2) { restart() }; self = 0; ended = true; w[0].mark = 255 }
+#endif
 #ifdef SECOND_LOSER
 	:: d_step { self == SECOND_LOSER && start[self] == 0 -> for (i : 0 .. 2) { me.starts[i] = 0 }; restart(); me.term = 1; me.voted = true; me.log = 0 }
 #endif

@@ -299,7 +299,7 @@ func TestARemovalThatFailedDoesNotLetTheRootDoWithoutANodeThatHasComeBack(t *tes
 		t.Fatal("the root has not waited for the other node")
 	}
 	o.run(back)
-	o.expectNamespace(o.nodes[o.voters[1]], "tiles")
+	o.await("the namespace waits for its notary alone", func() bool { return o.hasProblem(c, "GROUP_WAITING", "tiles for "+gone.Name) })
 	o.await("every voter of the root has heard from it", func() bool {
 		status, _ := o.client(o.nodes[back.Name]).Status(t.Context())
 		return len(status.Problems) > 0 && !strings.Contains(fmt.Sprint(status.Problems), "node rm "+back.Name)
@@ -314,6 +314,7 @@ func TestARemovalThatFailedDoesNotLetTheRootDoWithoutANodeThatHasComeBack(t *tes
 		record := o.mapAt(o.nodes[o.voters[1]]).NodeNamed(gone.Name)
 		return record == nil || record.Removed
 	})
+	o.expectNamespace(o.nodes[o.voters[1]], "tiles")
 }
 
 func TestTheOneDiskThatIsLeftOfThreeWaitsAndGoesOnWhenAnotherIsMounted(t *testing.T) {

@@ -71,6 +71,14 @@ func notaryClauses() []clause {
 			"starts.go", "r.changing() || ", ""),
 		without("trust-a-leaver", "TestAVoterThatIsLeavingDoesNotAnswerForTheRest",
 			"passover.go", " && isMajority(staying)", ""),
+		without("trust-voters-that-all-answer", "TestTwoOldVotersWaitUntilOneHasItsDiskBack", "passover.go", "len(sets) == 0 ||", "true ||"),
+		without("trust-a-voter-below-its-floor", "TestAVoterThatIsBelowItsFloorSparesNobodyTheNotaries",
+			"probe.go", "Settled: r.inquiry == nil", "Settled: !r.inRecovery()"),
+		without("trust-a-notary-without-its-notes", "TestNobodyIsPassedOverOnTheWordOfANotaryThatHasLostItsNotes",
+			"passover.go", " && !slices.Contains(p.errand.faulty, notary)", ""),
+		without("note-in-one-file", "TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell",
+			"notary.go", "= n.begun, changes;", "= changes, changes;"),
+		without("trust-inherited-notes", "TestANotaryWritesAgainWhatAFailedSyncHasLeftInMemory", "notary.go", "\tn.changes++\n\tsignal(n.wake)\n", ""),
 	}
 }
 

@@ -40,10 +40,13 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 		return nil, err
 	}
 	waits := inBackground(func() []rollback.Wait {
-		if rootErr != nil {
-			return f.askWaits(ctx, m, false, reports().silent())
+		switch {
+		case rootErr == nil && anyAway(m):
+			return f.askWaits(ctx, m, nil)
+		case rootErr != nil || anyLeaderless(m, reports()):
+			return f.askWaits(ctx, m, reports().silent())
 		}
-		return f.askWaits(ctx, m, true, nil)
+		return nil
 	})
 	r := report{StatusResponse: &varvepb.StatusResponse{ClusterId: m.ClusterID(), Health: healthOK, Namespaces: uint32(len(liveNamespaces(m)))}, m: m}
 	for _, replica := range m.Root() {
@@ -115,15 +118,23 @@ func (r report) addHomes() {
 	}
 }
 
-// askWaits asks nobody while the root answers, every node is up and no replica is lost, since nobody can then be missed.
-func (f *Fleet) askWaits(ctx context.Context, m *cluster.Map, rootAnswers bool, unmarked map[uint32]bool) []rollback.Wait {
-	members, lost := m.Members(), false
+// anyAway reports whether a node is down or a replica is lost.
+func anyAway(m *cluster.Map) bool {
 	for group, replicaSet := range m.ReplicaSets {
-		lost = lost || slices.ContainsFunc(replicaSet.Replicas, func(replica *clusterpb.Replica) bool { return m.Lost(group, consensus.ReplicaID(replica.Id)) })
+		if slices.ContainsFunc(replicaSet.Replicas, func(replica *clusterpb.Replica) bool { return m.Lost(group, consensus.ReplicaID(replica.Id)) }) {
+			return true
+		}
 	}
-	if rootAnswers && !lost && !slices.ContainsFunc(members, (*clusterpb.Node).GetDown) {
-		return nil
-	}
+	return slices.ContainsFunc(m.Members(), (*clusterpb.Node).GetDown)
+}
+
+func anyLeaderless(m *cluster.Map, reports nodeReports) bool {
+	leaders := reports.leaders()
+	return slices.ContainsFunc(liveNamespaces(m), func(ns *clusterpb.Namespace) bool { return leaders[ns.Id] == nil })
+}
+
+func (f *Fleet) askWaits(ctx context.Context, m *cluster.Map, unmarked map[uint32]bool) []rollback.Wait {
+	members := m.Members()
 	var away []uint32
 	for _, node := range members {
 		away = appendIf(node.Down || unmarked[node.Id], away, node.Id)
@@ -201,7 +212,7 @@ func (r report) addGroups(reports nodeReports) {
 
 // addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
 func (r report) addWaits(waits []rollback.Wait) {
-	var culprits, commands []string
+	var culprits, commands, lacking []string
 	for _, wait := range filter(waits, func(wait rollback.Wait) bool { return !wait.Early }) {
 		waiter := "node " + nodeName(r.m, wait.Node)
 		if wait.Group == cluster.RootGroup {
@@ -215,12 +226,15 @@ func (r report) addWaits(waits []rollback.Wait) {
 			commands = append(commands, "`varve node rm "+nodeName(r.m, peer.Node)+"`")
 		}
 		culprits = appendIf(len(missing) > 0, culprits, waiter+" for "+strings.Join(missing, " and "))
+		lacking = appendIf(wait.LacksCommits, lacking, waiter)
 	}
+	r.addIfAny(healthError, "GROUP_WAITING", "the notaries know of commits that no voter has, so disks have gone back or are lost; "+
+		"put a newer disk back, or give those commits up with `varve ns recover` or `varve root recover`", slices.Compact(lacking))
 	slices.Sort(culprits)
 	slices.Sort(commands)
 	if len(culprits) > 0 {
 		r.add(healthError, "GROUP_WAITING", reasons{
-			naming("a disk may be older than it looks, and no notaries can answer for the voters that are away, so these wait for one to return", slices.Compact(culprits)),
+			naming("a disk may be older than it looks, and too few of the voters and notaries answer to rule that out, so these wait for one to return", slices.Compact(culprits)),
 			naming("start the node again, on an empty disk if its own is lost, or say that it is gone for good", slices.Compact(commands)),
 		}.String())
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
 const (
@@ -27,6 +28,7 @@ func (w *Witness) Leads(group uint64) {
 	w.mu.Lock()
 	w.unnamed[group] = true
 	w.mu.Unlock()
+	w.renewalDue.Store(true)
 	w.lookAtNotaries()
 }
 
@@ -40,7 +42,8 @@ func (w *Witness) lookAtNotaries() {
 func (w *Witness) serveAsNotary(ctx context.Context) {
 	consensus.RunNotary(ctx, consensus.NotaryConfig{
 		FS: w.Syncs, Dir: w.Dir, Net: w.Net, Log: w.Log,
-		Deleted: func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
+		MustExist: w.HasRun && w.Maps.Map().Level() >= level.One, // Level 0 had no notaries.
+		Deleted:   func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
 	})
 }
 
@@ -145,6 +148,23 @@ func (w *Witness) findJammed(ctx context.Context, host *consensus.Host) {
 		w.jammed = jammed
 		w.mu.Unlock()
 		w.lookAtNotaries()
+	}
+}
+
+// renewNotes looks for notaries that have lost their notes: after a change of leaders, notaries or nodes, and else now and then.
+func (w *Witness) renewNotes(ctx context.Context, host *consensus.Host) {
+	var nodesEpoch uint64
+	for lookedAt := time.Now(); pause(ctx, pulse.Next(tryNeededEvery)); {
+		epoch := w.Maps.Map().NodesEpoch()
+		if !w.renewalDue.Swap(false) && epoch == nodesEpoch && time.Since(lookedAt) < tryIdleEvery {
+			continue
+		}
+		nodesEpoch, lookedAt = epoch, time.Now()
+		look, cancel := context.WithTimeout(ctx, tryNeededEvery)
+		if host.RenewNotes(look) != nil {
+			w.renewalDue.Store(true)
+		}
+		cancel()
 	}
 }
 

@@ -107,6 +107,8 @@ type Wait struct {
 	For []transport.Peer
 	// Early says that it may well end by itself.
 	Early bool
+	// LacksCommits says that it waits for nobody: the notaries know of commits that no voter has.
+	LacksCommits bool
 }
 
 func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.Reply) {
@@ -129,7 +131,9 @@ func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.
 			if len(missing) == 0 {
 				missing = wouldWaitFor(host, group, away)
 			}
-			if len(missing) > 0 {
+			if status, _ := host.Status(group); status.LacksCommits && status.Stopped == nil {
+				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, LacksCommits: true})
+			} else if len(missing) > 0 {
 				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, Missing: convert(missing, toWire), Early: early})
 			}
 		}
@@ -169,7 +173,7 @@ func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node, 
 			continue
 		}
 		for _, wait := range answer.Waits {
-			waits = append(waits, Wait{Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire), Early: wait.Early})
+			waits = append(waits, Wait{Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire), Early: wait.Early, LacksCommits: wait.LacksCommits})
 		}
 	}
 	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Node, b.Node)) })

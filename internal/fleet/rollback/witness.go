@@ -69,6 +69,8 @@ type Witness struct {
 	leads   chan struct{}
 	// startReported says that the root has been told of this start.
 	startReported atomic.Bool
+	// renewalDue says that the notaries of the groups that are led here are to be asked whether they have lost notes.
+	renewalDue atomic.Bool
 
 	mu   sync.Mutex
 	host *consensus.Host
@@ -147,6 +149,7 @@ func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.S
 	if host != nil {
 		group.Go(func() error { w.nameNotaries(ctx, host); return nil })
 		group.Go(func() error { w.findJammed(ctx, host); return nil })
+		group.Go(func() error { w.renewNotes(ctx, host); return nil })
 	}
 	return group.Wait()
 }

@@ -75,7 +75,7 @@ type directory struct {
 	unsure     atomic.Bool
 	unchecked  atomic.Bool
 	voters     atomic.Pointer[[]ReplicaID]
-	left, lost [8]atomic.Bool // by node
+	left, lost [16]atomic.Bool // by node
 }
 
 func (d *directory) MayHaveHad(uint64, ReplicaID) bool    { return d.unsure.Load() }

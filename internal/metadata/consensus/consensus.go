@@ -144,11 +144,13 @@ type Status struct {
 	Origin ReplicaID
 	// Recovering says that the replica takes no part in its group yet.
 	Recovering bool
-	// WaitingFor names those whose answers would end its recovery; or after that, while the group has no
+	// WaitingFor names the voters, or else the notaries, whose answers would end its recovery; or after that, while the group has no
 	// leader, the one with a newer log than this replica's, below which it will not vote. On a leader or
 	// candidate whose notaries do not answer, it names the voters without whom nothing can be decided.
 	WaitingFor []ReplicaID
 	// Early says that it is too soon to take that for a wait: they have had no time to answer, or the notaries to do so for them.
-	Early   bool
-	Stopped error // why the replica does not run, or nil
+	Early bool
+	// LacksCommits says that the notaries know of commits that no voter has. Only a newer disk or a new era ends that.
+	LacksCommits bool
+	Stopped      error // why the replica does not run, or nil
 }

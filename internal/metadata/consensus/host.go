@@ -299,7 +299,7 @@ func (h *Host) Status(group uint64) (Status, bool) {
 	r.statusMu.Unlock()
 	status.Applied, status.Fed = r.applied.Load(), r.fed.Load()
 	status.Disputed, status.InDoubt = r.digests.saved.Load(), r.digests.disputed.Load()
-	status.Origin = ReplicaID(r.origin())
+	status.Origin, status.LacksCommits = ReplicaID(r.origin()), r.lacksNoted.Load()
 	if status.Stopped = cmp.Or(r.stopped(), h.stopped()); status.Stopped != nil {
 		status.Leader, status.CaughtUp = 0, nil
 	}

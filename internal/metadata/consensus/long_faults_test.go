@@ -11,10 +11,10 @@ import (
 )
 
 // Node 3's files are whole throughout, so one disk has gone back and none is lost.
-func TestAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackLosesCommits(t *testing.T) {
-	s := newStage(t, 3, Config{Heal: true}, 1, 2, 3)
+func TestAGroupWithAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackWaits(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{Heal: true})
 	s.stop(1)
-	image, imaged := s.image(2), s.applied(2)
+	image := s.image(2)
 	s.commit(1, 5, 0)
 	s.verify(1, 2, 3)
 	s.stop(2)
@@ -24,9 +24,7 @@ func TestAReadErrorThatOutlastsThePatienceBesideAnUnseenRollbackLosesCommits(t *
 	s.restart(1, true)
 	s.staysLeaderless(1, 2)
 	unreadable.Despair() // As its node does after two minutes.
-	if applied := s.applied(s.leader(1)); applied != imaged {
-		t.Fatalf("the group goes on with %d commands, and the image has %d", applied, imaged)
-	}
+	s.expectLackOfCommits(1, 2)
 }
 
 // A file system that copies on write needs room even to overwrite.

@@ -2,34 +2,32 @@ package consensus
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
-// In the first two of these the two nodes that are left hold, byte for byte, what they would if node 2 had only crashed when its
-// image was made, and node 1 had lost its disk before any more commits. That group must go on (bug 42).
-
-func TestAnEmptiedDiskBesideAnUnseenRollbackLosesCommits(t *testing.T) {
-	s := newStage(t, 3, Config{}, 1, 2, 3)
+func TestAGroupWithAnEmptiedDiskBesideAnUnseenRollbackWaits(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
 	s.stop(3)
-	image, imaged := s.image(2), s.applied(2)
+	image := s.image(2)
 	s.commit(1, 5, 0)
 	s.verify(1, 1, 2)
-	s.expectLossBackTo(imaged, image)
+	s.expectWaitBesideAnEmptiedDisk(image)
 }
 
-func TestAnEmptiedDiskBesideAnImageFromBeforeAMoveLosesCommits(t *testing.T) {
-	s := newStage(t, 4, Config{}, 1, 2, 3)
+func TestAGroupWithAnEmptiedDiskBesideAnImageFromBeforeAMoveWaits(t *testing.T) {
+	s, _ := newNotarisedStage(t, 3, Config{})
 	s.stop(3)
-	image, imaged := s.image(2), s.applied(2)
-	s.change((*Host).AddLearner, 1, id(4))
-	must(t, s.host(4).Join(1, id(4)))
-	s.change((*Host).Promote, 1, id(4))
+	image := s.image(2)
+	s.change((*Host).AddLearner, 1, id(5))
+	must(t, s.host(5).Join(1, id(5)))
+	s.change((*Host).Promote, 1, id(5))
 	s.change((*Host).Remove, 1, id(3))
 	s.commit(1, 5, 0)
-	s.verify(1, 1, 2, 4)
-	s.stop(4)
-	s.expectLossBackTo(imaged, image)
+	s.verify(1, 1, 2, 5)
+	s.stop(5)
+	s.expectWaitBesideAnEmptiedDisk(image)
 }
 
 // Node 2 has forgotten nothing, but would hold the same if it had gone back to an image, and node 3 alone had later commits.
@@ -44,17 +42,137 @@ func TestAGroupWithNoNotariesWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts(t *te
 	s.verify(1, 1, 2, 3)
 }
 
-// expectLossBackTo does not count the commands that were asked for, since one that met a change of leader is applied beside its retry.
-func (s *stage) expectLossBackTo(imaged uint64, image *disktest.FS) {
-	if acknowledged := s.applied(1); acknowledged < imaged+5 {
-		s.t.Fatalf("the image has %d commands, and the group only %d", imaged, acknowledged)
-	}
+func (s *stage) expectWaitBesideAnEmptiedDisk(image *disktest.FS) {
 	s.stop(1)
-	s.nodes[2].knows.lost[1].Store(true)
-	s.nodes[3].knows.lost[1].Store(true)
+	s.lose(1)
 	s.rollBack(2, image, true)
 	s.restart(3, true)
-	if applied := s.applied(s.leader(1)); applied != imaged {
-		s.t.Fatalf("the group goes on with %d commands, and the image has %d", applied, imaged)
+	s.expectLackOfCommits(2, 3)
+}
+
+// lose lets every node know that one's disk is gone.
+func (s *stage) lose(n int) {
+	for _, node := range s.nodes[1:] {
+		node.knows.lost[n].Store(true)
 	}
+}
+
+// expectLackOfCommits checks that the nodes say so, count as stopped for a recovery, and elect nobody.
+func (s *stage) expectLackOfCommits(nodes ...int) {
+	s.t.Helper()
+	for _, n := range nodes {
+		s.eventually("it says that commits are lacking", func() bool {
+			remains, _ := s.host(n).Remains(1)
+			return s.status(n, 1).LacksCommits && remains.Stopped
+		})
+	}
+	s.staysLeaderless(nodes...)
+}
+
+func TestTwoOldVotersWaitUntilOneHasItsDiskBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newNotarisedStage(t, 3, Config{})
+		s.stop(3)
+		first, second := s.image(1), s.image(2)
+		s.commit(1, 5, 0)
+		s.stop(1)
+		s.stop(2)
+		right := s.nodes[1].fs
+		s.rollBack(1, first, true)
+		s.rollBack(2, second, true)
+		s.restart(3, true)
+		s.expectLackOfCommits(1, 2, 3)
+		s.rollBack(1, right, true)
+		s.verify(1, 1, 2, 3)
+		s.eventually("nothing is lacking", func() bool { return !s.status(2, 1).LacksCommits && !s.status(3, 1).LacksCommits })
+	})
+}
+
+// Node 2 recovers on the word of node 1, which goes back too before it has passed the entries on. Node 3 never restarts.
+func TestAVoterThatIsBelowItsFloorSparesNobodyTheNotaries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := newNotarisedStage(t, 3, Config{})
+		s.cutOff(3)
+		first, second := s.image(1), s.image(2)
+		s.commit(1, 5, 0, 3)
+		s.deliver(func(l letter) bool { return l.message.Probe != nil || l.message.Answer != nil })
+		s.rollBack(2, second, true)
+		s.awaitRecovered(2)
+		s.rollBack(1, first, true)
+		s.deliverAll()
+		s.expectLackOfCommits(1, 2)
+		s.staysLeaderless(3)
+	})
+}
+
+func TestVotersThatRestartTogetherWaitForTheirNotaryAndNameIt(t *testing.T) {
+	remedies := map[string]func(*stage, *office){
+		"it answers":            func(_ *stage, o *office) { o.hold() },
+		"it cannot save":        func(_ *stage, o *office) { o.jam(); o.hold() },
+		"it has lost its notes": func(_ *stage, o *office) { o.loseNotes(); o.hold() },
+		"it is removed":         func(s *stage, o *office) { s.lose(o.node) },
+		"it is given up": func(s *stage, o *office) {
+			for n := 1; n <= 3; n++ {
+				s.host(n).GiveUp(1, id(o.node).Peer())
+			}
+		},
+	}
+	for name, remedy := range remedies {
+		t.Run("until "+name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s, o := newNotarisedStage(t, 3, Config{})
+				o.hold(1, 2, 3)
+				s.restartTogether(1, 2, 3)
+				for n := 1; n <= 3; n++ {
+					s.staysInRecovery(n)
+					s.awaitWaitingFor(n, 1, NewReplicaID(id(o.node).Peer(), 0))
+				}
+				remedy(s, o)
+				s.commit(1, 1, 0)
+				s.verify(1, 1, 2, 3)
+			})
+		})
+	}
+}
+
+func (s *stage) restartTogether(nodes ...int) {
+	for _, n := range nodes {
+		s.stop(n)
+	}
+	for _, n := range nodes {
+		s.restart(n, true)
+	}
+}
+
+func TestVotersThatRestartOneAtATimeNeedNoNotary(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, o := newNotarisedStage(t, 3, Config{})
+		s.stop(o.node)
+		for n := 1; n <= 3; n++ {
+			s.restartTogether(n)
+			s.commit(1, 1, 0)
+		}
+	})
+}
+
+func TestANotaryThatCannotSaveStillTellsOfWhatTwoOldVotersLack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, o := newNotarisedStage(t, 3, Config{})
+		s.stop(3)
+		image := s.image(2)
+		s.commit(1, 5, 0)
+		o.jam()
+		s.expectWaitBesideAnEmptiedDisk(image)
+	})
+}
+
+func TestTheVotersOfAnEraThatHasEndedServeNothingWhenTheyAllComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, o := newNotarisedStage(t, 3, Config{})
+		_, err := FenceNotary(t.Context(), s.mesh.Net(5), id(o.node).Peer(), 1, 1)
+		must(t, err)
+		s.restartTogether(1, 2, 3)
+		s.staysInRecovery(1)
+		s.staysLeaderless(1, 2, 3)
+	})
 }

@@ -21,6 +21,8 @@ const (
 	notesFile = "notes"
 	// maxNoted groups fit in the file.
 	maxNoted = 1 << 17
+	// cannotTell is the last term in the answer of a notary that may have had a note of the group, and has none now.
+	cannotTell = math.MaxUint64
 )
 
 // NotaryConfig says where a notary keeps its notes.
@@ -29,6 +31,8 @@ type NotaryConfig struct {
 	Dir string
 	Net *transport.Net
 	Log *slog.Logger
+	// MustExist says that a notary has run here before, so that missing files are a loss and not a beginning.
+	MustExist bool
 	// Deleted reports whether a group is known to have ended for good.
 	Deleted func(group uint64) bool
 }
@@ -46,10 +50,10 @@ type notary struct {
 	mu     sync.Mutex
 	noted  map[uint64]noted
 	starts map[transport.Peer]uint64
-	// changes counts those in memory, of which the disk has the first `saved`.
-	changes, saved uint64
-	held           []heldAnswer
-	closed         bool
+	// changes counts those in memory, of which the newer file has the first `begun`, and both have the first `saved`.
+	changes, begun, saved uint64
+	held                  []heldAnswer
+	closed                bool
 }
 
 type noted struct {
@@ -77,7 +81,7 @@ type heldAnswer struct {
 	reply   transport.Reply
 }
 
-// RunNotary serves until ctx ends. A file that cannot be read is done without, which makes this one disk that is old.
+// RunNotary serves until ctx ends.
 func RunNotary(ctx context.Context, config NotaryConfig) {
 	n := openNotary(config)
 	config.Net.Handle(kindNotes, n.handle)
@@ -124,8 +128,10 @@ func (n *notary) run(ctx context.Context) {
 	}
 }
 
-// load takes in both files, since what they hold only ever rises.
+// load takes in both files, since what they hold only ever rises. If neither has a record, and that is not since
+// none was made, it keeps a note of hostGroup from then on, which says that it has lost notes.
 func (n *notary) load() {
+	harmed := false
 	for _, path := range []string{n.file.path(0), n.file.path(1)} {
 		saved := &consensuspb.Notes{}
 		body, err := n.file.read(path)
@@ -135,6 +141,7 @@ func (n *notary) load() {
 		if errors.Is(err, syscall.EIO) {
 			_ = n.config.FS.Remove(path) // A bad sector could not be overwritten in part. If this fails, so may a save.
 		}
+		harmed = harmed || ignoreMissing(err) != nil || err != nil && n.config.MustExist
 		if ignoreMissing(err) != nil {
 			n.config.Log.Warn("a notary's record cannot be read", "path", path, "error", err)
 			continue
@@ -144,11 +151,17 @@ func (n *notary) load() {
 		}
 		n.learn(saved.Starts)
 	}
-	n.file.reserve()
-	// What was read may be only in the memory of a disk that refuses to sync.
-	if n.saved = n.changes; !n.file.reserved {
-		n.changes++
+	if harmed && n.file.saves == 0 {
+		n.config.Log.Warn("a notary has lost its notes, and answers for no silent voter until the leaders have renewed them")
+		n.noted[hostGroup] = noted{term: 1}
 	}
+	n.changes++
+	signal(n.wake)
+}
+
+// mayHaveLost reports whether nobody may pass over a voter of the group on this notary's word.
+func (n *notary) mayHaveLost(group uint64) bool {
+	return n.noted[hostGroup].term > 0 && n.noted[group].last == position{} || n.config.Deleted(group)
 }
 
 func (n *notary) handle(_ transport.Peer, request []byte, reply transport.Reply) {
@@ -174,7 +187,13 @@ func (n *notary) handle(_ transport.Peer, request []byte, reply transport.Reply)
 func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool, err error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.closed || len(n.noted)+len(notes.Notes) > maxNoted || len(n.starts) >= maxStarts {
+	groups := len(n.noted)
+	for _, note := range notes.Notes {
+		if _, known := n.noted[note.Group]; !known && (noted{}).with(note) != (noted{}) {
+			groups++
+		}
+	}
+	if n.closed || groups > maxNoted || len(n.starts) >= maxStarts {
 		return true, errs.New(errs.Unavailable, "this node takes no more notes")
 	}
 	if notes.Trial {
@@ -188,9 +207,8 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 		}
 		notes.Notes[i] = n.noted[note.Group].into(&consensuspb.Note{}, note.Group)
 		notes.Notes[i].Starts = later
-		// Its notes may have been dropped, so nobody may pass over a voter on this word.
-		if n.config.Deleted(note.Group) {
-			notes.Notes[i].LastTerm = math.MaxUint64
+		if n.mayHaveLost(note.Group) {
+			notes.Notes[i].LastTerm = cannotTell
 		}
 	}
 	if n.saved == n.changes {
@@ -215,7 +233,7 @@ func (n *notary) learn(starts []*consensuspb.Start) (later []*consensuspb.Start)
 	return later
 }
 
-// save writes all the notes at once. There are a few thousand, and they change only while some voter is late.
+// save writes all the notes at once, to one file. There are a few thousand, and they change only while some voter is late.
 func (n *notary) save() {
 	n.mu.Lock()
 	if len(n.noted) > n.sweepAt {
@@ -240,7 +258,9 @@ func (n *notary) save() {
 		return
 	}
 	n.mu.Lock()
-	n.saved = changes
+	if n.saved, n.begun = n.begun, changes; n.saved < changes {
+		signal(n.wake)
+	}
 	n.mu.Unlock()
 	n.release(nil, false)
 }
@@ -256,6 +276,16 @@ func (n *notary) release(err error, last bool) {
 	n.held, n.closed = n.held[count:], last
 	n.mu.Unlock()
 	for _, answer := range due {
-		answer.reply(answer.notes, err)
+		answer.send(err)
 	}
+}
+
+func (a heldAnswer) send(err error) {
+	if errs.Is(err, errs.Full) && a.notes.EvenUnsaved {
+		for _, note := range a.notes.Notes {
+			note.Unsaved = true
+		}
+		err = nil
+	}
+	a.reply(a.notes, err)
 }

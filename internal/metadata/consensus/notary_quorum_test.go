@@ -68,5 +68,6 @@ func TestTwoVotersAndAnyThreeNotariesOfAWideSetCommitAndAnOldDiskThenWaits(t *te
 	offices[6].awaitAsked(2)
 	s.staysInRecovery(2)
 	s.restart(1, true)
+	s.openOffice(1)
 	s.verify(1, 1, 2, 3)
 }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -53,7 +54,7 @@ func (s *stage) openOffice(n int) *office {
 
 func (o *office) open() {
 	net := o.s.mesh.Net(uint32(o.node))
-	n := openNotary(NotaryConfig{FS: o.fs, Dir: "/", Net: net, Log: slog.New(slog.DiscardHandler), Deleted: func(group uint64) bool { return group == deletedGroup }})
+	n := openNotary(NotaryConfig{FS: o.fs, Dir: "/", MustExist: o.stop != nil, Net: net, Log: slog.New(slog.DiscardHandler), Deleted: func(group uint64) bool { return group == deletedGroup }})
 	o.mu.Lock()
 	o.notary = n
 	o.mu.Unlock()
@@ -82,6 +83,14 @@ func (o *office) losePower() {
 	o.fs = left
 	o.open()
 }
+
+func (o *office) loseNotes() {
+	o.stop()
+	o.fs = disktest.New()
+	o.open()
+}
+
+func (o *office) jam() { o.fs.SetHook(func(disktest.Op, string) error { return syscall.EIO }) }
 
 // hold keeps the calls of these nodes waiting, and lets in those that waited before.
 func (o *office) hold(from ...int) {

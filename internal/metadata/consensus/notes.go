@@ -8,8 +8,12 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// notePatience outlasts the syncs under which a group still commits.
-const notePatience = 15 * time.Second
+const (
+	// notePatience outlasts three of the syncs under which a group still commits: one that is under way, and the note's two.
+	notePatience = 20 * time.Second
+	// maxNotesInACall keep it small when all of a node's groups ask at once.
+	maxNotesInACall = 16 << 10
+)
 
 // errand is a note on its way to notaries, be it a leader's or the question of a replica in recovery.
 type errand struct {
@@ -21,6 +25,8 @@ type errand struct {
 	// out are the notaries that it is queued for or sent to, and agreed those that have taken it.
 	out, agreed map[transport.Peer]bool
 	failures    map[transport.Peer]int
+	// faulty are those that have answered, but cannot save, or may have lost a note.
+	faulty []transport.Peer
 	// heard is called with each answer. One that has starts is a refusal.
 	heard   func(answer *consensuspb.Note)
 	dropped bool
@@ -102,6 +108,21 @@ func (e *errand) drop() {
 
 func (e *errand) hasAgreed(notary transport.Peer) bool { return e.agreed[notary] }
 
+func (e *errand) hasAnswered(notary transport.Peer) bool {
+	return e.agreed[notary] || slices.Contains(e.faulty, notary)
+}
+
+// notaries returns those of all its sets that pass the test, as IDs of generation 0.
+func (e *errand) notaries(test func(notary transport.Peer) bool) []ReplicaID {
+	var peers []transport.Peer
+	for _, id := range slices.Concat(e.sets...) {
+		if peer := ReplicaID(id).Peer(); test(peer) {
+			peers = append(peers, peer)
+		}
+	}
+	return slices.Compact(PlainNotaries(peers))
+}
+
 // enough reports whether the note would count in each set, if those had it that pass the test.
 func (e *errand) enough(test func(notary transport.Peer) bool) bool {
 	return !slices.ContainsFunc(e.sets, func(set []uint64) bool { return !NotariesFromWire(set).CanNote(test) })
@@ -117,10 +138,13 @@ func (l *loop) flushNotes() {
 		if d.busy {
 			continue
 		}
-		errands, notes := slices.DeleteFunc(d.queue, (*errand).moot), &consensuspb.Notes{}
+		errands, notes := slices.DeleteFunc(d.queue, (*errand).moot), &consensuspb.Notes{EvenUnsaved: true}
 		if d.queue, d.busy = nil, true; len(errands) == 0 {
 			delete(l.desks, w)
 			continue
+		}
+		if len(errands) > maxNotesInACall {
+			errands, d.queue = errands[:maxNotesInACall], errands[maxNotesInACall:]
 		}
 		for _, e := range errands {
 			notes.Notes = append(notes.Notes, e.note)
@@ -149,16 +173,35 @@ func (l *loop) hearNotary(w way, errands []*errand, answers []*consensuspb.Note)
 			e.failures[id]++
 			continue
 		}
+		if !e.takes(id, answers[i]) {
+			continue
+		}
 		h.learnStarts(answers[i].Starts)
 		for _, later := range answers[i].Starts {
 			if peerOf(later) == h.config.Net.Self() {
 				l.overtake(later.Number)
 			}
 		}
-		if e.agreed[id] = len(answers[i].Starts) == 0; !e.dropped {
+		if e.agreed[id] = len(answers[i].Starts) == 0 && !answers[i].Unsaved; !e.dropped {
 			e.replica.do(func() { e.heard(answers[i]) })
 		}
 	}
+}
+
+// takes reports whether an answer is news. One that is unsaved is a failure too.
+func (e *errand) takes(notary transport.Peer, answer *consensuspb.Note) bool {
+	known := slices.Contains(e.faulty, notary)
+	if !known && (answer.Unsaved || answer.LastTerm == cannotTell) {
+		e.faulty = append(e.faulty, notary)
+	}
+	if answer.Unsaved {
+		e.failures[notary]++
+		return !known
+	}
+	if known && answer.LastTerm != cannotTell {
+		e.faulty = slices.DeleteFunc(e.faulty, func(peer transport.Peer) bool { return peer == notary })
+	}
+	return true
 }
 
 // NotesSent returns how many calls the replicas here have made to notaries.

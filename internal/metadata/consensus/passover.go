@@ -1,15 +1,20 @@
 package consensus
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // A promise that a replica has forgotten was counted only with backing (backing.go). If all voters gave the same, it stands
 // without this one. Otherwise the notaries have a note of it, or once they have heard of this start, will never take one.
 // So a replica need not hear from a silent minority, if it takes the notaries' term, and those who answer hold what they noted.
+//
+// That all have answered is not enough either, if one of them may have forgotten the same promise, or has lost its disk. So the
+// notaries are spared only if every other voter is settled. They are also the ones who know that the group's era has ended.
 
 // silenceTicks spare the notaries a question when a voter is only slow. Only time depends on it.
 const silenceTicks = 2 * maxProbeTicks
@@ -21,6 +26,8 @@ type passing struct {
 	errand  *errand
 	askedAt uint64
 	noted   noted
+	// The notes have been ahead of every voter since this tick, and for so long. Else both are 0.
+	aheadSince, aheadTicks uint64
 }
 
 func (r *replica) speaks(id ReplicaID) bool {
@@ -37,7 +44,45 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 	if slices.ContainsFunc(sets, func(set []uint64) bool { return len(set) == 0 }) {
 		return false
 	}
-	return r.askNotaries(sets, missing) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
+	return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
+}
+
+func (p *passing) soundlyAnswers(notary transport.Peer) bool {
+	return p.errand.hasAgreed(notary) && !slices.Contains(p.errand.faulty, notary)
+}
+
+// notariesConfirm reports whether a round is complete in which nobody is silent. If too few notaries have answered, it returns the rest.
+//
+// A promise is then hidden only if two voters' disks are faulty. So a notary whose disk is known to be faulty too is not waited for.
+func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaited []ReplicaID) {
+	q, now := r.inquiry, r.host.loop.ticks
+	sets := slices.DeleteFunc(r.setsToAsk(), func(set []uint64) bool { return len(set) == 0 })
+	if len(sets) == 0 || r.othersAreSettled() {
+		return true, nil
+	}
+	hasNoMoreToTell := func(notary transport.Peer) bool {
+		return q.errand.hasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))
+	}
+	if !r.askNotaries(sets, nil, hasNoMoreToTell) {
+		awaited = q.errand.notaries(func(notary transport.Peer) bool { return notary != r.id.Peer() && !hasNoMoreToTell(notary) })
+		for _, id := range awaited {
+			q.heardAt[id] = q.askedAt + silenceTicks // Until then it waits even for those that it can do without.
+		}
+		return false, awaited
+	}
+	if !r.summarise(witnesses).newest.before(q.noted.last) || !(position{r.lastTerm, r.last}).before(q.noted.last) {
+		return true, nil
+	}
+	// The notes may only be newer than the answers, which are asked for again.
+	if awaited = slices.DeleteFunc(slices.Clone(witnesses), r.speaks); len(awaited) == 0 {
+		q.aheadSince = cmp.Or(q.aheadSince, now)
+		q.aheadTicks = now - q.aheadSince
+	}
+	return false, awaited
+}
+
+func (r *replica) othersAreSettled() bool {
+	return !slices.ContainsFunc(r.voters(), func(id ReplicaID) bool { return id != r.id && !r.inquiry.answers[id].GetSettled() })
 }
 
 // tooEarlyToTell reports whether a recovery that lacks these is still on its usual course. To pass over a voter takes
@@ -100,12 +145,15 @@ func (r *replica) setsToAsk() [][]uint64 {
 
 // askNotaries reports whether enough of each set have answered. A notary on this very node does not count.
 // The rest, but for the silent voters, get a while too, in case one of those has an old disk as well.
-func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID) bool {
+func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(notary transport.Peer) bool) bool {
 	q, self := r.inquiry, r.id.Peer()
 	if q.errand == nil || q.errand.replica != r {
 		question := &consensuspb.Note{Starts: []*consensuspb.Start{startToWire(self, r.start)}}
 		q.askedAt = r.host.loop.ticks
 		q.errand = r.newErrand(question, nil, func(answer *consensuspb.Note) {
+			if answer.LastTerm == cannotTell {
+				answer.LastTerm, answer.LastIndex = 0, 0
+			}
 			if q.noted = q.noted.with(answer); r.inquiry == q && len(answer.Starts) == 0 && !r.overtaken() {
 				r.review()
 			}
@@ -114,11 +162,11 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID) bool {
 	q.errand.sets, q.errand.relays = sets, slices.Sorted(maps.Keys(q.answers))
 	q.errand.send()
 	awaited := func(id uint64) bool {
-		return !q.errand.hasAgreed(ReplicaID(id).Peer()) && r.host.loop.ticks < q.askedAt+silenceTicks &&
+		return !q.errand.hasAnswered(ReplicaID(id).Peer()) && !counts(ReplicaID(id).Peer()) && r.host.loop.ticks < q.askedAt+silenceTicks &&
 			!slices.ContainsFunc(silent, func(voter ReplicaID) bool { return voter.Peer() == ReplicaID(id).Peer() })
 	}
 	return !slices.ContainsFunc(sets, func(set []uint64) bool {
-		return !NotariesFromWire(set).CanAnswer(self, q.errand.hasAgreed) || slices.ContainsFunc(set, awaited)
+		return !NotariesFromWire(set).CanAnswer(self, counts) || slices.ContainsFunc(set, awaited)
 	})
 }
 

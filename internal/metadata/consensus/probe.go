@@ -52,7 +52,10 @@ func newInquiry() *inquiry {
 	}
 }
 
-func (q *inquiry) restart(now uint64) { q.askAt, q.pauseTicks = now+heartbeatTicks, heartbeatTicks }
+func (q *inquiry) restart(now uint64) {
+	q.askAt, q.pauseTicks = now+heartbeatTicks, heartbeatTicks
+	q.aheadSince, q.aheadTicks = 0, 0
+}
 
 // due reports whether it is time to ask again, and if so makes the next pause longer.
 func (q *inquiry) due(now uint64) bool {
@@ -165,15 +168,20 @@ func (r *replica) review() {
 			missing = append(missing, id)
 		}
 	}
-	asked := witnesses
-	if len(missing) > 0 && r.mayPassOver(missing) {
+	asked, confirmed := witnesses, true
+	if len(missing) == 0 {
+		confirmed, missing = r.notariesConfirm(witnesses)
+	} else if r.mayPassOver(missing) {
 		witnesses, missing = slices.DeleteFunc(slices.Clone(asked), func(id ReplicaID) bool { return q.answers[id] == nil }), nil
+	}
+	if confirmed || len(missing) > 0 {
+		q.aheadSince, q.aheadTicks = 0, 0
 	}
 	if q.doubted = false; len(missing) == 0 && r.inRecovery() {
 		missing, q.doubted = r.doubters()
 	}
-	if len(missing) > 0 || q.doubted || r.members().Index == 0 {
-		if r.inRecovery() {
+	if len(missing) > 0 || !confirmed || q.doubted || r.members().Index == 0 {
+		if r.inRecovery() || !confirmed {
 			r.publishStanding(missing)
 		}
 		return
@@ -211,6 +219,11 @@ func (r *replica) ownUp(witnesses []ReplicaID) {
 	}
 	if len(voters) == 1 && r.inRecovery() {
 		_, passed = directory.Current()
+	}
+	if q.errand != nil && !r.othersAreSettled() {
+		for _, id := range q.errand.notaries(func(notary transport.Peer) bool { return !q.errand.hasAnswered(notary) }) {
+			passed = append(passed, id.Peer())
+		}
 	}
 	for _, peer := range passed {
 		if q.givenUp[peer] && peer != r.id.Peer() {
@@ -265,7 +278,7 @@ func (r *replica) hearProbe(m *consensuspb.Message) {
 	from, probe := ReplicaID(m.From), m.Probe
 	r.learnMembers(probe.Members)
 	answer := r.answer(from, &consensuspb.Answer{
-		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last,
+		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last, Settled: r.inquiry == nil,
 		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(), Removals: r.removals(), Namings: r.namingsToWire(),
 	})
 	r.lend(m, answer)

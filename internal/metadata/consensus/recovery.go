@@ -16,8 +16,8 @@ import (
 // acknowledged, while others still count on them. In recovery Raft hears nothing and says nothing, so to its
 // group the replica is simply down. It asks the others how they stand (probe.go), and recovery ends when
 //
-//   - every other voter has answered twice, so that whoever holds one of its promises has; or
-//   - a majority has, and the group's notaries answer for the rest (passover.go); or
+//   - every other voter has answered twice and is settled, so that whoever holds one of its promises has told of it; or
+//   - a majority has answered, and the group's notaries know of nothing more (passover.go); or
 //   - a leader vouches that it has committed a new entry without it, which makes those promises moot.
 //
 // It then takes the highest term that it was told, with the vote of that term spent, and the newest log
@@ -79,9 +79,10 @@ func (h *Host) Settled() bool {
 
 // standing is how far a replica can be trusted.
 type standing struct {
-	barred    atomic.Bool // it is in recovery
-	unsettled atomic.Bool // it is barred or below its floor
-	damaged   atomic.Bool // it has been condemned, or cannot be started from what the disk holds
+	barred     atomic.Bool // it is in recovery
+	unsettled  atomic.Bool // it is barred or below its floor
+	lacksNoted atomic.Bool // it is Status.LacksCommits
+	damaged    atomic.Bool // it has been condemned, or cannot be started from what the disk holds
 	// returnedTo is the floor with which its last recovery ended. Unlike `floor` it stays.
 	returnedTo atomic.Pointer[position]
 
@@ -118,6 +119,7 @@ func (r *replica) publishStanding(waitingFor []ReplicaID) {
 	defer r.statusMu.Unlock()
 	r.barred.Store(r.inRecovery())
 	r.unsettled.Store(r.inquiry != nil)
+	r.lacksNoted.Store(r.inquiry != nil && r.inquiry.aheadTicks >= silenceTicks)
 	r.status.Recovering, r.status.WaitingFor, r.status.Early = r.inRecovery(), waitingFor, early
 }
 

@@ -34,13 +34,11 @@ func (h *Host) loadStarts() {
 			own = max(own, saved.Own)
 		}
 	}
-	s.saved = maps.Clone(s.latest)
-	s.file.reserve()
-	s.unsaved.Store(false)
 	if s.own.Store(max(own, firstStart)); c.Recovering {
 		s.own.Store(startAfter(own))
-		s.change()
 	}
+	s.change()
+	h.saveStarts()
 }
 
 func (s *starts) read(path string) (*consensuspb.Starts, error) {
@@ -83,7 +81,7 @@ func (h *Host) saveStarts() {
 		saved.Peers = append(saved.Peers, startToWire(peer, start))
 	}
 	body, err := saved.MarshalVT()
-	if err == nil {
+	for file := 0; file < 2 && err == nil; file++ {
 		err = s.file.save(body)
 	}
 	// A host that is still opening fails at the next try. Else chance would decide whether its node starts at all.

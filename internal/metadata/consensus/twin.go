@@ -5,18 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A twin is one record in two files that have their room in advance, so that it can be saved on a full disk. They are
 // overwritten in turn, so a torn write spares the last record. Each holds CRC 4 | length of the body 4 | number 8 | body.
+//
+// Nobody is told of a record until both files have it, so one that is torn or damaged costs nothing. That goes for what a start
+// has read too: after a failed sync Linux may keep a page that the disk lacks, and let later syncs succeed.
 type twin struct {
 	fs   vfs.FS
 	stem string
 
-	saves    uint64 // the number of the newest record
-	reserved bool   // both files are known to outlast a loss of power
+	saves uint64  // the number of the newest record
+	named [2]bool // the files whose names are known to outlast a loss of power
 }
 
 const (
@@ -42,7 +46,10 @@ func readFile(files vfs.FS, path string) ([]byte, error) {
 // read returns the body in one of the files, which is empty if the file is only room. The next save follows it.
 func (t *twin) read(path string) (body []byte, err error) {
 	b, err := readFile(t.fs, path)
-	if err != nil || len(b) < twinHeaderBytes || [twinHeaderBytes]byte(b) == [twinHeaderBytes]byte{} {
+	if err == nil && len(b) < twinHeaderBytes {
+		err = fs.ErrNotExist // It was cut short, or never finished.
+	}
+	if err != nil || [twinHeaderBytes]byte(b) == [twinHeaderBytes]byte{} {
 		return nil, err
 	}
 	end := twinHeaderBytes + int64(binary.LittleEndian.Uint32(b[4:]))
@@ -53,21 +60,18 @@ func (t *twin) read(path string) (body []byte, err error) {
 	return b[twinHeaderBytes:end], nil
 }
 
-// reserve also syncs what a process that was killed has left in memory. If it fails, a save tries again.
-func (t *twin) reserve() {
-	t.reserved = errors.Join(t.write(t.path(0), nil), t.write(t.path(1), nil), syncDir(t.fs, t.fs.PathDir(t.stem))) == nil
-}
-
+// save writes the older file.
 func (t *twin) save(body []byte) error {
 	b := binary.LittleEndian.AppendUint32(make([]byte, 4, twinHeaderBytes+len(body)), uint32(len(body)))
 	b = append(binary.LittleEndian.AppendUint64(b, t.saves+1), body...)
 	binary.LittleEndian.PutUint32(b, checksum(b[4:]))
 	err := t.write(t.path(t.saves+1), b)
-	if err == nil && !t.reserved {
+	if err == nil && !t.named[(t.saves+1)%2] {
 		err = syncDir(t.fs, t.fs.PathDir(t.stem))
 	}
 	if err == nil {
 		t.saves++
+		t.named[t.saves%2] = true
 	}
 	return err
 }

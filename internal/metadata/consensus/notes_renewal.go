@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+const renewalsAtOnce = 1024
+
+// RenewNotes tells those notaries that have lost their notes how far the groups that are led here have come. An idle or a sound
+// group would never tell them, and could not pass over a voter on their word.
+func (h *Host) RenewNotes(ctx context.Context) error {
+	groupsOf := map[ReplicaID][]uint64{}
+	for _, group := range h.Groups() {
+		if status, _ := h.Status(group); status.Leader == status.Self {
+			for _, id := range status.Notaries {
+				notary := NewReplicaID(id.Peer(), 0)
+				groupsOf[notary] = append(groupsOf[notary], group)
+			}
+		}
+	}
+	var calls errgroup.Group
+	for _, id := range slices.Sorted(maps.Keys(groupsOf)) {
+		calls.Go(func() error { return h.renewNotesOf(ctx, id.Peer(), groupsOf[id]) })
+	}
+	return calls.Wait()
+}
+
+func (h *Host) renewNotesOf(ctx context.Context, notary transport.Peer, groups []uint64) error {
+	if lost, err := h.lostBy(ctx, notary, []uint64{hostGroup}); len(lost) == 0 {
+		return err
+	}
+	var unproved error
+	for some := range slices.Chunk(groups, renewalsAtOnce) {
+		lost, err := h.lostBy(ctx, notary, some)
+		if err != nil {
+			return err
+		}
+		notes := h.provedCommits(ctx, lost)
+		if _, err := h.config.Net.Call(ctx, notary, transport.Control, kindNotes, &consensuspb.Notes{Notes: notes}); err != nil {
+			return err
+		}
+		if len(notes) < len(lost) {
+			unproved = errs.New(errs.Unavailable, "some groups have not confirmed their leaders")
+		}
+	}
+	return unproved
+}
+
+// lostBy returns those of some groups that a notary cannot tell of.
+func (h *Host) lostBy(ctx context.Context, notary transport.Peer, groups []uint64) (lost []uint64, err error) {
+	questions, answers := &consensuspb.Notes{}, &consensuspb.Notes{}
+	for _, group := range groups {
+		questions.Notes = append(questions.Notes, &consensuspb.Note{Group: group})
+	}
+	response, err := h.config.Net.Call(ctx, notary, transport.Control, kindNotes, questions)
+	if err == nil {
+		err = answers.UnmarshalVT(response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, answer := range answers.Notes {
+		if answer.LastTerm == cannotTell {
+			lost = append(lost, answer.Group)
+		}
+	}
+	return lost, nil
+}
+
+// provedCommits returns a note for each group that confirms this leader, since one that was deposed would renew too little.
+// They name no start, since a committed entry rests on none.
+func (h *Host) provedCommits(ctx context.Context, groups []uint64) (notes []*consensuspb.Note) {
+	proved := make(chan *consensuspb.Note, len(groups))
+	for _, group := range groups {
+		before, _ := h.Status(group)
+		note := &consensuspb.Note{Group: group, Term: before.Term, LastTerm: before.Term}
+		h.FreshAt(group, func(committed uint64) { note.LastIndex = committed }, func(err error) {
+			if err != nil {
+				proved <- nil
+			} else {
+				proved <- note
+			}
+		})
+	}
+	for range groups {
+		select {
+		case <-ctx.Done():
+			return nil
+		case note := <-proved:
+			if after, _ := h.Status(note.GetGroup()); note != nil && after.Term == note.Term {
+				notes = append(notes, note)
+			}
+		}
+	}
+	return notes
+}
