@@ -14,14 +14,6 @@ import (
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
-// MayHaveHad is that of consensus.Directory.
-func (w *Witness) MayHaveHad(group uint64, id consensus.ReplicaID) bool {
-	listedAt := w.Maps.Map().ListedAt(group, id)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !w.Newborn && (w.freshEpoch == 0 || listedAt <= w.freshEpoch)
-}
-
 // Voters is that of consensus.Directory.
 func (w *Witness) Voters(group uint64) []consensus.ReplicaID {
 	return convert(w.Maps.Map().Leaders(group), func(id uint64) consensus.ReplicaID { return consensus.ReplicaID(id) })

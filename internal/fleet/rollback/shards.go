@@ -11,10 +11,14 @@ import (
 
 // haveChecked tells the root that the store may lack shards, so that the namespaces check their rows against it.
 // That is so after every start, and whenever the store has lost files. An attempt that was in doubt may make it
-// count twice, which costs the namespaces one more check.
+// count twice, which costs the namespaces one more check. The same report claims the node's new replicas for this process (claim.go).
 func (w *Witness) haveChecked(ctx context.Context, shards *store.Store) {
-	for owed := !w.Newborn; shards != nil && ctx.Err() == nil; pause(ctx, pulse.Next(lookEvery)) {
-		if losses := shards.Losses(); (owed || losses > 0) && w.reportCrash(ctx) == nil {
+	for owed := !w.Newborn && shards != nil; ctx.Err() == nil; pause(ctx, pulse.Next(lookEvery)) {
+		var losses uint64
+		if shards != nil {
+			losses = shards.Losses()
+		}
+		if claimDue := w.reviewClaim(); (owed || claimDue || losses > 0) && w.reportCrash(ctx) == nil {
 			if owed = false; losses > 0 {
 				shards.LossesReported(losses)
 			}
@@ -38,5 +42,8 @@ func (w *Witness) reportCrash(ctx context.Context) error {
 	}
 	update := &clusterpb.UpdateNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Crashed: true}
 	_, err := w.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_UpdateNode{UpdateNode: update}})
+	if err == nil {
+		w.noteClaim(node.Crashes)
+	}
 	return err
 }

@@ -89,8 +89,9 @@ type Witness struct {
 	cleared bool
 	// accuser is the node that has found it behind.
 	accuser uint32
-	// freshEpoch is set once this run has reached the root. No replica that was listed later can have been forgotten.
+	// freshEpoch is set once this run has reached the root.
 	freshEpoch uint64
+	claim      claim
 	// vacated are voters of the root at whose addresses disks that are no members ask for their names.
 	vacated map[transport.Peer]bool
 	// doneWithout are those that the root's replica here has passed over on an operator's word, until they are removed.
@@ -111,7 +112,7 @@ func Open(config Config) (*Witness, error) {
 	w := &Witness{
 		Config: config, self: config.Net.Self(), run: rand.Uint64(), started: time.Now(), wake: make(chan struct{}, 1),
 		watchers: map[transport.Peer]*watcher{}, cleared: config.Newborn, forced: map[transport.Peer]bool{},
-		leads: make(chan struct{}, 1), unnamed: map[uint64]bool{},
+		leads: make(chan struct{}, 1), unnamed: map[uint64]bool{}, claim: claim{unmade: !config.Newborn},
 	}
 	if err := w.load(); err != nil {
 		return nil, err
@@ -140,7 +141,9 @@ func (w *Witness) Run(ctx context.Context, host *consensus.Host, shards *store.S
 	w.mu.Unlock()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return w.keepLedger(ctx) })
-	group.Go(func() error { w.haveChecked(ctx, shards); return nil })
+	if host != nil || shards != nil {
+		group.Go(func() error { w.haveChecked(ctx, shards); return nil })
+	}
 	group.Go(func() error { w.reachRoot(ctx); return nil })
 	group.Go(func() error { w.findVacated(ctx); return nil })
 	group.Go(func() error { w.compareRoots(ctx); return nil })
