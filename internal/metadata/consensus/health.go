@@ -52,7 +52,7 @@ type report struct {
 	full                          bool
 }
 
-// wait measures, in ticks of the loop, how long work has been outstanding with none of it ending.
+// wait measures, in ticks of the loop, how long work has been outstanding with no step of it ending.
 type wait struct {
 	outstanding    int
 	since          uint64
@@ -66,13 +66,18 @@ func (w *wait) begin(now uint64) {
 }
 
 func (w *wait) end(now uint64, count int) {
-	if count == 0 {
-		return
+	if count > 0 {
+		w.advance(now)
+		w.outstanding -= count
 	}
+}
+
+// advance notes that the work has come a step further.
+func (w *wait) advance(now uint64) {
 	if ticks := w.current(now); ticks >= w.recent(now) {
 		w.worst, w.worstAt = ticks, now
 	}
-	w.outstanding, w.since = w.outstanding-count, now
+	w.since = now
 }
 
 func (w *wait) current(now uint64) uint64 {
@@ -91,6 +96,10 @@ func (w *wait) recent(now uint64) uint64 {
 
 // tickDisk watches the log for all groups at once, so that one which wakes on a sick disk knows it already.
 func (l *loop) tickDisk() {
+	if syncs := l.host.log.Syncs(); syncs != l.syncs {
+		l.syncs = syncs
+		l.appends.advance(l.ticks)
+	}
 	l.appends.end(l.ticks, int(l.host.appended.Swap(0)))
 	if l.host.room() == nil {
 		l.noRoom.end(l.ticks, l.noRoom.outstanding)
@@ -135,6 +144,10 @@ func (r *replica) handOverIfSick() {
 	r.raft.WithProgress(func(number uint64, _ raft.ProgressType, p tracker.Progress) {
 		f := r.followers[ReplicaID(number)]
 		if f == nil || p.IsLearner || now > f.report.until || f.report.troubleTicks >= trouble/betterFactor {
+			return
+		}
+		// Entries may wait for several of the leader's syncs in a row, which does not make it worse than a voter whose syncs are as slow.
+		if f.report.troubleTicks >= electionTicks && r.applies.outstanding == 0 && f.report.troubleTicks >= r.diskTrouble()/betterFactor {
 			return
 		}
 		// One that has just come back has not had the time to find how much it has to apply.

@@ -85,6 +85,7 @@ type loop struct {
 	incoming incoming
 
 	appends, noRoom wait
+	syncs           uint64 // of the log, at the last tick
 	catchUp         catchUp
 
 	late     late

@@ -53,3 +53,25 @@ func TestAHandOverAmongVotersWhoseSyncsTakeSecondsNeedsOneTerm(t *testing.T) {
 		}
 	})
 }
+
+// To begin a segment of the log takes several syncs in a row, which the followers may not have had to do lately.
+func TestALeaderDoesNotHandOverToVotersWhoseSyncsAreAsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const sync = 1700 * time.Millisecond
+		c := newCluster(t, 3, Config{Tick: defaultTick})
+		c.found(1, 1, 2, 3)
+		c.verify(1, 1, 2, 3)
+		leader := c.leader(1)
+		c.found(2, leader)
+		for _, n := range c.nodes[1:] {
+			n.fs.SetHook(slowSyncs("/log", sync))
+			defer n.fs.SetHook(nil)
+		}
+		for i := range 300 {
+			c.begin(leader, 1, 0)
+			c.begin(leader, 2, i%40<<10)
+			time.Sleep(200 * time.Millisecond)
+		}
+		c.wantNoHandOver()
+	})
+}

@@ -66,6 +66,7 @@ type Log struct {
 	queuedBytes atomic.Int64
 	bytes       atomic.Int64
 	synced      atomic.Pointer[Position]
+	syncs       atomic.Uint64
 	spares      spares
 	tail        tail
 

@@ -210,9 +210,11 @@ func (l *Log) publish(s *segment, path string, frame []byte) error {
 	if err := s.file.SyncData(); err != nil {
 		return err
 	}
+	l.syncs.Add(1)
 	if err := l.withRoom(func() error { return l.config.FS.Rename(path, l.segmentPath(s.number)) }); err != nil {
 		return err
 	}
+	defer l.syncs.Add(1)
 	return l.dir.Sync()
 }
 
@@ -262,6 +264,7 @@ func (l *Log) recycle(s *segment) error {
 	if err := l.dir.Sync(); err != nil {
 		return err
 	}
+	l.syncs.Add(1)
 	l.bytes.Add(-s.bytes)
 	if keep {
 		l.spares.add(spare)

@@ -205,11 +205,15 @@ func (l *Log) sync() error {
 	if err := l.current().file.SyncData(); err != nil {
 		return fmt.Errorf("sync segment %d: %w", l.current().number, err)
 	}
+	l.syncs.Add(1)
 	t := &l.tail
 	t.synced, t.dirtySince, t.unmarked = t.end, time.Time{}, true
 	l.synced.Store(&Position{Segment: l.current().number, Bytes: t.end})
 	return nil
 }
+
+// Syncs counts those of the writer. One append may wait for several, so this shows sooner that the disk works.
+func (l *Log) Syncs() uint64 { return l.syncs.Load() }
 
 // settle runs between frames. It syncs what has waited long enough. If nothing else is about
 // to be written it then adds an empty frame, without which damage to the last frame would pass for a torn write.
