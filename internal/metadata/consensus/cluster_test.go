@@ -62,6 +62,7 @@ func (m *tally) Applied() {}
 
 type testNode struct {
 	fs     *disktest.FS
+	wrap   func(vfs.FS) vfs.FS  // or nil
 	host   atomic.Pointer[Host] // nil while it is down
 	poison atomic.Uint64
 	effort atomic.Int64
@@ -156,6 +157,9 @@ func (c *cluster) open(n int) (*Host, error) {
 	config.FS, config.Dir, config.Net = node.fs, "/meta", c.mesh.Restart(uint32(n), 1)
 	if c.config.Dir != "" {
 		config.FS, config.Dir = vfs.Default, vfs.Default.PathJoin(c.config.Dir, id(n).String())
+	}
+	if node.wrap != nil {
+		config.FS = node.wrap(config.FS)
 	}
 	config.Log, config.Directory = slog.New(slog.DiscardHandler), &node.knows
 	config.Open = func(_ uint64, rows *tables.Reader) (Machine, error) {

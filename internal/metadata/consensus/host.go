@@ -48,6 +48,7 @@ type Host struct {
 	receiving chan struct{} // a slot for each snapshot on its way in
 	sendPacer pacer
 	reclaim   chan struct{}
+	revivals  chan struct{}
 	pinned    atomic.Bool // reclaiming cannot shrink the log until entries commit
 	elections atomic.Uint64
 	handOvers atomic.Uint64
@@ -94,6 +95,7 @@ func newHost(config Config, blank bool) *Host {
 		lives:     map[uint64]*sync.Mutex{},
 		receiving: make(chan struct{}, maxSnapshots),
 		reclaim:   make(chan struct{}, 1),
+		revivals:  make(chan struct{}, 1),
 		loopDone:  make(chan struct{}),
 	}
 	h.inbox.wake = make(chan struct{}, 1)
@@ -130,6 +132,7 @@ func open(config Config, blank bool) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	h.watchIntegrity()
+	h.noting.Go(h.reviveLoop)
 	h.opened.Store(true)
 	return h, nil
 }
@@ -340,7 +343,11 @@ func recovered(step func() error) (err error) {
 	defer func() {
 		if p := recover(); p != nil {
 			stack := make([]byte, 4<<10)
-			err = fmt.Errorf("panic: %v\n%s", p, stack[:runtime.Stack(stack, false)])
+			cause, isError := p.(error)
+			if !isError {
+				cause = fmt.Errorf("%v", p)
+			}
+			err = fmt.Errorf("panic: %w\n%s", cause, stack[:runtime.Stack(stack, false)])
 		}
 	}()
 	return step()

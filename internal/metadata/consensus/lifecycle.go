@@ -152,6 +152,7 @@ func (h *Host) DropIf(group uint64, due func(ReplicaID) bool) error {
 
 // halt returns once the replica will write nothing more to the log or the tables.
 func (h *Host) halt(r *replica, why string) {
+	r.halted.Store(true)
 	reason := errs.New(errs.Unavailable, "this replica of group %x %s", r.group, why)
 	done := make(chan struct{})
 	if h.inbox.post(func() { r.stop(reason); close(done) }) {

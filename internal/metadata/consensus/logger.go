@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 )
@@ -32,4 +33,14 @@ func (l raftLogger) Errorf(format string, args ...any)   { l.write(slog.LevelErr
 func (l raftLogger) Fatal(args ...any)                 { l.Panic(args...) }
 func (l raftLogger) Fatalf(format string, args ...any) { l.Panicf(format, args...) }
 func (l raftLogger) Panic(args ...any)                 { panic(fmt.Sprint(args...)) }
-func (l raftLogger) Panicf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }
+
+// Panicf keeps the errors among its arguments, since one of the disk may pass.
+func (l raftLogger) Panicf(format string, args ...any) {
+	causes := []error{fmt.Errorf(format, args...)}
+	for _, arg := range args {
+		if err, isError := arg.(error); isError {
+			causes = append(causes, err)
+		}
+	}
+	panic(errors.Join(causes...))
+}

@@ -104,7 +104,7 @@ func (p position) before(q position) bool {
 func (r *replica) takeStanding(old *replica) {
 	r.start = r.host.starts.own.Load()
 	switch opened, config := r.host.opened.Load(), &r.host.config; {
-	case old != nil && old.id == r.id:
+	case old != nil && (old.id == r.id || old.revived):
 		r.start, r.inquiry, r.served, r.floor, r.roster.told = old.start, old.inquiry, old.served, old.floor, old.roster.told
 		r.returnedTo.Store(old.returnedTo.Load())
 	case opened && config.Directory.MayHaveHad(r.group, r.id), !opened && config.Recovering:

@@ -36,6 +36,9 @@ type replica struct {
 
 	// For any goroutine.
 	reason   atomic.Pointer[error] // why it has stopped
+	unread   atomic.Bool           // that was a read error
+	halted   atomic.Bool           // its host has had it stop
+	revived  bool                  // under the group's lock: the next one is the same replica, even if either could not read its ID
 	applied  atomic.Uint64
 	settled  atomic.Uint64 // Raft has heard that the entries up to this one are applied, and reads the others when it campaigns
 	wanted   atomic.Uint64 // a follower that is catching up needs the entries after this one
@@ -216,7 +219,7 @@ func (r *replica) stopped() error {
 
 // refusal logs why the replica cannot go on, and returns what its callers will be told.
 func (r *replica) refusal(err error) error {
-	if r.host.stopped() == nil {
+	if r.noteCause(err); r.host.stopped() == nil {
 		r.host.config.Log.Error("a replica has stopped", "group", fmt.Sprintf("%x", r.group), "replica", r.id, "error", err)
 	}
 	headline, _, _ := strings.Cut(err.Error(), "\n")
