@@ -78,6 +78,9 @@ func notaryClauses() []clause {
 			"passover.go", " && !slices.Contains(p.errand.faulty, notary)", ""),
 		without("note-in-one-file", "TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell",
 			"notary.go", "= n.begun, changes;", "= changes, changes;"),
+		inFile("found-on-an-overtaken-claim", "TestOnlyTheProcessThatHadLastClaimedItsNodeFoundsAReplicaWithoutRecovery",
+			"fleet/rollback/claim.go", "c.count != m.Current(w.self).GetCrashes() || ", ""),
+		without("revive-a-retired-replica", "TestAReplicaThatIsRetiredAfterAReadErrorStaysStopped", "revive.go", " && !r.halted.Load()", ""),
 		without("trust-inherited-notes", "TestANotaryWritesAgainWhatAFailedSyncHasLeftInMemory", "notary.go", "\tn.changes++\n\tsignal(n.wake)\n", ""),
 	}
 }

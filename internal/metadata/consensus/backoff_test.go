@@ -69,7 +69,11 @@ func TestALeaderWithoutNotariesOutlastsTheSnapshotThatItNeedsAndRefusesMeanwhile
 		})
 		s.deliverAll()
 		s.awaitRecovered(3)
-		s.begin(1, 1, 0)
+		s.eventually("an entry waits", func() (waits bool) {
+			s.begin(1, 1, 0) // It is refused while the log is at its limit.
+			s.inside(1, func(r *replica) { waits = r.last > r.commit })
+			return waits
+		})
 		s.passTicks(1, 2*unnotedTicks)
 		if err := s.propose(1, 1, 0); err == nil || errs.Is(err, errs.Unknown) {
 			t.Fatalf("a command that cannot commit yet gave %v", err)

@@ -23,7 +23,8 @@ type Remains struct {
 	Replica             ReplicaID
 	LastTerm, LastIndex uint64
 	// Committed is the last entry that it knows to be committed.
-	Committed         uint64
+	Committed uint64
+	// Stopped is also said of one that is Status.LacksCommits, since it will never serve either.
 	Stopped, Disputed bool
 }
 
@@ -79,7 +80,7 @@ func (h *Host) remains(group uint64) (Remains, bool) {
 	term, err := log.Term(last)
 	return Remains{
 		Replica: r.id, LastTerm: term, LastIndex: last, Committed: max(r.applied.Load(), h.log.State(group).GetCommit()),
-		Stopped: r.stopped() != nil, Disputed: r.digests.disputed.Load(),
+		Stopped: r.stopped() != nil || r.lacksNoted.Load(), Disputed: r.digests.disputed.Load(),
 	}, err == nil
 }
 

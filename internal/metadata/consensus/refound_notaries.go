@@ -88,7 +88,9 @@ func (h *Host) fenceNotaries(ctx context.Context, group uint64, notaries []uint6
 	var all noted
 	silent := map[transport.Peer]bool{}
 	for i, note := range notes {
-		if silent[ReplicaID(notaries[i]).Peer()] = note == nil; note != nil {
+		if note == nil || note.LastTerm == cannotTell {
+			silent[ReplicaID(notaries[i]).Peer()] = true
+		} else {
 			all = all.with(note)
 		}
 	}
