@@ -37,6 +37,7 @@ func rotEnds(t *testing.T, c *harness.Cluster, data []byte) {
 func TestAnObjectThatIsReadBackInTheLogIsCompletedOnceAndCopiedOnlyWhileItIsSound(t *testing.T) {
 	t.Parallel()
 	t.Run("rot in its first 64 MiB", func(t *testing.T) { copyRotten(t, client.Settings{Protection: "replicated"}, 0, "rotten") })
+	t.Run("later rot", func(t *testing.T) { copyRotten(t, client.Settings{Protection: "replicated"}, 1, "rotten") })
 	t.Run("later rot, over bytes that nothing else keeps", func(t *testing.T) {
 		copyRotten(t, client.Settings{Protection: "replicated", KeepVersions: new(uint64(1))}, 1, "copy")
 	})

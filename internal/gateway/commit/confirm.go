@@ -3,7 +3,6 @@ package commit
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -23,9 +22,8 @@ import (
 // Where that fails the gateway still proposes the commit, marked as unconfirmed, since only the log knows whether the request
 // or its key has an answer already.
 //
-// The stores read every byte that a client brings, or that takes the place of bytes which nothing else keeps. Of what a write only
-// copies they read the first 64 MiB, and look for the rest. A commit that names more than they can read while its client waits
-// goes to the log as a transaction's, marked as unread, and the namespace's leader asks them.
+// The stores read every byte for this. A commit that names more than they can read while its client waits goes to the log as
+// a transaction's, marked as unread, and the namespace's leader has them read.
 
 // An upload of more than readBackUploadBytes is spilled, since its client may not wait for the stores to read it back. They have just
 // written it, so it may be larger than what a copy has them read.
@@ -128,8 +126,7 @@ func (p *Publish) confirmSources(r *request, changes []*pb.Change) (unread bool,
 	if p.to.Transaction == "" {
 		p.noteHead(reusing, page.GetHead())
 	} else if err == nil && many {
-		inFull := page.Overwrites || slices.ContainsFunc(reusing, func(c *pb.Change) bool { return len(c.Blocks) > 0 })
-		many, err = false, p.confirmMany(r, asked, inFull)
+		many, err = false, p.confirmMany(r, asked)
 	}
 	return many, err
 }
@@ -137,7 +134,7 @@ func (p *Publish) confirmSources(r *request, changes []*pb.Change) (unread bool,
 // confirm has the stores read some references. If they are many it waits for that only with `now`, and else leaves them to a commit's wait in the log.
 func (p *Publish) confirm(r *request, asked *pb.ListReferences, now bool) (unread bool, err error) {
 	if _, unread, err = p.confirmFew(asked); err == nil && unread && now {
-		return false, p.confirmMany(r, asked, true)
+		return false, p.confirmMany(r, asked)
 	}
 	return unread, err
 }
@@ -151,8 +148,8 @@ func (p *Publish) confirmFew(asked *pb.ListReferences) (page *pb.References, man
 	return page, many, p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 }
 
-func (p *Publish) confirmMany(r *request, asked *pb.ListReferences, inFull bool) error {
-	return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, p.awaitReading(r, asked, inFull))
+func (p *Publish) confirmMany(r *request, asked *pb.ListReferences) error {
+	return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, p.awaitReading(r, asked))
 }
 
 // confirmTransaction asks about all that a transaction's commit would publish, however long ago it was staged, or leaves that to the log.

@@ -16,7 +16,7 @@ import (
 
 // A rollback leaves alone a file that is as it should be, so the stores do not read that. It comes to name the file
 // when another commit overwrites it.
-func TestALargeRollbackReadsTheFilesThatItComesToPutOverTheOnlyBytesWhileItWaits(t *testing.T) {
+func TestALargeRollbackReadsTheFilesThatItComesToPutBackWhileItWaits(t *testing.T) {
 	t.Parallel()
 	for name, rots := range map[string]bool{"rotten": true, "sound": false} {
 		t.Run(name, func(t *testing.T) {
@@ -34,7 +34,6 @@ func TestALargeRollbackReadsTheFilesThatItComesToPutOverTheOnlyBytesWhileItWaits
 			defer p.Close()
 			must(t, p.Add(restoreOf("d/", "v3"), nil))
 			must(t, p.spillPiece())
-			r.keepNoHistory()
 			r.put(Destination{}, "d/z", later)
 			must(t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(nil)}))
 			_, err = p.Commit(nil)

@@ -58,7 +58,7 @@ func sourceRef(c *pb.Change) *string {
 }
 
 // joinReading begins one if there is none. It goes by the refs as they were given, since each attempt finds another head.
-func (pl *Pipeline) joinReading(request *request, asked *pb.ListReferences, inFull bool, at moment) (*reading, error) {
+func (pl *Pipeline) joinReading(request *request, asked *pb.ListReferences, at moment) (*reading, error) {
 	name := asked.CloneVT()
 	for _, c := range name.Changes {
 		if c.DatedRef != "" {
@@ -81,13 +81,9 @@ func (pl *Pipeline) joinReading(request *request, asked *pb.ListReferences, inFu
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &reading{key: key, began: time.Now(), cancel: cancel, asked: at, references: asked.CloneVT(), done: make(chan struct{})}
 	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
-	ask := pl.asker.Awaiting().Present
-	if inFull {
-		ask = pl.asker.Sound
-	}
 	go func() {
 		defer close(r.done)
-		if r.unconfirmed, r.err = ask(ctx, request.ns, r.references); ctx.Err() != nil {
+		if r.unconfirmed, r.err = pl.asker.Sound(ctx, request.ns, r.references); ctx.Err() != nil {
 			r.err = errGivenUp()
 		}
 	}()
@@ -106,9 +102,9 @@ func (all *readings) end(r *reading) {
 	}
 }
 
-// awaitReading has the stores read all of some references, or only look for them. A client that has sent bytes, or cannot ask again, is kept waiting.
-func (p *Publish) awaitReading(r *request, asked *pb.ListReferences, inFull bool) error {
-	reading, err := p.pl.joinReading(r, asked, inFull, p.asked)
+// awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
+func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
+	reading, err := p.pl.joinReading(r, asked, p.asked)
 	if err != nil {
 		return err
 	}

@@ -28,7 +28,6 @@ func TestAReadingOutlastsTheIDOfANamedWriteAndServesNoOther(t *testing.T) {
 			r.manyPacks("d/")
 			r.put(Destination{}, "d/z", data)
 			to := Destination{Namespace: tiles, Transaction: r.beginRef("branch")}
-			r.put(to, "e/z", random(100))
 			p, err := r.Begin(t.Context(), to, 0)
 			must(t, err)
 			defer p.Close()

@@ -158,8 +158,8 @@ func (q query) overwrites(lease uint64, change *varvepb.Change) bool {
 	return intents.Valid() && (change.GetRecursive() || pathOf(intents, numberedBytes, 0) == change.GetPath())
 }
 
-// mayPassOver reports whether a file that a commit only names need not be listed. To read it would make no byte safer, as long
-// as the version before keeps what it replaces.
+// mayPassOver reports whether a file that a commit only names need not be listed, since the version before keeps what it replaces.
+// Only builds of level 1 ask so, and it can go with that level, as can overwrites.
 func (p *referencePage) mayPassOver(path string) bool {
 	keepsHistory := p.header.Settings.GetKeepVersions() != 1 || p.header.Settings.GetKeepForMs() > 0
 	return p.atStake && (keepsHistory || treeAt(p.rows, p.header, p.header.Head).file(path) == nil)

@@ -121,19 +121,15 @@ func (l *Leader) answer(ctx context.Context, q host.Question) {
 func (l *Leader) ask(ctx context.Context, ns *clusterpb.Namespace, q host.Question, word *packs.Word) (vouch *pb.Vouch, err error) {
 	vouch = &pb.Vouch{Lease: q.Lease, AskedIndex: q.AskedIndex}
 	all := &pb.ListReferences{Of: pb.ListReferences_OF_INTENTS, Transaction: q.Transaction, WrittenSince: q.LateSince}
-	atStake := all.CloneVT()
-	if atStake.AtStake = true; q.LateSince != 0 {
-		vouch.Unconfirmed, err = l.asker.Sound(ctx, ns, atStake)
-	} else {
-		vouch.Unconfirmed, err = l.readBack(ctx, ns, q, atStake)
-	}
-	if vouch.Unconfirmed == nil && err == nil {
+	if q.LateSince != 0 {
+		vouch.Unconfirmed, err = l.asker.Into(word).Sound(ctx, ns, all)
+	} else if vouch.Unconfirmed, err = l.readBack(ctx, ns, q, all); vouch.Unconfirmed == nil && err == nil && !q.Unread {
 		vouch.Unconfirmed, err = l.asker.Into(word).Present(ctx, ns, all)
 	}
 	return vouch, err
 }
 
-// readBack has the stores read all that is at stake in a commit, unless they have just done so.
+// readBack has the stores read all that a commit names, unless they have just done so.
 func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.Question, intents *pb.ListReferences) (unconfirmed *errs.Error, err error) {
 	if read := l.lastRead(q); read != nil && !q.Unread {
 		if !q.Restores {
@@ -144,7 +140,7 @@ func (l *Leader) readBack(ctx context.Context, ns *clusterpb.Namespace, q host.Q
 	}
 	began, read := time.Now(), map[packKey]bool{}
 	if unconfirmed, err = l.asker.soundBeyond(ctx, ns, intents, read); q.Ours && unconfirmed == nil && err == nil {
-		unconfirmed, err = l.asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction, AtStake: true}, read)
+		unconfirmed, err = l.asker.soundBeyond(ctx, ns, &pb.ListReferences{Of: pb.ListReferences_OF_OVERRIDDEN, Transaction: q.Transaction}, read)
 	}
 	if unconfirmed == nil && err == nil && ctx.Err() == nil {
 		l.noteRead(q, read, time.Since(began))
