@@ -203,7 +203,7 @@ func redoForgetsDeletions() mutant {
 // batchIgnoresGate lets a batch's packs in although the gate turned them away. A commit by itself is still refused.
 func batchIgnoresGate() mutant {
 	return mutant{"batch-ignores-the-gate", slices.Concat(lostBytes(), lostShard(), []sign{{"heals", "PACKS_DEGRADED"}}), []edit{
-		{"internal/metadata/namespace/batch.go", "s.gateShared(shared) == nil {", "s.gateShared(shared) == nil || true {"},
+		{"internal/metadata/namespace/batch.go", "s.gateShared(shared) != nil:", "s.gateShared(shared) != nil && false:"},
 		{"internal/metadata/namespace/blocks.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
 	}}
 }

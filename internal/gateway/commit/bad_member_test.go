@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -16,8 +15,6 @@ type badMember struct {
 	// meanwhile happens once all have joined the batch.
 	meanwhile func(r *rig, source []byte, leave func())
 	code      string
-	// bug is the open one by which it fails its neighbours.
-	bug string
 }
 
 func badMembers() map[string]badMember {
@@ -42,13 +39,13 @@ func badMembers() map[string]badMember {
 		"a copy's condition fails":    {change: ifVersion(99, copyFrom("", "source")), code: errs.Conflict},
 		"a deleted path is not there": {change: deleting("absent"), code: errs.NotFound},
 		"its client leaves":           {change: putOf("bad"), meanwhile: func(_ *rig, _ []byte, leave func()) { leave() }},
-		"its snapshot is removed":     {change: copyFrom("paper", "source"), meanwhile: removeSnapshot, code: errs.NotFound, bug: "one-copys-source-fails-its-batch"},
+		"its snapshot is removed":     {change: copyFrom("paper", "source"), meanwhile: removeSnapshot, code: errs.NotFound},
 		"its snapshot is removed, and the batch is late": {
-			change: copyFrom("paper", "source"), code: errs.NotFound, bug: "one-copys-source-fails-its-batch",
+			change: copyFrom("paper", "source"), code: errs.NotFound,
 			meanwhile: func(r *rig, _ []byte, _ func()) { removeSnapshot(r, nil, nil); time.Sleep(late) },
 		},
 		"its source is lost, and the batch is late": {
-			change: copyFrom("", "source"), code: errs.Damaged, bug: "one-copys-source-fails-its-batch",
+			change: copyFrom("", "source"), code: errs.Damaged,
 			meanwhile: func(r *rig, source []byte, _ func()) { r.removeCopies(source); time.Sleep(late) },
 		},
 	}
@@ -82,12 +79,6 @@ func TestABadMemberOfABatchFailsAlone(t *testing.T) {
 					bad.meanwhile(r, source, leave)
 				}
 			})
-			if bad.bug != "" {
-				spread := errs.Is(before.err, errs.Unavailable) && errs.Is(after.err, errs.Unavailable) && member.err != nil
-				if knownbug.ExpectSometimes(t, bad.bug, spread, "the puts beside it are unavailable"); spread {
-					return
-				}
-			}
 			r.wantCode("the bad member", member.err, bad.code)
 			for _, good := range []*smallPublish{before, after} {
 				must(t, good.err)

@@ -73,6 +73,8 @@ type member struct {
 	result *pb.Result
 	doubt  route.Doubt
 	err    error
+	// doubted says that the stores no longer confirm some member's bytes.
+	doubted bool
 
 	// The result of a success lies in these.
 	success pb.Result

@@ -93,8 +93,7 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 			}
 		}
 		if p.unconfirmed != nil {
-			p.unconfirmed = errs.New(errs.Unavailable, "a block was not uploaded, and its stores do not confirm it; nothing was applied")
-			p.unconfirmed.SendBytes = true
+			p.unconfirmed = errSkipped()
 			return false, nil
 		}
 	}
@@ -103,6 +102,25 @@ func (p *Publish) confirmPiece(r *request, spills bool) (unread bool, err error)
 	}
 	many, err := p.confirmSources(r, p.changes)
 	return unread || many, err
+}
+
+func errSkipped() *errs.Error {
+	err := errs.New(errs.Unavailable, "a block was not uploaded, and its stores do not confirm it; nothing was applied")
+	err.SendBytes = true
+	return err
+}
+
+// findDoubted marks the piece if it is the one for which its batch was not proposed.
+func (p *Publish) findDoubted(piece *pb.Commit) (err error) {
+	for _, asked := range p.grounds.references {
+		if _, piece.Unconfirmed, _, err = p.pl.asker.Few(p.ctx, p.ns, asked); piece.Unconfirmed != nil && asked.Changes[0].Change == nil {
+			piece.Unconfirmed = errSkipped()
+		}
+		if piece.Unconfirmed != nil || err != nil {
+			break
+		}
+	}
+	return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
 }
 
 // confirmSources asks about the blocks that some changes take from other files.

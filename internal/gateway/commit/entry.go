@@ -98,8 +98,11 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 	batch.Packs = e.packRoom[:0]
 	var on grounds
 	for _, u := range e.packs {
-		if u.Err != nil {
-			batch.Packs, on, e.members = nil, grounds{}, failUploads(e.members, u.Err)
+		if err := u.Err; err != nil {
+			if u.MaybeAnothers {
+				err = nil // They go on by themselves.
+			}
+			batch.Packs, on, e.members = nil, grounds{}, failUploads(e.members, err)
 			break
 		}
 		batch.Packs, on.heard = append(batch.Packs, u.Pack), packs.Older(on.heard, u.Heard)
@@ -120,9 +123,15 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 		on.join(m.grounds)
 	}
 	answered := pl.leases.Attach(e.ns, command)
-	pl.meta.Start(e.ns, command, pl.evidence(e.ns, batch.Packs, on), func(result *pb.Result, doubt route.Doubt, err error) {
+	evidence := pl.evidence(e.ns, batch.Packs, on)
+	pl.meta.Start(e.ns, command, evidence, func(result *pb.Result, doubt route.Doubt, err error) {
 		answered(result)
-		ended()
+		if ended(); evidence.Failed() {
+			err = nil // That may be one member's source, and the others still have their bytes. Each goes on by itself.
+			for _, m := range e.members {
+				m.doubted = true
+			}
+		}
 		e.reply(result, doubt, err)
 	})
 }

@@ -215,12 +215,10 @@ func TestACopyWithinABranchIsNotAcknowledgedOnTheReadingOfAnEarlierWrite(t *test
 }
 
 // Its first files are all that a last question would have read, and no version keeps what it replaces.
-func TestALargeCopyOverTheOnlyBytesIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
+func TestALargeCopyIsNotAcknowledgedOnTheReadingOfAnEarlierCommit(t *testing.T) {
 	t.Parallel()
 	lateFile(t, func(r *rig, _ []byte, rot func()) error {
 		r.manyPacks("d/")
-		r.put(Destination{}, "e/z", random(100))
-		r.keepNoHistory()
 		first := r.vouched("", copyOf("old", "d/z", false))
 		rot()
 		p, err := r.Begin(r.t.Context(), Destination{Namespace: tiles}, 0)

@@ -403,6 +403,9 @@ func (p *Publish) shareEntry(piece *pb.Commit, r *request) (*pb.Result, error) {
 	prefetch.Object(p) // It has slept for a beat.
 	prefetch.Object(m.upload)
 	r.doubt = r.doubt || m.doubt || route.Doubt(m.result.GetError().GetCode() == errs.Unknown && m.result.Error.InProgress)
+	if m.doubted {
+		return nil, p.findDoubted(piece)
+	}
 	// A leader that is short of room refuses a whole batch for one commit that adds a file, and would take a deletion by itself.
 	if errs.Is(m.err, errs.Full) && !slices.ContainsFunc(piece.Changes, func(c *pb.Change) bool { return c.Change.GetDelete() == nil }) {
 		return nil, nil

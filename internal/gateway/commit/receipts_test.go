@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -119,7 +120,7 @@ func TestAnEntryWhoseReceiptsHaveAgedAsksItsStoresAgain(t *testing.T) {
 	r.loseSmall(s.data)
 	m.done.Add(1)
 	e.propose(r.Pipeline, func() {})
-	if m.done.Wait(); !errs.Is(m.err, errs.Unavailable) || r.describe().Head != 0 {
+	if m.done.Wait(); m.result != nil || r.describe().Head != 0 {
 		t.Fatalf("got %v and %v", m.result, m.err)
 	}
 }
@@ -141,5 +142,27 @@ func TestAnEntryThatWaitsForAStoreHoldsUpNoOtherOfItsBatch(t *testing.T) {
 	batch.Wait()
 	// Had the copies waited for the stripe's write to end, that would have failed.
 	must(t, members[0].err)
+	must(t, members[1].err)
+}
+
+func TestAPutSucceedsThoughTheStoresRefuseAnotherNamespacesPackInItsMessage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, 0)
+	members := []*smallPublish{r.beginSmall(t.Context(), putOf("refused"), 1000), nil}
+	recovered := members[0].ns
+	other := recovered.CloneVT()
+	other.Id, other.Name, other.Epoch = other.Id+1, "other", r.maps.Map().Epoch()+1
+	r.maps.Merge(&clusterpb.Delta{ClusterId: r.maps.Map().ClusterID(), Since: other.Epoch - 1, Epoch: other.Epoch, Namespaces: []*clusterpb.Namespace{other}})
+	p, err := r.Begin(t.Context(), Destination{Namespace: "other"}, 1000)
+	must(t, err)
+	defer p.Close()
+	must(t, p.Add(putOf("a"), upload.Whole{Reader: bytes.NewReader(random(1000))}))
+	members[1] = &smallPublish{Publish: p}
+	for _, disk := range r.disks {
+		disk.RefuseEndedEras(func(namespace, _ uint64) bool { return namespace == recovered.Id })
+	}
+	if r.inOneBatch(members, func() {}); !errs.Is(members[0].err, errs.Unavailable) {
+		t.Errorf("the upload from before the recovery got %v", members[0].err)
+	}
 	must(t, members[1].err)
 }

@@ -21,7 +21,12 @@ type Evidence struct {
 	Heard time.Time
 	// Holds asks them again, and returns what Heard then is.
 	Holds func(context.Context) (heard time.Time, holds bool)
+
+	failed bool
 }
+
+// Failed reports whether a proposal has ended because the evidence, which may be nil, had stopped holding.
+func (e *Evidence) Failed() bool { return e != nil && e.failed }
 
 func (e *Evidence) old() bool {
 	return e != nil && !e.Heard.IsZero() && time.Since(e.Heard) > EvidenceLife
@@ -54,7 +59,7 @@ func (s *search) renew(ctx context.Context, hint consensus.ReplicaID, deadline t
 		return to, nil
 	}
 	heard, holds := s.evidence.Holds(ctx)
-	if !holds {
+	if s.evidence.failed = !holds; !holds {
 		return 0, errs.New(errs.Unavailable, "the commit had to wait, and its bytes could not be confirmed again; nothing was applied")
 	}
 	if s.evidence.Heard = heard; s.evidence.old() {

@@ -73,6 +73,7 @@ type write struct {
 	cells      []uint32 // of the packs' homes
 	deadline   time.Time
 	busy       bool // its writer is
+	refused    bool // by a store that had room
 
 	tolerance tolerance
 	// The stores of doubtedZone count as laggards.
@@ -104,6 +105,8 @@ type Unwritten struct {
 	Stripe *block.Scheme
 	// Err is what Write would have returned.
 	Err error
+	// MaybeAnothers says that stores refused a message which also had other namespaces' shards, so that Err may not be true of this pack.
+	MaybeAnothers bool
 	// Heard is the time of its oldest receipt.
 	Heard time.Time
 
@@ -247,8 +250,9 @@ func (w *write) encode() error {
 func (w *write) conclude(err error) {
 	if err != nil {
 		w.giveUpStripes()
+		shared := slices.ContainsFunc(w.packs, func(u *Unwritten) bool { return u.Namespace != w.packs[0].Namespace })
 		for _, u := range w.packs {
-			u.Err = err
+			u.Err, u.MaybeAnothers = err, shared && w.refused
 		}
 		return
 	}
@@ -406,6 +410,7 @@ func (w *write) record(o outcome) {
 	w.pending--
 	o.send.pending, o.send.err = false, o.err
 	if o.err != nil {
+		w.refused = w.refused || errs.Is(o.err, errs.Unavailable)
 		return
 	}
 	o.send.heard = Older(o.at, o.send.started.Add(slowestReceipt))
