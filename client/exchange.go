@@ -93,7 +93,7 @@ func receive(w *watchdog, a *incoming) ([]byte, *failure) {
 	foreign := func() *failure {
 		return noAnswer(w.url, fmt.Errorf("its reply (%s) is not Varve's", a.status))
 	}
-	if !strings.HasPrefix(a.contentType, varvepb.ContentType) || a.length > maxReplyBytes {
+	if !strings.HasPrefix(a.contentType, varvepb.ContentType) || a.length > maxReplyBytes || a.unframed {
 		return nil, foreign()
 	}
 	var from io.Reader = a.body

@@ -38,6 +38,8 @@ type head struct {
 	status string
 	// length is negative if it is not known.
 	length int64
+	// unframed is set if only the connection's end marks the body's, so that a part cannot be told from the whole.
+	unframed bool
 
 	contentType, contentRange, etag, modified                 string
 	at, version, metadata, gateways, namespace, cluster, busy string
@@ -76,6 +78,7 @@ func (h *head) place(name string) *string {
 
 func headOf(response *http.Response) head {
 	h := head{code: response.StatusCode, status: response.Status, length: response.ContentLength}
+	h.unframed = h.length < 0 && response.ProtoMajor == 1 && response.TransferEncoding == nil && !response.Uncompressed
 	for name, values := range response.Header {
 		if place := h.place(name); place != nil && len(values) > 0 {
 			*place = values[0]

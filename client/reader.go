@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -33,7 +34,7 @@ func (o ReadOptions) header() string {
 	switch {
 	case o.Offset < 0:
 		return fmt.Sprintf("bytes=%d", o.Offset)
-	case o.Length > 0:
+	case o.Length > 0 && o.Length <= math.MaxInt64-o.Offset:
 		return fmt.Sprintf("bytes=%d-%d", o.Offset, o.Offset+o.Length-1)
 	case o.Offset > 0:
 		return fmt.Sprintf("bytes=%d-", o.Offset)
@@ -276,6 +277,10 @@ func parseInfo(h *head, asked ReadOptions) (Info, error) {
 	}
 	if atErr != nil || versionErr != nil || rangeErr != nil || info.Length < 0 {
 		return Info{}, errors.New("its reply lacks the headers of a Varve file")
+	}
+
+	if asked.IfMatch != "" && info.ETag != asked.IfMatch {
+		return Info{}, errors.New("it sent other contents than were asked for")
 	}
 
 	offset := asked.Offset

@@ -14,18 +14,18 @@ func TestAPathAtWhichThereIsNothingIsNotFound(t *testing.T) {
 	s.want(0, "rm", "varve://tiles/gone/a")
 	s.want(0, "branch", "create", "varve://tiles", "work")
 	for _, command := range []string{"ls", "du", "verify", "log", "diff"} {
-		for _, path := range []string{"absent", "absent/", "run1/", "run10/a/", "run10/b"} {
+		for _, path := range []string{"absent", "absent/", "run1", "run1/", "run10/a/", "run10/b"} {
 			s.want(4, command, "varve://tiles/"+path)
 		}
 	}
 	for _, args := range [][]string{
 		{"ls", "-r", "varve://tiles/gone"}, {"ls", "varve://tiles@work/absent"}, {"diff", "varve://tiles@work/absent"},
-		{"log", "varve://tiles/run1"}, {"diff", "varve://tiles@v0/run1"}, {"du", "varve://tiles/run1"},
+		{"ls", "-r", "varve://tiles/run1"}, {"diff", "varve://tiles@v0/run1"},
 	} {
 		s.want(4, args...)
 	}
 	for _, args := range [][]string{
-		{"ls", "varve://tiles@v0"}, {"log", "varve://tiles@v0"}, {"diff", "varve://tiles@work"}, {"ls", "varve://tiles/run1"},
+		{"ls", "varve://tiles@v0"}, {"log", "varve://tiles@v0"}, {"diff", "varve://tiles@work"},
 		{"log", "varve://tiles/gone"}, {"diff", "varve://tiles/gone"}, {"diff", "varve://tiles/run10"}, {"diff", "varve://tiles/run10/"}, {"diff", "varve://tiles/run10/a"},
 	} {
 		s.want(0, args...)

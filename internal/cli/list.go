@@ -34,7 +34,7 @@ func (a *app) lsCommand() *cobra.Command {
 				}
 			})
 		})
-	command.Long = "List the folder that ADDRESS names, or else the file, or else every path that starts with it. If there is none, it is not_found."
+	command.Long = "List the folder that ADDRESS names, or else the file. If there is neither, it is not_found."
 	command.Flags().BoolVarP(&recursive, "recursive", "r", false, "list every file, instead of folders")
 	return command
 }
@@ -52,8 +52,11 @@ func list(ctx context.Context, c *client.Client, address client.Address, recursi
 		if err != nil {
 			return nil, err
 		}
-		if files = append(files, file); file.Path == address.Path {
-			break // It sorts before all other paths that start with it.
+		if isFolder(address.Path) || file.Path == address.Path {
+			files = append(files, file)
+		}
+		if !isFolder(address.Path) {
+			break // The file sorts before all other paths that start with it.
 		}
 	}
 	if len(files) == 0 && address.Path != "" {

@@ -89,8 +89,13 @@ func (o *objectReply) openRange(open opener) (err error) {
 		if o.download, err = o.find(open, a); err != nil {
 			return err
 		}
+		if o.download.File.Size == 0 {
+			// A second look might find an object with bytes, to which the range does apply.
+			o.checksum = o.download.Object().Checksum
+			return nil
+		}
 		since := o.Header.Get("If-Range")
-		if o.partial = o.download.File.Size > 0 && (since == "" || since == quoted(o.download.Object().Etag)); o.partial {
+		if o.partial = since == "" || since == quoted(o.download.Object().Etag); o.partial {
 			return nil
 		}
 		o.download.Close()

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"errors"
 	"math"
 	"strconv"
 	"strings"
@@ -23,6 +24,15 @@ func (r Range) clip(size uint64) (offset, length uint64) {
 	return offset, min(r.Length, size-offset)
 }
 
+// parsePosition takes a number of any size, as HTTP asks. One that does not fit lies beyond every file.
+func parsePosition(digits string) (uint64, error) {
+	position, err := strconv.ParseUint(digits, 10, 63)
+	if errors.Is(err, strconv.ErrRange) && strings.Trim(digits, "0123456789") == "" {
+		return position, nil
+	}
+	return position, err
+}
+
 // ParseRange reads an HTTP header: "bytes=A-B", "bytes=A-" or "bytes=-N".
 func ParseRange(header string) (Range, error) {
 	if header == "" {
@@ -30,8 +40,8 @@ func ParseRange(header string) (Range, error) {
 	}
 	spec, inBytes := strings.CutPrefix(header, "bytes=")
 	from, to, dashed := strings.Cut(spec, "-")
-	first, firstErr := strconv.ParseUint(from, 10, 63)
-	last, lastErr := strconv.ParseUint(to, 10, 63)
+	first, firstErr := parsePosition(from)
+	last, lastErr := parsePosition(to)
 	switch {
 	case !inBytes || !dashed:
 	case from == "" && lastErr == nil:
