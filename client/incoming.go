@@ -78,7 +78,7 @@ func (h *head) place(name string) *string {
 
 func headOf(response *http.Response) head {
 	h := head{code: response.StatusCode, status: response.Status, length: response.ContentLength}
-	h.unframed = h.length < 0 && response.ProtoMajor == 1 && response.TransferEncoding == nil && !response.Uncompressed
+	h.unframed = h.length < 0 && response.Close && response.TransferEncoding == nil && !response.Uncompressed
 	for name, values := range response.Header {
 		if place := h.place(name); place != nil && len(values) > 0 {
 			*place = values[0]
