@@ -272,7 +272,7 @@ func TestALabsKeyThroughItsLife(t *testing.T) {
 	hold, err := reading.Begin(t.Context(), "tiles", client.BeginOptions{ReadOnly: true})
 	must(t, err)
 	must(t, hold.Abort(t.Context()))
-	hold, err = cluster.Client().Begin(t.Context(), "tiles", client.BeginOptions{ReadOnly: true})
+	hold, err = cluster.Client().Begin(t.Context(), "tiles", client.BeginOptions{ReadOnly: true, Author: "lab-7"})
 	must(t, err)
 	scene.WantCode(t, "ending another's hold", reading.Transaction("tiles", hold.Ref).Abort(t.Context()), client.Denied)
 	must(t, hold.Abort(t.Context()))

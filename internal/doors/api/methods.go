@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/fleet/admin"
 	"github.com/tidewater-imaging/varve/internal/fleet/salvage"
@@ -153,6 +154,9 @@ func onlyReads(c access.Caller, namespace string) bool {
 // beginner lets a reader hold the version that it reads. The hold bears the key's name, by which holder knows it.
 func beginner(ctx context.Context, c access.Caller, r *varvepb.BeginTransactionRequest) error {
 	if !r.ReadOnly || !onlyReads(c, r.Namespace) {
+		if r.ReadOnly && r.Author != c.Name() && names.CheckKey(r.Author) == nil {
+			r.Author += " (reading)" // No key can have that name, and so take the hold for its own.
+		}
 		return writer(ctx, c, r)
 	}
 	r.Author = c.Name()
