@@ -55,6 +55,7 @@ test-tools:
 	scripts/need-etcd.sh
 	scripts/need-python.sh test/s3/testdata/requirements.txt
 	scripts/need-python.sh test/python/testdata/requirements.txt
+	scripts/need-fsspec.sh
 	scripts/need-rclone.sh
 	scripts/need-old-builds.sh
 	scripts/need-chromium.sh

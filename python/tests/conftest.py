@@ -6,10 +6,13 @@ import time
 import warnings
 from dataclasses import replace
 
+import fsspec
 import pytest
 from proxy import Proxy
 
 import varve
+
+NEEDS_PANDAS = pytest.mark.skipif(fsspec.__version__.startswith("2024."), reason="pandas refuses an fsspec so old")
 
 
 def new_namespace(client, **settings):

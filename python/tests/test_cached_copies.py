@@ -62,7 +62,7 @@ def test_a_file_that_is_not_there_is_still_not_found(ns, cache, reader):
 @pytest.mark.parametrize("reader", ["open", "cat", "cat_ranges", "open_files"])
 def test_a_download_that_a_write_overtakes_leaves_no_old_copy(client, ns, cache, reader, monkeypatch, tmp_path):
     client.put(f"{ns}/a", b"old")
-    other = new_cache(cache.protocol, tmp_path)
+    other = new_cache(type(cache).protocol, tmp_path)
     after_first(monkeypatch, varve._downloads._Saver, "_fetch_whole", lambda: write(other, f"{ns}/a", "wb", b"new"))
     assert READERS[reader](cache, f"{ns}/a") in (b"old", b"new")
     assert cache.cat(f"{ns}/a") == b"new"
@@ -71,7 +71,7 @@ def test_a_download_that_a_write_overtakes_leaves_no_old_copy(client, ns, cache,
 def test_a_write_that_another_overtakes_leaves_no_old_copy(client, ns, cache, monkeypatch, tmp_path):
     client.put(f"{ns}/a", b"0")
     cache.cat(f"{ns}/a")
-    other = new_cache(cache.protocol, tmp_path)
+    other = new_cache(type(cache).protocol, tmp_path)
     after_first(monkeypatch, varve.Client, "publish", lambda: write(other, f"{ns}/a", "wb", b"2"))
     write(cache, f"{ns}/a", "wb", b"1")
     assert client.read(f"{ns}/a") == cache.cat(f"{ns}/a") == b"2"

@@ -7,7 +7,7 @@ import fsspec
 import pandas
 import pytest
 import xarray
-from conftest import new_namespace
+from conftest import NEEDS_PANDAS, new_namespace
 from fsspec.callbacks import Callback
 from fsspec.tests import abstract
 from proxy import refuse
@@ -105,7 +105,7 @@ def test_each_bulk_call_is_one_commit(client, fs, ns, tmp_path):
     fs.cp(f"{ns}/1", f"{ns}/2", recursive=True)
     fs.mv(f"{ns}/2", f"{ns}/3", recursive=True)
     fs.rm(f"{ns}/1", recursive=True)
-    fs.rm(f"{ns}/3/[ab]")
+    fs.rm(fs.glob(f"{ns}/3/[ab]"))
     fs.cp(f"{ns}@v1/1/a", f"{ns}/back")
     assert [entry.changes for entry in client.log(ns)] == [1, 2, 3, 6, 3, 3]
     assert (fs.find(ns), callback.value, callback.size) == ([f"{ns}/3/c", f"{ns}/back"], 300, 300)
@@ -176,6 +176,7 @@ def test_a_compressed_file_is_published(fs, ns):
         assert file.read() == b"text"
 
 
+@NEEDS_PANDAS
 def test_pandas_writes_single_files(client, ns):
     table = pandas.DataFrame({"a": [1, 2]})
     table.to_csv(f"varve://{ns}/a.csv.gz", index=False)

@@ -9,6 +9,7 @@ from contextlib import suppress
 import fsspec
 import pandas
 import pytest
+from conftest import NEEDS_PANDAS
 
 import varve
 
@@ -97,6 +98,7 @@ WRITING = {"zip": {"mode": "w"}}
 
 
 @pytest.mark.parametrize("through", ["", "simplecache::"])
+@NEEDS_PANDAS
 def test_an_archive_in_a_chained_url_is_published_when_its_last_member_is_closed(client, ns, through):
     with fsspec.open(f"zip://a::{through}varve://{ns}/one", "wb", **WRITING) as file:
         file.write(b"1")

@@ -2,6 +2,8 @@
 
 import errno
 import os
+from functools import partial
+from glob import escape
 
 import fsspec
 import pytest
@@ -35,6 +37,11 @@ def test_a_name_that_exists_is_no_pattern(client, fs, ns, tmp_path, name, inner,
     }
     assert fs.cat(f"{at}/d/{name}{inner}") == b"meant"
     fs.cp(source, f"{at}/copy", recursive=recursive)
+    if "*" in name:
+        for remove in fs.rm, partial(fs.mv, path2=f"{at}/moved"):
+            with pytest.raises(varve.Invalid, match="both a name and a pattern"):
+                remove(source, recursive=recursive)
+        source = given(f"{at}/d/{escape(name)}")
     fs.mv(source, f"{at}/moved", recursive=recursive)
     assert contents(client, at) == {f"copy{lands}": b"meant", f"moved{lands}": b"meant", f"d/scan1{inner}": b"other"}
     client.put(f"{at}/d/{name}{inner}", b"again")
@@ -52,7 +59,7 @@ def test_a_local_name_that_exists_is_no_pattern(client, fs, ns, tmp_path, name):
 
 def test_a_folder_that_exists_stands_for_itself_in_a_pattern(client, fs, ns):
     client.publish(ns, [Put(path, b"") for path in ("run[1]/a.tif", "run[1]/b.txt", "run1/a.tif", "x1", "x2")])
-    fs.rm([f"{ns}/run[1]/*.tif", f"{ns}/x[12]"])
+    fs.rm([f"{ns}/run[1]/*.tif", *fs.glob(f"{ns}/x[12]")])
     assert list(contents(client, ns)) == ["run1/a.tif", "run[1]/b.txt"]
 
 
@@ -67,7 +74,9 @@ def test_an_address_is_the_file_or_the_folder_of_that_name(client, ns):
     assert meanings("run1") == meanings("run1/") == ([["run1/a"], ["run1/a"]], [1])
     assert meanings("file") == ([["file"], ["file"]], [5])
     assert meanings("both") == ([["both/a"], ["both", "both/a"]], [3])
-    assert [file.path for file in client.ls(f"{ns}/ru")] == ["run1/", "run10/"]
+    for prefix in "ru", "fil":
+        with pytest.raises(varve.NoSuchFile):
+            list(client.ls(f"{ns}/{prefix}"))
     client.put(f"{ns}/both/b", b"1")
     assert client.du(f"{ns}/both").files == 2
     assert [list(client.diff(f"{ns}@v6/{path}")) for path in ("run1", "run1/", "file")] == [[], [], []]

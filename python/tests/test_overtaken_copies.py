@@ -16,7 +16,7 @@ import varve
 def test_an_overtaken_copy_is_not_served_even_while_its_call_goes_on(client, ns, cache, slow, step, monkeypatch, tmp_path):
     """The write comes just before one of the slow call's renames, and the read just after the rename."""
     client.put(f"{ns}/a", b"old")
-    other, rename, steps, seen = new_cache(cache.protocol, tmp_path), os.replace, [], []
+    other, rename, steps, seen = new_cache(type(cache).protocol, tmp_path), os.replace, [], []
     copy = str(tmp_path / cache.hash_name(f"{ns}/a"))
 
     def overtaken(source, target, **options):
@@ -42,7 +42,7 @@ def test_an_overtaken_copy_is_not_served_even_while_its_call_goes_on(client, ns,
 @pytest.mark.parametrize("reader", READERS)
 def test_a_read_ends_although_each_download_is_overtaken(client, ns, cache, reader, monkeypatch, tmp_path):
     client.put(f"{ns}/a", b"old")
-    other, fetch = new_cache(cache.protocol, tmp_path), varve._downloads._Saver._fetch_whole
+    other, fetch = new_cache(type(cache).protocol, tmp_path), varve._downloads._Saver._fetch_whole
 
     def overtaken(*arguments):
         fetch(*arguments)

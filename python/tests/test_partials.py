@@ -106,5 +106,5 @@ def test_a_cache_that_has_not_heard_of_a_neighbour_s_copy_leaves_it_there(client
     client.put(f"{ns}/a", b"whole")
     first, second, seen = cache_with("filecache", tmp_path), cache_with("filecache", tmp_path), []
     with first.open(f"{ns}/a") as file:
-        after_first(monkeypatch, type(second), "_make_local_details", lambda: seen.append(os.path.exists(file.name)))
+        after_first(monkeypatch, type(second), "_check_file", lambda: seen.append(os.path.exists(file.name)))
     assert (second.cat(f"{ns}/a"), seen) == (b"whole", [True])

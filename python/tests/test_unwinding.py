@@ -6,6 +6,7 @@ from contextlib import ExitStack, suppress
 import fsspec
 import pandas
 import pytest
+from conftest import NEEDS_PANDAS
 
 import varve
 
@@ -46,6 +47,7 @@ def test_a_cache_uploads_no_file_whose_block_has_failed(client, ns, writer):
         assert (client.namespace(ns).head, file.read()) == (1, b"whole")
 
 
+@NEEDS_PANDAS
 def test_a_cache_uploads_what_is_written_because_of_an_exception(client, ns):
     class Reporting:
         def __enter__(self):
@@ -88,6 +90,7 @@ def test_a_coroutine_that_closes_its_file_at_the_end_is_told_that_nothing_was_sa
         writer.close()
 
 
+@NEEDS_PANDAS
 def test_a_cache_uploads_a_report_whose_own_block_is_another_librarys(client, ns):
     class Reporting:
         def __enter__(self):

@@ -39,7 +39,7 @@ func (p python) command(t *testing.T, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, "../.tools/python/bin/python", args...)
 	command.Dir, command.WaitDelay = "../../python", time.Second
 	command.Env = []string{
-		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "TMPDIR=" + t.TempDir(), "LANG=C.UTF-8",
+		"PATH=" + filepath.Dir(harness.Binary("varve")) + ":" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "TMPDIR=" + t.TempDir(), "LANG=C.UTF-8",
 		"PYTHONPATH=" + p.site, "PYTHONDONTWRITEBYTECODE=1", "VARVE_CONFIG=" + p.config,
 	}
 	for _, variable := range os.Environ() {
@@ -81,6 +81,31 @@ func TestTheLibraryAndTheExamples(t *testing.T) {
 			t.Parallel()
 			p.run(t, args...)
 		})
+	}
+}
+
+// The library adapts much of fsspec, whose inner workings change from release to release.
+func TestTheOldestAndTheNewestFsspec(t *testing.T) {
+	t.Parallel()
+	if output, err := exec.CommandContext(t.Context(), "../../scripts/need-fsspec.sh").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	installed := install(t, harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m"}}))
+	for _, version := range []string{"2024.12.0", "2027.1.0"} {
+		release, err := filepath.Abs("../../.tools/fsspec-" + version)
+		must(t, err)
+		_, err = os.Stat(release)
+		must(t, err)
+		p := python{site: installed.site + ":" + release, config: installed.config}
+		for _, topic := range []string{
+			"absent_names", "cached_copies", "cached_writers", "dropped", "fsspec", "given_up", "layers", "one_version",
+			"overtaken_copies", "partials", "transfer_cases", "unfinished_copies", "unwinding",
+		} {
+			t.Run(version+"/"+topic, func(t *testing.T) {
+				t.Parallel()
+				p.run(t, "-m", "pytest", "--quiet", "-p", "no:cacheprovider", "tests/test_"+topic+".py")
+			})
+		}
 	}
 }
 

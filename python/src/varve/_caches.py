@@ -8,6 +8,7 @@ import hashlib
 import os
 import shutil
 import weakref
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -41,6 +42,8 @@ class _Notes:
     exception: BaseException | None = None
     #: Whether it is never to be published.
     refused: bool = False
+    #: Whether its writer has asked for that, so that the others of its transaction go on without it.
+    discarded: bool = False
     appended: bool = False
     #: Whether the local file goes with this object: it was made for it, and has not been pickled.
     owned: bool = False
@@ -67,6 +70,8 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
     notes, mode = _Notes(options["fn"], writes=count_writes(options["fn"]), owned=True), options.get("mode", "wb")
     local = name_beside(notes.copy)
     if not options.get("autocommit", True):
+        if fs._intrans and getattr(fs.transaction, "_varve_pid", os.getpid()) != os.getpid():
+            raise Invalid("the cache's transaction would never commit a forked child's file; give the child a txn.url(…)")
         notes.follows = written_in_transaction(fs, path)
     try:
         if "a" in mode or "r" in mode:
@@ -157,21 +162,27 @@ def _supersede(file: Any) -> None:
 
 
 def _discard(file: Any) -> None:
-    if "_varve" in vars(file):
-        file._varve_writer.end()
-    _discard_plainly(file)
+    if not (notes := vars(file).get("_varve")):
+        _discard_plainly(file)
+        return
+    file._varve_writer.end()
+    notes.refused = notes.discarded = file.closed = True
+    with suppress(OSError):
+        file.fh.close()
+    if file.fn != notes.copy:
+        remove(file.fn)
 
 
 def _commit(file: Any) -> None:
     if not (notes := vars(file).get("_varve")):
         _commit_plainly(file)
         return
-    if file.fn == notes.copy:
-        return  # It has been published.
+    if file.fn == notes.copy or notes.discarded:
+        return  # It has been published, or given up.
     notes.refused |= not file.closed
     _files[file.fn] = file
     try:
-        _commit_plainly(file)
+        file.fs.put([file.fn], [file.path], **file.kwargs)
     except BaseException:
         remove(notes.copy)  # It may be old.
         raise
@@ -197,7 +208,11 @@ def _commit_many(cache: Any, files: Any) -> None:
         for file in files:
             file.close()
         return
-    _commit_many_plainly(cache, [file for file in files if not hasattr(file, "_varve") or file.fn != file._varve.copy])
+    _commit_many_plainly(cache, list(filter(_is_due, files)))
+
+
+def _is_due(file: Any) -> bool:
+    return not hasattr(file, "_varve") or file.fn != file._varve.copy and not file._varve.discarded
 
 
 def _check_unused(transaction: Any) -> None:
@@ -209,15 +224,19 @@ def _check_unused(transaction: Any) -> None:
 def _start(transaction: Any) -> None:
     _check_unused(transaction)
     _start_plainly(transaction)
+    transaction._varve_pid = os.getpid()
 
 
 def _start_transaction(cache: Any) -> Any:
     if cache._intrans:
         _check_unused(cache.transaction)
-    return _start_transaction_plainly(cache)
+    transaction = _start_transaction_plainly(cache)
+    transaction._varve_pid = os.getpid()
+    return transaction
 
 
 def _complete(transaction: Any, commit: bool = True) -> None:
+    transaction.files = deque(filter(_is_due, transaction.files))
     ours, committed = [file for file in transaction.files if hasattr(file, "_varve")], False
     try:
         _complete_plainly(transaction, commit)

@@ -15,6 +15,10 @@ from .config import Config
 #: What a connection raises when it breaks.
 BROKEN = (OSError, http.client.HTTPException)
 
+CHUNK_BYTES = 256 << 10
+#: Up to this much goes in one write, to the namespace's own gateways.
+SMALL_BYTES = 1 << 20
+
 # Shorter than a gateway's own limit: a write into a connection that is being closed is in doubt.
 _IDLE_SECONDS = 50
 
@@ -123,3 +127,10 @@ class _Replies(io.BufferedReader):
 
     def makefile(self, _mode: str) -> "_Replies":
         return self
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        """An HTTPResponse would take the end of the stream for the end of the headers."""
+        line = super().readline(size)
+        if not line.endswith(b"\n") and len(line) != size:
+            raise http.client.RemoteDisconnected("it hung up before its reply was whole")
+        return line

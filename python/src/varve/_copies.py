@@ -14,9 +14,13 @@ from dataclasses import dataclass, field
 from functools import partial, wraps
 from typing import Any
 
+from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.implementations import cached
 from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem
+
+from .errors import Invalid
 
 # Each needs another failed or overtaken write in just that moment. An error that outlasts them has some other cause.
 _ATTEMPTS = 20
@@ -24,7 +28,7 @@ _ATTEMPTS = 20
 
 def varve_beneath(fs: Any) -> Any:
     """Other layers, such as `dir::`, may lie between. It is None for any other file system."""
-    while fs is not None and getattr(fs, "protocol", None) != "varve":
+    while fs is not None and getattr(type(fs), "protocol", None) != "varve":  # A cache may give that of what it wraps.
         fs = getattr(fs, "fs", None)
     return fs
 
@@ -229,40 +233,66 @@ def _repeat(cache: Any, read: Callable[[], Any], aside: dict[str, str]) -> Any:
                 _keep_unless_overtaken(cache, copy, writes)
 
 
-_open_plainly, _cat_ranges_plainly = WholeFileCacheFileSystem._open, SimpleCacheFileSystem.cat_ranges
+_cat_ranges_plainly = SimpleCacheFileSystem.cat_ranges
 
 
-def _open(cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
-    """`filecache::` wants a copy even for an append to a file that is not there."""
-    path = cache._strip_protocol(path)
-    if "a" not in mode or not varve_beneath(cache) or cache._check_file(path) or cache.fs.exists(path):
-        return _open_plainly(cache, path, mode, **options)
-    remove(copy := _copy_of(cache, path))  # It may have one that has expired.
-    options = {name: value for name, value in options.items() if name not in ("autocommit", "block_size", "cache_options")}
-    return LocalTempFile(cache, path, mode=mode, fn=copy, **options)
+def _opening(open_plainly: Callable[..., Any]) -> Callable[..., Any]:
+    """Releases of fsspec differ in when they fetch a file, and how. None passes `autocommit` on."""
+
+    @wraps(open_plainly)
+    def open_copy(cache: Any, path: str, mode: str = "rb", **options: Any) -> Any:
+        if not varve_beneath(cache):
+            return open_plainly(cache, path, mode, **options)
+        copy, found = _copy_of(cache, path := cache._strip_protocol(path)), None
+        if ("r" in mode or "a" in mode) and not (found := cache._check_file(path)):
+            if "r" in mode or cache.fs.isfile(path):
+                _fetch(cache, path, copy)
+                found = cache._check_file(path)
+            else:
+                remove(copy)  # It may have one that has expired.
+        if "r" in mode and "+" not in mode:
+            return _read_copy(path, found or source_of(copy), mode)
+        autocommit = options.pop("autocommit", True) and not cache._intrans
+        options = {name: value for name, value in options.items() if name not in ("block_size", "cache_options")}
+        return LocalTempFile(cache, path, mode=mode, fn=copy, autocommit=autocommit, **options)
+
+    return open_copy
 
 
-def _decompressing(fetch: Callable[..., None]) -> Callable[..., None]:
-    """fsspec's own fills the copy in place, where its beginning is read as the file: meanwhile, and for good after a failure."""
+def _read_copy(path: str, found: Any, mode: str) -> Any:
+    detail, local = found if isinstance(found, tuple) else ({"blocks": True}, found)
+    if detail["blocks"] is not True:
+        raise Invalid(f"the cache has only some blocks of {path}; give each kind of cache a folder of its own")
+    file: Any = open(local, mode)  # noqa: SIM115
+    file.original = path
+    return file
 
-    def fetch_whole(cache: Any, path: str, **options: Any) -> None:
-        if not cache.compression or not varve_beneath(cache) or not (place := placing(copy := _copy_of(cache, path))):
-            return fetch(cache, path, **options)
-        if not isinstance(cache, SimpleCacheFileSystem):
-            cache._make_local_details(path)
-        cache._mkcache()
-        cache._cache_size, local = None, name_beside(copy)
+
+def _fetch(cache: Any, path: str, copy: str) -> None:
+    cache._mkcache()
+    cache._cache_size = None
+    cache._make_local_details(path)
+    if cache.compression and (place := placing(copy)):
         try:
-            with cache.fs._open(path, mode="rb", **options) as packed, open(local, "wb") as out:
+            with open(local := name_beside(copy), "wb") as out, cache.fs.open(path, "rb") as packed:
                 plain = compr[get_compression(path, cache.compression)](packed, mode="rb")
                 while data := plain.read(5 << 20):
                     out.write(data)
             place(local)
         finally:
             remove(local)
-        cache.save_cache()
+    else:
+        cache.fs.get_file(path, copy, callback=vars(cache).get("callback", DEFAULT_CALLBACK))
+    cache.save_cache()
 
-    return fetch_whole
+
+def _getting(get_plainly: Callable[..., None]) -> Callable[..., None]:
+    """fsspec would rename each download to the copy itself, even one that a write has overtaken."""
+
+    def get(fs: Any, *arguments: Any, **options: Any) -> None:
+        (fs.get if varve_beneath(fs) else partial(get_plainly, fs))(*arguments, **options)
+
+    return get
 
 
 def _cat_ranges(cache: Any, paths: Any, *arguments: Any, **options: Any) -> Any:
@@ -272,12 +302,11 @@ def _cat_ranges(cache: Any, paths: Any, *arguments: Any, **options: Any) -> Any:
     return _cat_ranges_plainly(cache, paths, *arguments, **options)
 
 
-WholeFileCacheFileSystem._open = repeating(_open)
-SimpleCacheFileSystem._open = repeating(SimpleCacheFileSystem._open)
+WholeFileCacheFileSystem._open = repeating(_opening(WholeFileCacheFileSystem._open))
+SimpleCacheFileSystem._open = repeating(_opening(SimpleCacheFileSystem._open))
 WholeFileCacheFileSystem.cat = repeating(WholeFileCacheFileSystem.cat)
 SimpleCacheFileSystem.cat_ranges = repeating(_cat_ranges)
 WholeFileCacheFileSystem._check_file = _noting(WholeFileCacheFileSystem._check_file)
 SimpleCacheFileSystem._check_file = _noting(SimpleCacheFileSystem._check_file)
-for _kind in (WholeFileCacheFileSystem, SimpleCacheFileSystem):
-    if _fetch := vars(_kind).get("_get_cached_file_before_open"):  # An older fsspec may have none.
-        _kind._get_cached_file_before_open = _decompressing(_fetch)
+if hasattr(cached, "_atomic_get"):  # Since fsspec 2027.1.0.
+    cached._atomic_get = _getting(cached._atomic_get)

@@ -13,12 +13,12 @@ from pathlib import Path
 from typing import Any
 
 from ._batches import SMALL_FILE_BYTES, in_batches, read_files
+from ._connection import CHUNK_BYTES
 from ._lookalikes import check_apart
 from ._processes import Processes
 from ._same import Same, pinning, same_for
 from ._session import Message, Session
-from ._sources import CHUNK_BYTES
-from ._trees import apply_attributes, entered, is_link, is_partial, partial_name
+from ._trees import apply_attributes, entered, is_link, is_partial, partial_name, sync, sync_folders
 from ._turns import Turns
 from ._unnamed import Unnamed, is_empty
 from .address import Address
@@ -61,6 +61,8 @@ class Wanted:
     stamp: Stamp | None = None
     #: Set if its listing had them.
     blocks: Blocks | None = None
+    #: The caller has named this very place, and so means what a link, a pipe or a device there leads to.
+    named: bool = False
 
     def __reduce__(self) -> tuple[Any, ...]:
         """The default takes several times as long."""
@@ -74,13 +76,36 @@ def _unpickled(namespace: str, ref: str, path: str, *rest: Any) -> Wanted:
 
 
 def download(session: Session, files: Sequence[Wanted], progress: Progress | None, workers: int) -> None:
-    check_apart(files)
     transfer = Transfer(session, sum(file.size for file in files), progress, workers)
-    saver = _Saver(session, transfer.count, transfer.turns, set(filter(is_empty, {file.folder for file in files})))
+    streams = [file for file in files if _is_stream(file)]
+    files = [_followed(file) for file in files if not (streams and _is_stream(file))]
+    check_apart(files)
+    folders = {file.folder for file in files}
+    saver = _Saver(session, transfer.count, transfer.turns, set(filter(is_empty, folders)))
     # One that is named like a partial file comes last, since the download of another would take it for its own.
     last = [file for file in files if is_partial(file.name)]
     _save_all(transfer, saver, [file for file in files if not is_partial(file.name)] if last else files)
     _save_all(transfer, saver, last)
+    sync_folders(folders)
+    for file in streams:
+        saver.pour(file)
+
+
+def _is_stream(file: Wanted) -> bool:
+    with suppress(OSError):
+        return file.named and _is_special(os.stat(file.folder / file.name))
+    return False
+
+
+def _is_special(status: os.stat_result) -> bool:
+    return stat.S_IFMT(status.st_mode) not in (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK)
+
+
+def _followed(file: Wanted) -> Wanted:
+    """If a link is coming, the one there may be of an earlier download, and is not meant to be followed."""
+    if not file.named or is_link(file.metadata or {}) or not (local := file.folder / file.name).is_symlink():
+        return file
+    return replace(file, folder=(real := local.resolve()).parent, name=real.name, top=None) if local.exists() else file
 
 
 def _save_all(transfer: Transfer, saver: "_Saver", files: Sequence[Wanted]) -> None:
@@ -177,6 +202,16 @@ class _Saver:
             for task in tasks:
                 task()
 
+    def pour(self, file: Wanted) -> None:
+        """Writes into a pipe or a device, which a rename would destroy."""
+        found = self._look_up(file)[1]
+        with open(os.open(file.folder / file.name, os.O_WRONLY), "wb") as out:
+            for start, end, sha256 in _spans(found.blocks):
+                block = b"".join(Download(self.session, found, start, end).chunks())
+                if hashlib.sha256(block).hexdigest() != sha256:
+                    raise Damaged(f"the bytes of {found.address} from {start} on do not have their hash")
+                self.count(out.write(block))
+
     def link(self, file: Wanted) -> None:
         if file.size > _MOST_LINK_BYTES:
             raise Invalid(f"{file.address} is marked as a link, but is too long for one")
@@ -260,6 +295,7 @@ def _write_at(fd: int, data: bytes, at: int) -> int:
 def _finish(fd: int, file: Wanted) -> None:
     if file.metadata is not None:
         apply_attributes(fd, file.metadata)
+    sync(fd)
 
 
 def _open_if_sized(folder: int, file: Wanted) -> int | None:
@@ -321,11 +357,13 @@ def _replacing(folder: int, file: Wanted) -> Iterator[int]:
         yield fd
         # Some file systems report a failed write only on closing. A second handle hears of it, and keeps the lock.
         os.close(os.dup(fd))
-        _finish(fd, file)
-        if not _has_name(status, folder, name):  # Another download may have begun under it since.
+        if not _withdraw(status, folder, name, own := partial_name(file.name, os.urandom(8))):
             if file.place is None:  # A cache finds no copy, and reads again.
                 raise Invalid(f"{file.folder / name} was removed while it was being written")
-        elif file.place is None:
+            return
+        name, keep = own, False
+        _finish(fd, file)
+        if file.place is None:
             os.replace(name, file.name, src_dir_fd=folder, dst_dir_fd=folder)
         else:
             file.place(str(file.folder / name))
@@ -336,6 +374,19 @@ def _replacing(folder: int, file: Wanted) -> Iterator[int]:
         raise
     finally:
         os.close(fd)
+
+
+def _withdraw(ours: os.stat_result, folder: int, name: str, own: str) -> bool:
+    """Takes a partial file from the name that downloads share, if it is ours. Only under a name of its own is that sure."""
+    with suppress(FileNotFoundError):
+        if _has_name(ours, folder, name):
+            os.rename(name, own, src_dir_fd=folder, dst_dir_fd=folder)
+            if _has_name(ours, folder, own):
+                return True
+            with suppress(OSError):  # Another download has just begun under that name, and gets its file back.
+                os.link(own, name, src_dir_fd=folder, dst_dir_fd=folder)
+            os.unlink(own, dir_fd=folder)
+    return False
 
 
 def _lock(folder: int, name: str) -> tuple[int, os.stat_result] | None:

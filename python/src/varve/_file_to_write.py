@@ -185,4 +185,13 @@ def _all_or_none(step: Callable[..., Any]) -> Callable[..., Any]:
     return discarding
 
 
-OpenFiles.__enter__, OpenFiles.__exit__ = _all_or_none(OpenFiles.__enter__), _all_or_none(OpenFiles.__exit__)
+_leave_plainly = OpenFiles.__exit__
+
+
+def _leave(several: Any, *arguments: Any) -> None:
+    _leave_plainly(several, *arguments)
+    for file in filter(is_ours, several.files):  # An older fsspec leaves those of the mode r+ open.
+        file.close()
+
+
+OpenFiles.__enter__, OpenFiles.__exit__ = _all_or_none(OpenFiles.__enter__), _all_or_none(_leave)

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import partial
 from typing import Any
 
 import fsspec.caching
@@ -15,8 +16,12 @@ from ._publish import commit_options
 from .address import Address
 from .client import Client
 from .errors import Denied, Invalid
-from .reader import Download, look_up
+from .reader import Download, Found, look_up, staying_on_failure
+from .records import File
 from .transactions import OnConflict, Transaction
+
+#: What a copy of the file system needs of its transaction: that of each namespace, and the one which is written to.
+Shared = tuple[dict[str, Transaction | None], Transaction | None]
 
 
 def describe(address: Address, file: Any) -> dict[str, Any]:
@@ -67,28 +72,40 @@ class FileToRead(fsspec.spec.AbstractBufferedFile):
 
     DEFAULT_BLOCK_SIZE = 1 << 20
 
-    def __init__(self, fs: Any, path: str, address: Address, **options: Any) -> None:
+    def __init__(self, fs: Any, path: str, address: Address, seen: tuple[File, Found] | None = None, **options: Any) -> None:
         self.closed = True  # If the file is not found, there is nothing to close.
-        file, self._found = look_up(fs.client._session, address)
-        super().__init__(fs, path, "rb", **{**options, "size": file.size})
-        if "cache_type" not in options:
-            self.cache = _RecentBlocks(self.blocksize, self._fetch_range, file.size)
-        self.details = {**describe(address, file), "name": path}
+        self._address, (self._file, self._found) = address, seen or look_up(fs.client._session, address)
+        kind, settings = options.pop("cache_type", "parts"), options.pop("cache_options", None) or {}
+        # The caches that fsspec makes may read by the path, and that of "parts" comes filled with what was read so.
+        super().__init__(fs, path, "rb", **{**options, "cache_type": "none", "size": self._file.size})
+        self.use_cache(_RecentBlocks if kind == "parts" else partial(fsspec.caching.caches[kind], **settings))
+        self.details, self.etag = {**describe(address, self._file), "name": path}, self._file.etag
+
+    def use_cache(self, make: Callable[..., Any]) -> None:
+        self._make_cache, self.cache = make, make(self.blocksize, self._fetch_range, self.size)
+        self._spoilt = False
+
+    def read(self, length: int | None = -1) -> Any:
+        if self._spoilt and not self.closed:
+            self.use_cache(self._make_cache)
+        try:
+            return super().read(-1 if length is None else min(length, max(self.size - self.loc, 0)))
+        except BaseException:
+            self._spoilt = True  # Some of fsspec's caches note a range before they have it.
+            raise
+
+    readuntil = staying_on_failure(fsspec.spec.AbstractBufferedFile.readuntil)
 
     def __reduce__(self) -> tuple[Any, ...]:
         # A worker must get the same contents, and not whatever is newest by then.
-        address = self._found.address
-        return _reopen, (self.fs, f"{address.host}/{address.path}", self._found.etag, self.size, self.blocksize, self.loc)
+        return _reopen, (self.fs, self.path, self._address, (self._file, self._found), self.blocksize, self.loc)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return b"".join(Download(self.fs.client._session, self._found, start, min(end, self.size)).chunks())
 
 
-def _reopen(fs: Any, path: str, etag: str, size: int, block_size: int, position: int) -> Any:
-    file = fs.open(path, block_size=block_size)
-    # A branch or a transaction has no version to stay at. It is the reads that then fail, as the first process's do.
-    file._found = replace(file._found, etag=etag)
-    file.size = file.cache.size = size
+def _reopen(fs: Any, path: str, address: Address, seen: tuple[File, Found], block_size: int, position: int) -> FileToRead:
+    file = FileToRead(fs, path, address, seen, block_size=block_size)
     file.seek(position)
     return file
 
@@ -115,6 +132,15 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._started, self._pid = True, os.getpid()
         super().start()
 
+    def share(self) -> Shared:
+        with self._lock:
+            return dict(self._open), self._written
+
+    def join(self, shared: Shared) -> None:
+        """Makes it a guest in another's, just as a forked child is."""
+        self.start()
+        (self._open, self._written), self._pid = shared, 0
+
     def at_end(self, callback: Callable[[], None]) -> None:
         self._renewals.callback(callback)
 
@@ -128,7 +154,8 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
             txn = self._open.get(address.namespace)
             if write and (txn is None or txn is not self._written):
                 raise Invalid(
-                    "a forked child can write into fs.transaction only once its parent has; give it a txn.url(…) instead"
+                    "a forked child or a pickled copy can write into fs.transaction only once its parent has; "
+                    "give it a txn.url(…) instead"
                 )
             return address if txn is None else replace(address, ref=txn.ref)
         with self._lock:

@@ -80,8 +80,10 @@ class Gateways:
         if not header or self._homes.get(namespace, ("",))[0] == header:
             return
         known = {url.partition("://")[2]: url for url in self.listed}
-        named = [known.get(address, "https://" + address) for address in header.split()]
-        home = _ranked([url for url in named if url in self.listed or self._may_add and is_endpoint(url)], self._salt)
+        urls = {word: known.get(address := word.removeprefix("+"), "https://" + address) for word in header.split()}
+        named = [url for word, url in urls.items() if not word.startswith("+")]  # The others are standbys, and come after.
+        usable = [url for url in urls.values() if url in self.listed or self._may_add and is_endpoint(url)]
+        home = sorted(_ranked(usable, self._salt), key=lambda url: url not in named)
         # Clients that cannot use the named gateways agree on as many of their own.
         others = _ranked([url for url in self.listed if url not in home], header)
         if len(self._homes) >= _MOST_HOMES:

@@ -58,7 +58,22 @@ def _get(cache: Any, *arguments: Any, **options: Any) -> Any:
     return cache.fs.get(*arguments, **options) if varve_beneath(cache) else _get_plainly(cache, *arguments, **options)
 
 
+def _reduce(layer: Any) -> Any:
+    """A copy that is made from the options alone would be outside the transaction."""
+    plain = AbstractFileSystem.__reduce__(layer)
+    if (beneath := varve_beneath(layer)) is not None and layer._intrans:
+        raise Invalid("a cache cannot be pickled in its own transaction; use `with cache.fs.transaction`, or a txn.url(…)")
+    return (_over, (layer.fs, *plain[1])) if beneath is not None and beneath._intrans else plain
+
+
+def _over(fs: Any, kind: Any, arguments: Any, options: Any) -> Any:
+    layer = kind(*arguments, **options, skip_instance_cache=True)
+    layer.fs = fs
+    return layer
+
+
 for _layer in (CachingFileSystem, DirFileSystem):
+    _layer.__reduce__ = _reduce
     _layer.transaction = property(_transaction)
     _layer.start_transaction, _layer.end_transaction = _deferring("start_transaction"), _deferring("end_transaction")
 SimpleCacheFileSystem.__getattribute__, CachingFileSystem.get = _find, _get

@@ -1,60 +1,107 @@
-"""What the paths of one of fsspec's bulk calls stand for. A name that exists is taken as it is, and only another as a pattern."""
+"""What the paths of one of fsspec's bulk calls stand for.
+
+fsspec takes any path with *, ? or [ for a pattern, but names hold those too. A name that is absent, as at a first write or
+a repeated removal, must not come to mean its neighbours. So only a part of a path that has a * is a pattern.
+"""
 
 import os
+import re
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from glob import escape, has_magic
 from typing import Any
 
-from fsspec.implementations.local import trailing_sep
-from fsspec.utils import other_paths
-
 from .errors import Invalid, NoSuchFile
 
+#: fsspec's own tests of `cp`, `get` and `put` want these to match too. There they are "loose" patterns.
+_LOOSE = re.compile(r"\?|\[!?(?:\w-\w)+\]")
 
-def pattern_of(fs: Any, path: str) -> str | None:
-    """Returns None for a name. In a pattern, the folders that exist stand for themselves."""
-    if not has_magic(path):
+_only_names = ContextVar("only_names", default=False)
+
+
+@contextmanager
+def only_names() -> Iterator[None]:
+    """Within it, no path is a pattern."""
+    token = _only_names.set(True)
+    try:
+        yield
+    finally:
+        _only_names.reset(token)
+
+
+def is_one(paths: object) -> bool:
+    return isinstance(paths, str | os.PathLike)
+
+
+def names_in(fs: Any, paths: Any) -> list[str]:
+    return [fs._strip_protocol(path) for path in ([paths] if is_one(paths) else paths)]
+
+
+def may_be_pattern(path: str) -> bool:
+    return ("*" in path or has_magic(path.partition("/")[0])) and not _only_names.get()
+
+
+def _is_wild(part: str, loose: bool) -> bool:
+    return "*" in part or loose and bool(_LOOSE.search(part))
+
+
+def _as_pattern(parts: list[str], loose: bool = False) -> str:
+    return "/".join(part if _is_wild(part, loose) else escape(part) for part in parts)
+
+
+def pattern_of(fs: Any, path: str, loose: bool = False) -> str | None:
+    """Returns None for a name. What exists under that very spelling stands for itself."""
+    if not has_magic(path) or _only_names.get():
         return None
-    parts = fs._strip_protocol(path).split("/")
     # A namespace's name cannot hold those characters, and a local path begins with an empty part.
-    for end in () if has_magic(parts[0]) else range(len(parts), 0, -1):
-        if has_magic(parts[end - 1]) and fs.exists(name := "/".join(parts[:end])):
-            rest = parts[end:]
-            return "/".join([escape(name), *rest]) if any(map(has_magic, rest)) else None
-    return "/".join(parts)
+    host, *parts = fs._strip_protocol(path).split("/")
+    if has_magic(host):
+        return f"{host}/{_as_pattern(parts, loose)}".rstrip("/")
+    for end in range(len(parts), -1, -1):
+        name, rest = "/".join([host, *parts[:end]]), parts[end:]
+        if not end or _is_wild(parts[end - 1], loose) and fs.exists(name):
+            break
+    return f"{escape(name)}/{_as_pattern(rest, loose)}" if any(_is_wild(part, loose) for part in rest) else None
 
 
-def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None) -> list[str]:
+def check_unambiguous(fs: Any, paths: Iterable[str]) -> None:
+    """For a call that removes. Were it to take a name with a * as it is, its repeat would remove what that matches."""
+    for path in filter(may_be_pattern, named := set(paths)):
+        plain = _as_pattern(path.split("/"))
+        if has_magic(path.partition("/")[0]) or (pattern := pattern_of(fs, path)) == plain:
+            continue
+        if others := set(fs.glob(plain)) - named - set(fs.glob(pattern) if pattern else ()):
+            raise Invalid(
+                f"{path} is both a name and a pattern that matches {min(others)}; nothing was applied. "
+                "For the name write [*] in place of *, and for the pattern give the list that fs.glob makes of it"
+            )
+
+
+def nothing_at(paths: Iterable[str]) -> NoSuchFile:
+    text = ", ".join(paths)
+    hint = "; for ? and [ to match other names, give the list that fs.glob makes" if set(text) & set("?[") else ""
+    return NoSuchFile(f"there is nothing at {text}{hint}")
+
+
+def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, loose: bool = False) -> list[str]:
     if maxdepth is not None and maxdepth < 1:
         raise Invalid("maxdepth must be at least 1")
     found: set[str] = set()
     absent: set[str] = set()
-    for path in map(fs._strip_protocol, [paths] if isinstance(paths, str | os.PathLike) else paths):
-        pattern = pattern_of(fs, path)
+    for path in (paths := names_in(fs, paths)):
+        pattern = pattern_of(fs, path, loose)
         names = [path] if pattern is None else fs.glob(pattern, maxdepth=maxdepth)
         depth = maxdepth if pattern is None or maxdepth is None else maxdepth - 1
         found.update(names)
+        if not names and (pattern != path or "*" not in path):  # It may be a name, or have been meant to match more.
+            found.add(path)
+            absent.add(path)
         for name in names if recursive and depth != 0 else ():
             found.update(inner := fs.find(name, maxdepth=depth, withdirs=True))
             if not inner and pattern is None:
                 absent.add(name)
     # An absent name stays in, so that the call fails at it unless its `on_error` says otherwise.
     if found <= absent:
-        raise NoSuchFile(f"there is nothing at {paths}")
+        raise nothing_at(paths)
     return sorted(found)
-
-
-def pair(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth: int | None) -> tuple[list[Any], list[Any]]:
-    """Says what goes where, by fsspec's rules. Given two lists, it takes no name for a pattern."""
-    if isinstance(source, list) and isinstance(to, list):
-        return source, to
-    sources, single = expand(fs, source, recursive, maxdepth), isinstance(source, str)
-    if single and (not recursive or maxdepth is not None):
-        sources = [path for path in sources if not fs.isdir(path)]
-    if not sources or isinstance(to, list):
-        return sources, other_paths(sources, to) if sources else []
-    to = os.fspath(to)
-    if single and pattern_of(fs, source) is not None:
-        into = len(sources) == 1
-    else:
-        into = single and not trailing_sep(source) and (trailing_sep(to) or to_fs.isdir(to))
-    return sources, other_paths(sources, to_fs._strip_protocol(to), exists=into, flatten=not single)

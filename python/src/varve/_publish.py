@@ -9,19 +9,16 @@ from urllib.parse import urlencode
 import google_crc32c
 
 from . import _wire
-from ._connection import BROKEN
+from ._connection import BROKEN, CHUNK_BYTES, SMALL_BYTES
 from ._gateways import Failure
-from ._same import same_for
+from ._same import HEADER, same_for
 from ._session import Message, Session, Write
-from ._sources import CHUNK_BYTES, Item
+from ._sources import Item
 from ._transport import PROTOBUF, Exchange
 from ._turns import Turns
 from .address import Address
 from .changes import Copy, Put, Restore
 from .records import Outcome
-
-# Up to this much goes in one write, to the namespace's own gateways.
-SMALL_BYTES = 1 << 20
 
 # How long an upload trusts its own count of logged time. A stale ID would cost the whole upload again.
 _CLOCK_SECONDS = 10
@@ -73,10 +70,12 @@ class Publish:
             raise
 
     def _same(self) -> dict[str, str]:
-        """A source at a pinned version must be that of the namespace which was pinned."""
+        """A source at a pinned version must be that of the namespace which was pinned. And a branch must be the one meant."""
         headers: dict[str, str] = {}
         for ref in {item.change.source_ref for item in self._items if isinstance(item.change, Copy | Restore)}:
             headers |= same_for(self._session.config, replace(self._to, ref=ref)).headers()
+        if self._to._branch_id:
+            headers[HEADER] = f"{headers.get(HEADER, '')} {self._to.host}={self._to._branch_id}".lstrip()
         return headers
 
     def _advice(self) -> str:

@@ -53,14 +53,14 @@ def revert(client: "Client", at: Address, message: str, author: str, key: str) -
         ]
         return commit(changes, message or f"revert {after}")
 
-    with client.pinned(before):
+    with client._steady(before):
         if not (kinds := _differences(client, before, after.ref)):
             raise NotFound(f"version {version} changed no file at {head}, and S3's folder markers are not reverted")
         # The log is asked first, since only it can recognise a repeat under the same key.
         with suppress(Conflict):
             return undo({path: ABSENT if kind == "deleted" else version for path, kind in kinds.items()})
         # Files that were written since may still be the same, as after a later commit has been reverted.
-        with client.pinned(head) as pinned:
+        with client._steady(head) as pinned:
             now = Address.parse(pinned)
             versions = {path: _version(client, now.with_path(path)) for path in kinds}
             changed = {path: versions[path] for path in _differences(client, after, now.ref) if path in kinds}

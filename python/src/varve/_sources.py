@@ -16,16 +16,23 @@ from typing import IO, Any, NoReturn
 
 import google_crc32c
 
+from ._connection import CHUNK_BYTES
 from .changes import Change, Put
 from .errors import Invalid, VarveError
+from .reader import Reader
 
-CHUNK_BYTES = 256 << 10
 SPOOL_BYTES = 16 << 20
 
 _RESIZED, _CHANGED = "its size changed while it was being read", "it changed while it was being read"
 
-#: An open file may be given for several paths. By its id: it or its spool, and the lock on its one position.
-_Opened = dict[int, tuple[Any, threading.Lock]]
+
+@dataclass
+class _Opened:
+    """An open file may be given for several paths. And several may share one position, as the members of an archive do."""
+
+    #: By its id: it or its spool, and the lock on its position.
+    files: dict[int, tuple[Any, threading.Lock]] = field(default_factory=dict)
+    shared: threading.Lock = field(default_factory=threading.Lock)
 
 
 @dataclass(slots=True)
@@ -64,7 +71,7 @@ class Item:
 def prepare(changes: Iterable[Change]) -> Iterator[list[Item]]:
     with ExitStack() as spools:
         items = []
-        opened: _Opened = {}
+        opened = _Opened()
         for change in changes:
             try:
                 items.append(_item(change, change.content, spools, opened) if isinstance(change, Put) else Item(change))
@@ -99,11 +106,12 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
         # A pipe can be read only once, and a retry needs it again.
         spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
         shutil.copyfileobj(content, spool)
-        if opened.pop(given, None) and not spool.tell():
+        if opened.files.pop(given, None) and not spool.tell():
             raise Invalid(f"the stream of {put.path!r} was given before, and is used up; give its bytes, or b'' if it is empty")
         spool.seek(0)
         content = spool
-    content, lock = opened.setdefault(given, (content, threading.Lock()))
+    alone = isinstance(getattr(content, "raw", content), io.FileIO | io.BytesIO | tempfile.SpooledTemporaryFile | Reader)
+    content, lock = opened.files.setdefault(given, (content, threading.Lock() if alone else opened.shared))
     start = content.tell()
     spools.enter_context(_rewound_on_failure(content, start))
     content.seek(0, os.SEEK_END)

@@ -149,7 +149,8 @@ class Exchange:
             del failure  # A cycle would keep the callers' frames, and so their unclosed files, until the collector runs.
 
     def read_all(self, response: HTTPResponse, content_type: str) -> bytes:
-        if response.headers.get_content_type() != content_type:
+        # If only the connection's end marks the body's, a part would pass for the whole.
+        if response.headers.get_content_type() != content_type or response.length is None and not response.chunked:
             raise self._foreign(response)
         with self.guard():
             return response.read()

@@ -1,5 +1,6 @@
 """Files on a disk, and what they have besides their bytes. In a namespace that is metadata, as the command line writes it."""
 
+import errno
 import hashlib
 import os
 import re
@@ -17,6 +18,15 @@ _LINK, _EXECUTABLE = "120777", "100755"
 _MOST_LINKS = 40  # More are a loop, to Linux too.
 _PARTIAL = re.compile(r"\.varve-.*\.partial")
 _TIME = re.compile(r"(-?\d{1,10})(?:\.(\d*))?")
+
+
+def local_path(given: str | os.PathLike[str]) -> Path:
+    """A Path by itself would take "" for the present folder, and "file/" for the file."""
+    if not (text := os.fspath(given)):
+        raise Invalid("an empty path names nothing")
+    if text.endswith(os.sep) and Path(text).exists() and not Path(text).is_dir():
+        raise Invalid(f"{text} is no folder")
+    return Path(text)
 
 
 def local_files(local: Path, path: str, follow_links: bool, keep_links: bool) -> list[Put]:
@@ -39,7 +49,7 @@ def local_files(local: Path, path: str, follow_links: bool, keep_links: bool) ->
                 raise OSError("it is a link to a folder, and only links to files can be followed")
             else:
                 for name in sorted(os.listdir(entry)):
-                    if not is_partial(name):
+                    if not is_partial(name) or (entry / name).is_dir():
                         visit(entry / name, f"{path.rstrip('/')}/{name}" if path else name, follow_links)
         except OSError as error:
             unusable.append(f"\n  {entry}: {error.strerror or error}")
@@ -47,6 +57,8 @@ def local_files(local: Path, path: str, follow_links: bool, keep_links: bool) ->
     visit(local, path + local.name if not local.is_dir() and (not path or path.endswith("/")) else path, True)
     if unusable:
         raise Invalid("these cannot be published:" + "".join(unusable))
+    if not puts:
+        raise Invalid(f"{local} holds no files to publish")
     return puts
 
 
@@ -65,14 +77,6 @@ def _leads_out(link: Path, top: Path) -> bool:
         else:
             at.append(step)
     return False
-
-
-def check_no_folder_left_out(paths: Collection[str]) -> None:
-    """fsspec publishes what a link to a file points to, but lists a link to a folder without what that holds."""
-    parents = {os.path.dirname(path) for path in paths}
-    for path in map(os.fspath, paths):
-        if path not in parents and os.path.islink(path) and os.path.isdir(path) and os.listdir(path):
-            raise Invalid(f"{path} is a link to a folder, whose files would be left out; put it by itself, or use Client.upload")
 
 
 def _put(entry: Path, path: str, status: os.stat_result, named: bool) -> Put:
@@ -116,6 +120,26 @@ def apply_first_attributes(fd: int, metadata: Mapping[str, str]) -> None:
 def _modified_ns(metadata: Mapping[str, str]) -> int | None:
     match = _TIME.fullmatch(metadata.get("mtime", ""))
     return int(match[1]) * 10**9 + int((match[2] or "").ljust(9, "0")[:9]) if match else None
+
+
+def sync(fd: int) -> None:
+    try:
+        os.fsync(fd)
+    except OSError as error:
+        if error.errno not in (errno.EINVAL, errno.ENOTSUP, errno.EROFS):  # Some file systems have no such thing.
+            raise
+
+
+def sync_folders(folders: Collection[Path]) -> None:
+    """And those above them, since any may have been made for this download, or for one that was cut off."""
+    whole = [folder.resolve() for folder in folders]
+    for folder in {*whole, *(above for inner in whole for above in inner.parents)}:
+        with suppress(PermissionError, FileNotFoundError):
+            fd = os.open(folder, os.O_RDONLY)
+            try:
+                sync(fd)
+            finally:
+                os.close(fd)
 
 
 def partial_name(name: str, salt: bytes = b"") -> str:

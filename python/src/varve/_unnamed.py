@@ -8,7 +8,7 @@ import os
 from collections.abc import Mapping
 from pathlib import Path
 
-from ._trees import apply_first_attributes
+from ._trees import apply_first_attributes, sync
 
 
 def is_empty(folder: Path) -> bool:
@@ -36,6 +36,7 @@ class Unnamed:
                 os.close(os.dup(fd))  # Some file systems report a failed write only on closing.
                 if metadata:
                     apply_first_attributes(fd, metadata)
+                sync(fd)
                 os.link(f"/proc/self/fd/{fd}", name, dst_dir_fd=folder)
             finally:
                 os.close(fd)

@@ -27,7 +27,9 @@ def change_part(change: Change, size: int) -> bytes:
             fields += _number(2, change.recursive) + _bytes(5, copy)
         case Restore():
             return _part(_bytes(1, fields + _number(2, True) + _bytes(7, _text(1, change.source_ref))))
-    if isinstance(change, Put | Delete) and change.if_etag:
+    if isinstance(change, Put | Delete) and change.if_etag is not None:
+        if not change.if_etag:
+            raise Invalid(f"if_etag of {change.path!r} is empty, as in a listing; take it from stat, or give if_seen the File")
         fields += _text(205, change.if_etag)
     if isinstance(change, Put | Delete) and change.if_seen is not None:
         version, written = change.if_seen._stamp

@@ -15,6 +15,8 @@ from functools import cache
 from types import FrameType
 from typing import Any
 
+from ._destructors import in_arrow_s_destructor
+from ._pools import calling_first, is_sending_result, leave_note, take_note
 from .errors import Invalid
 
 _open: "weakref.WeakValueDictionary[int, Writer]" = weakref.WeakValueDictionary()
@@ -23,6 +25,8 @@ _open: "weakref.WeakValueDictionary[int, Writer]" = weakref.WeakValueDictionary(
 _dropped: list[str] = []
 _unraised: deque[str] = deque()
 _unnamed: list[str] = []
+#: The notes that this process's workers have left of their open files.
+_watched: list[str] = []
 _exiting = threading.Event()
 
 
@@ -34,6 +38,8 @@ class Writer:
         # A handler or a finalizer may write a whole file of its own.
         self._handled, self._finalizer = sys.exc_info()[1], _running_finalizer()
         self._wrapper_dropped = self._dropped = self.ended = False
+        #: What tells a pool's owner that the file is open.
+        self.note = ""
         _open[id(self)] = self
         _watch_worker(self.pid)
 
@@ -44,7 +50,7 @@ class Writer:
     def is_closing(self) -> bool:
         """Whether the present `close` is the writer's. Any other does nothing, since the writer may still hold the file."""
         by_wrapper, self._wrapper_dropped = self._wrapper_dropped, False
-        return not by_wrapper and _running_finalizer() in (0, self._finalizer)
+        return not by_wrapper and _running_finalizer() in (0, self._finalizer) and not in_arrow_s_destructor()
 
     def exception(self) -> BaseException | None:
         """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
@@ -56,6 +62,8 @@ class Writer:
     def end(self) -> None:
         """The writer knows what has become of the file."""
         self.ended, self._handled = True, None
+        if self.note and not self._dropped and self.pid == os.getpid():
+            take_note(self.note)
 
     def cut_short(self, exception: BaseException | None) -> None:
         """Ends it, and raises if the exception is one that the writer would take for success."""
@@ -68,8 +76,8 @@ class Writer:
             raise Invalid(message) from exception
 
     def note_dropped(self) -> None:
-        self.end()
         self._dropped = True
+        self.end()
         _dropped.append(self.path)
         _unnamed.append(self.path)
 
@@ -126,6 +134,7 @@ def _forget() -> None:
     _dropped.clear()
     _unraised.clear()
     _unnamed.clear()
+    _watched.clear()
 
 
 if hasattr(os, "register_at_fork"):
@@ -135,6 +144,9 @@ if hasattr(os, "register_at_fork"):
 def _name_losses() -> bool:
     for writer in _still_open():
         writer.note_dropped()
+    for path in filter(None, map(take_note, _watched)):
+        _dropped.append(path)
+        _unnamed.append(path)
     with suppress(OSError, ValueError):
         while _unnamed:
             print(f"varve: {_explain([_unnamed.pop(0)])}", file=sys.stderr)
@@ -173,12 +185,23 @@ def _watch_worker(_pid: int) -> None:
         Finalize(None, _report_in_worker, exitpriority=-1000)
         send_plainly = Connection.send_bytes
 
-        def send_result(*arguments: Any, **options: Any) -> None:
+        def send_result(connection: Any, buf: Any, *arguments: Any, **options: Any) -> None:
             if threading.current_thread() is threading.main_thread():  # A queue's own thread would only lose the item.
                 raise_if_dropped("the worker's result was not sent")
-            send_plainly(*arguments, **options)
+            if is_sending_result(sys._getframe(1)):
+                for writer in [writer for writer in _still_open() if not writer.note]:
+                    writer.note = leave_note(writer.path)
+                    buf = calling_first(_watch, writer.note) + bytes(buf)
+                    if writer.ended:  # Another thread has just closed it.
+                        writer.end()
+            send_plainly(connection, buf, *arguments, **options)
 
-        Connection.send_bytes = send_result  # type: ignore[method-assign]
+        Connection.send_bytes = send_result  # type: ignore[assignment,method-assign]
+
+
+def _watch(note: str) -> None:
+    _watched.append(note)
+    _watch_worker(os.getpid())
 
 
 def _report_in_worker() -> None:

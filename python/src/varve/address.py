@@ -1,7 +1,7 @@
 """Addresses: varve://namespace[@ref]/path."""
 
 import re
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from .errors import Invalid
 
@@ -24,6 +24,8 @@ class Address:
     #: "v42_id…", with the namespace's ID, means nothing in another namespace that is given the same name.
     ref: str = ""
     path: str = ""
+    #: If it is known, a write goes to no other branch of that name.
+    _branch_id: int = field(default=0, compare=False, repr=False)
 
     def __post_init__(self) -> None:
         if "@" in self.namespace or not _HOST.fullmatch(self.host):
@@ -70,6 +72,7 @@ class Address:
         object.__setattr__(other, "namespace", self.namespace)
         object.__setattr__(other, "ref", self.ref)
         object.__setattr__(other, "path", path)
+        object.__setattr__(other, "_branch_id", self._branch_id)
         return other
 
     def as_folder(self) -> "Address":

@@ -2,6 +2,7 @@
 
 `if_version` makes the commit a Conflict unless the path is at that version. ABSENT is the version of no file.
 The own files of a transaction or a branch have no version, so there `if_etag` does the same by their contents.
+It takes the etag from `stat`, since a listing has none.
 There `if_seen`, a File from `stat` or `ls`, makes the write a Conflict if its path has been written in any way since.
 """
 
@@ -34,7 +35,7 @@ class Put:
     #: For a copy: those of the File that it was read from.
     s3_headers: Mapping[str, str] | None = None
     if_version: int | None = None
-    if_etag: str = ""
+    if_etag: str | None = None
     if_seen: File | None = None
 
 
@@ -47,7 +48,7 @@ class Delete:
     recursive: bool = False
     missing_ok: bool = False
     if_version: int | None = None
-    if_etag: str = ""
+    if_etag: str | None = None
     if_seen: File | None = None
 
 

@@ -19,15 +19,15 @@ from ._revert import revert
 from ._same import Same, pinning, same_for
 from ._session import Message, Session
 from ._sources import prepare
-from ._trees import is_link, lay_out, local_files
+from ._trees import is_link, lay_out, local_files, local_path
 from .address import MOST_PATH_BYTES, Address
 from .changes import Change, Content, Delete, Put
 from .config import Config
-from .errors import Conflict, Invalid, NoSuchFile, Unavailable, VarveError
-from .reader import Download, Reader, look_up
+from .errors import Conflict, Invalid, NoSuchFile, NotFound, Unavailable, VarveError
+from .reader import BufferedReader, Download, Reader, look_up
 from .records import Branch, Difference, File, LogEntry, Namespace, Outcome, Snapshot, Usage, blocks_of, stamp_of
 from .transactions import OnConflict, Transaction
-from .transfers import Progress, Transfer
+from .transfers import Progress, Transfer, branch_id_of
 
 Where = str | Address
 Protection = Literal["", "auto", "replicated", "erasure"]
@@ -94,6 +94,7 @@ class Client:
             raise Invalid(
                 f"cannot publish to {to}: name a namespace, or a branch or transaction and leave the options to its commit"
             )
+        to = self._bound(to)
         # A gateway sees a transaction in use only during a request, and a source may take far longer to read.
         with self.join(to)._kept_alive() if to.in_transaction else nullcontext(), prepare(changes) as items:
             transfer = Transfer(self._session, sum(item.size for item in items), progress, workers)
@@ -143,7 +144,7 @@ class Client:
         """Publishes a local file, or the contents of a folder, as one commit. It keeps times, executable bits and links,
         and a repeat goes on where it stopped."""
         at = Address.parse(address)
-        puts = local_files(Path(local), at.path, follow_links, keep_links)
+        puts = local_files(local_path(local), at.path, follow_links, keep_links)
         return self.publish(at.with_path(""), puts, message=message, key=key, workers=workers, resume=True, progress=progress)
 
     def transaction(
@@ -163,19 +164,17 @@ class Client:
         `size` is the most that it will upload. That much room is set aside now, so that a refusal comes before the work.
         """
         fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size}
-        return self._begin(Address.parse(namespace), fields, commit_options(message, author, key, if_head), on_conflict)
+        return self._begin(_whole(namespace), fields, commit_options(message, author, key, if_head), on_conflict)
 
     def join(self, address: Where, *, message: str = "", author: str = "", key: str = "", branch_id: int = 0) -> Transaction:
         """Returns a handle on a transaction or a branch that any process began. A `with` block around it commits it."""
-        if (at := Address.parse(address)).path:
-            raise Invalid(f"{at} has a path, but a transaction or a branch is joined, merged or deleted only as a whole")
-        return Transaction(self, at, None, commit_options(message, author, key, None), branch_id=branch_id)
+        return Transaction(self, _whole(address), None, commit_options(message, author, key, None), branch_id=branch_id)
 
     def create_branch(self, address: Where, name: str, *, author: str = "") -> Transaction:
         """Makes a transaction that has a name and does not expire, at the address's version. Its address is NAMESPACE@NAME."""
         if not name:
             raise Invalid("a branch needs a name")
-        return self._begin(Address.parse(address), {"branch": name, "author": author}, {"message": f"merge {name}"})
+        return self._begin(_whole(address), {"branch": name, "author": author}, {"message": f"merge {name}"})
 
     def merge_branch(
         self,
@@ -204,6 +203,13 @@ class Client:
         """Whether it lies in a transaction or a branch."""
         return at.in_transaction or at.named and bool(self._ask(at, "List", {"ref": at.ref, "prefix": "/"})["branch"])
 
+    def _bound(self, at: Address) -> Address:
+        """Ties an address to the branch that has its name now. If none has, the write says what is wrong."""
+        if at.named and not at._branch_id:
+            with suppress(NotFound, Invalid):
+                return replace(at, _branch_id=branch_id_of(self._session, at))
+        return at
+
     def _base(self, at: Address, same: Same | None = None) -> int:
         return int(self._ask(at, "List", {"ref": at.ref, "prefix": "/"}, same)["at"])
 
@@ -229,21 +235,21 @@ class Client:
 
     def open(self, address: Where) -> io.BufferedReader:
         """Opens a file to stream it. It keeps the contents that it has now."""
-        return io.BufferedReader(Reader(self._session, Address.parse(address)))
+        return BufferedReader(Reader(self._session, Address.parse(address)))
 
     def ls(self, address: Where, *, recursive: bool = False, metadata: bool = False, page_size: int = 1000) -> Iterator[File]:
-        """Yields, in byte order and from one version, what the folder holds; or else the file; or else the paths that start
-        with the address's. If there is nothing, that is NoSuchFile."""
+        """Yields, in byte order and from one version, what the folder holds; or else the file. Neither is NoSuchFile."""
         at, found = Address.parse(address), False
         same = self._same(at)
         if at != at.as_folder():
             at, is_folder = self._find_folder(at, same)
             at = at.as_folder() if is_folder else at
-        for file in self._list(at, recursive, metadata, page_size, same):
+        files = self._list(at, recursive, metadata, page_size, same)
+        if at != at.as_folder():  # A file sorts before all others that start with it.
+            files = (file for file in itertools.islice(files, 1) if file.path == at.path)
+        for file in files:
             found = True
             yield file
-            if file.path == at.path:  # It sorts before all others that start with it.
-                return
         if at.path and not found:
             raise NoSuchFile(f"there is nothing at {Address.parse(address)}")
 
@@ -292,6 +298,14 @@ class Client:
     @contextmanager
     def pinned(self, address: Where) -> Iterator[str]:
         """Gives the address at the present version, and keeps that from expiring, for reads that must agree with each other."""
+        if self._may_change(at := Address.parse(address)):
+            raise Invalid(f"{at.host} has no versions, and so cannot be pinned; read its files in one call, or merge it first")
+        with self._steady(at, always_hold=True) as pinned:
+            yield pinned
+
+    @contextmanager
+    def _steady(self, address: Where, always_hold: bool = False) -> Iterator[str]:
+        """Pins what can be, for one call. A hold is a write to the log, so it takes one only where versions expire."""
         at = Address.parse(address)
         same = self._same(at)
         if at.ref and (at.moving or "~" in at.ref):
@@ -299,13 +313,13 @@ class Client:
         if at.ref and at.version is None:
             yield str(at)
             return
-        (version, hold), process = self._hold(at, same), os.getpid()
+        (version, hold), process = self._hold(at, same, always_hold), os.getpid()
         with hold or nullcontext(), pinning(self._session.config, at.pin(version), same):
             yield str(same.bind(at.pin(version)))
             if hold and os.getpid() == process:  # A forked child must not end its parent's hold.
                 hold.abandon()
 
-    def _hold(self, at: Address, same: Same) -> tuple[int, Transaction | None]:
+    def _hold(self, at: Address, same: Same, always: bool) -> tuple[int, Transaction | None]:
         """A hold needs a key and a majority. A read needs neither, so it goes ahead without one."""
         try:
             described = self._session.query(at.namespace, "GetNamespace", {"name": at.namespace}, same)
@@ -313,7 +327,7 @@ class Client:
             if not at.ref:
                 raise
             return 0, None
-        if any(int(described["settings"].get(limit, 0)) for limit in ("keep_versions", "keep_for_ms")):
+        if always or any(int(described["settings"].get(limit, 0)) for limit in ("keep_versions", "keep_for_ms")):
             with suppress(VarveError):
                 hold = self._begin(at, {"read_only": True, "ttl_ms": 30_000}, {})
                 return hold.base or 0, hold
@@ -324,9 +338,9 @@ class Client:
     ) -> None:
         """Saves a file as `local`, or the contents of a folder under it, all from one version, and with their times, executable
         bits and links. It passes over what is there already, and a repeat goes on where it stopped."""
-        with self.pinned(address) as pinned:
+        with self._steady(address) as pinned:
             at = Address.parse(pinned)
-            download(self._session, self._find(at, Path(local), os.fspath(local).endswith(os.sep)), progress, workers)
+            download(self._session, self._find(at, local_path(local), os.fspath(local).endswith(os.sep)), progress, workers)
 
     def _find(self, at: Address, local: Path, slash: bool) -> list[Wanted]:
         changing = self._may_change(at)
@@ -343,8 +357,9 @@ class Client:
         if folder is None:
             (file,) = files
             # If a link is coming, the one there may be of an earlier download, and is not meant to be followed.
-            into = local.is_dir() and (slash or not (is_link(file["metadata"]) and local.is_symlink()))
-            return [want(file, local, Path(at.path).name) if into else want(file, local.parent, local.name)]
+            if slash or local.is_dir() and not (is_link(file["metadata"]) and local.is_symlink()):
+                return [want(file, local, Path(at.path).name)]
+            return [replace(want(file, local.parent, local.name), named=True)]
         found = {file["path"][len(folder) :]: want(file, local, "", local) for file in files}
         for path, inner, name in lay_out(found, local):
             found[path].folder, found[path].name = inner, name
@@ -367,7 +382,7 @@ class Client:
         """Adds up the files of a folder, and of each folder in it."""
         counts: Counter[str] = Counter()
         sizes: Counter[str] = Counter()
-        with self.pinned(address) as pinned:
+        with self._steady(address) as pinned:
             at, is_folder = self._find_folder(at := Address.parse(pinned), self._same(at))
             folder, files = self._files_at(at.as_folder() if is_folder else at)
             for file in map(File._decode, files):
@@ -428,7 +443,7 @@ class Client:
 
     def create_snapshot(self, address: Where, name: str) -> Outcome:
         """Names the address's version for ever. The same name for the same version succeeds again, as a replay."""
-        at = Address.parse(address)
+        at = _whole(address)
         request = {"namespace": at.namespace, "ref": at.ref, "name": name}
         advice = "it is safe to repeat: the same name for the same version succeeds"
         return Outcome._decode(
@@ -486,3 +501,9 @@ class Client:
 
     def _same(self, at: Address) -> Same:
         return same_for(self._session.config, at)
+
+
+def _whole(address: Where) -> Address:
+    if (at := Address.parse(address)).path:
+        raise Invalid(f"{at} has a path, but a transaction, a branch or a snapshot is of a whole namespace")
+    return at

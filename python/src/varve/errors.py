@@ -73,8 +73,8 @@ class Pending(Unknown):
     unheard_by: Sequence[str] = ()
 
 
-class Denied(VarveError, PermissionError):
-    """The key is wrong or revoked, or may not do that."""
+class Denied(VarveError):
+    """The key is wrong or revoked, or may not do that. It is no OSError, since Zarr 2 takes any of those for fill values."""
 
     code = "denied"
 

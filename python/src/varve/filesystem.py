@@ -19,18 +19,22 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.local import LocalFileSystem, make_path_posix
+from fsspec.implementations.local import LocalFileSystem
 
-from . import _archives, _layers  # noqa: F401 (they adapt fsspec's own)
+from . import _archives, _blocks, _layers, _stores  # noqa: F401 (they adapt fsspec's own)
 from ._batches import ReadAhead, Refetched
 from ._caches import appended_to, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
 from ._file_to_write import FileToWrite, adapt_compressors
-from ._fsspec_parts import FileSystemTransaction, FileToRead, describe, folder
+from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
+from ._local import LocalSource, publishable
 from ._looks import Looks
-from ._patterns import expand, pair, pattern_of
-from ._trees import check_folder, check_no_folder_left_out, entered
+from ._options import condition_of, kept_from, put_of, refuse_conditions, unchanged
+from ._pairs import pair, place_of
+from ._patterns import check_unambiguous, expand, is_one, may_be_pattern, names_in, nothing_at, pattern_of
+from ._trees import check_folder, entered
+from ._walks import Walker
 from ._writers import raise_if_dropped
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
@@ -44,8 +48,6 @@ from .transfers import Progress
 _READS = 4
 #: What a file that no listing has shown is taken to hold, until it is read.
 _GUESSED_BYTES = 16 << 10
-#: Metadata that an append makes false: the time, and the checksums of rclone and s3cmd.
-_OF_OLD_BYTES = ("mtime", "md5chksum", "s3cmd-attrs")
 
 
 class _Exists(Conflict, FileExistsError):
@@ -59,7 +61,10 @@ class _Call:
     exits: ExitStack
     looks: Looks
     pinned: dict[Address, str] = field(default_factory=dict)
+    branches: dict[str, Address] = field(default_factory=dict)
     changes: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
+    #: The sources of a move that the caller has named, and no listing has found.
+    named: set[str] = field(default_factory=set)
     #: What moves leave behind elsewhere. It is deleted last.
     moved: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
     downloads: list[Wanted] = field(default_factory=list)
@@ -69,7 +74,7 @@ class _Call:
     changing: dict[str, bool] = field(default_factory=dict)
     #: Those of them whose contents it takes elsewhere.
     taken_from: set[str] = field(default_factory=set)
-    #: What was listed at a fixed version, by name.
+    #: What was found at a fixed version, by name.
     seen: dict[str, dict[str, Any]] = field(default_factory=dict)
     #: Where a listing has found nothing.
     no_folder: set[Address] = field(default_factory=set)
@@ -101,6 +106,12 @@ class VarveFileSystem(AbstractFileSystem):
         """fsspec's own would leave out only an option that is named `password`."""
         return {name: value for name, value in super().to_dict().items() if include_password or name != "secret_key"}
 
+    def __reduce__(self) -> Any:
+        """fsspec's own would give a worker an instance outside the transaction, whose writes would outlive an abort."""
+        if not self._intrans or (transaction := self._transaction) is None:
+            return super().__reduce__()
+        return _within, (type(self), self.storage_args, self.storage_options, transaction.share())
+
     # Reading
 
     def info(self, path: str, **_: Any) -> dict[str, Any]:
@@ -112,7 +123,8 @@ class VarveFileSystem(AbstractFileSystem):
         at = self._locate(name)
         if at.path:
             with suppress(NoSuchFile):
-                return {**describe(at, looks.stat(at)[0] if (looks := self._looks(at)) else self.client.stat(at)), "name": name}
+                entry = {**describe(at, looks.stat(at)[0] if (looks := self._looks(at)) else self.client.stat(at)), "name": name}
+                return entry if self._call is None else self._call.seen.setdefault(name, entry)
         if self._holds_files(at) or not at.path:
             return folder(name)
         raise NoSuchFile(f"there is nothing at {at}")
@@ -153,9 +165,23 @@ class VarveFileSystem(AbstractFileSystem):
         return {n: found[n] for n in names} if detail else names
 
     def walk(self, path: str, maxdepth: int | None = None, topdown: bool = True, on_error: Any = None, **options: Any) -> Any:
-        """fsspec's own takes a refusal for an empty folder. To the inner ones it passes on the options, but not `on_error`."""
-        on_error = options.setdefault("_on_error", on_error or _raise_if_denied)
-        return super().walk(path, maxdepth, topdown, on_error, **options)
+        """fsspec's own lists each folder by itself, and so each at another version."""
+        raise_if_dropped()
+        walker = Walker(self.ls, partial(self._list, recursive=maxdepth != 1))
+        try:
+            yield from walker.walk(path, maxdepth, topdown, on_error or "omit", **options)
+        except Denied as refusal:
+            if callable(on_error):
+                on_error(refusal)
+            elif on_error != "omit":
+                raise
+
+    def du(self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **_: Any) -> Any:
+        sizes = {name: entry["size"] for name, entry in self.find(path, maxdepth, withdirs, detail=True).items()}
+        return sum(sizes.values()) if total else sizes
+
+    def sizes(self, paths: Any) -> Any:
+        return self._read_together(paths := list(paths), partial(super().sizes, paths))
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
         names = expand(self, path, recursive, maxdepth)
@@ -179,7 +205,7 @@ class VarveFileSystem(AbstractFileSystem):
             return b"".join(Download(self.client._session, found, *slice(start, end).indices(file.size)[:2]).chunks())
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
-        if isinstance(path, str) and not recursive and not has_magic(path):
+        if is_one(path) and not recursive and not may_be_pattern(self._strip_protocol(path)):
             return self.cat_file(path, **options)
         path = list(path) if isinstance(path, Iterator) else path  # It may be read again.
         return self._read_together(path, partial(super().cat, path, recursive, on_error, **options))
@@ -197,7 +223,7 @@ class VarveFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         with self._bulk(callback) as call:
-            call.top = None if isinstance(lpath, list) else Path(make_path_posix(os.fspath(lpath)))
+            call.top = Path(LocalFileSystem._strip_protocol(lpath)) if is_one(lpath) else None
             call.blocks = {} if call.top is not None and call.top.exists() else None
             self._look_up_together(call, rpath)
             super().get(*pair(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth), **options)
@@ -210,8 +236,10 @@ class VarveFileSystem(AbstractFileSystem):
             if (entry := self.info(rpath))["type"] == "directory":
                 with entered(_local_folder(call, os.fspath(lpath)), call.top):
                     return
-            at, (parent, name) = self._locate(rpath), os.path.split(os.fspath(lpath).rstrip(os.sep))
-            wanted = Wanted(at, entry["size"], _local_folder(call, parent), name, top=call.top, place=placing(lpath))
+            at, (parent, name) = self._locate(rpath), os.path.split(os.fspath(lpath))
+            local = _local_folder(call, parent), name or os.path.basename(at.path)
+            wanted = Wanted(at, entry["size"], *local, top=call.top, place=placing(lpath))
+            wanted.named = bool(name) and wanted.place is None and (call.top is None or os.fspath(lpath) == str(call.top))
             if self._takes_changing(call, at):
                 wanted.stamp = call.looks.stamps.get(at) or call.looks.stat(at)[0]._stamp
             elif call.blocks:
@@ -227,7 +255,7 @@ class VarveFileSystem(AbstractFileSystem):
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
         at = self._locate(path, write=True)
         with self._bulk(callback) as call:
-            call.changes[at.with_path("")].append(_put(at, value, options, if_version=ABSENT if mode == "create" else None))
+            call.changes[at.with_path("")].append(put_of(at, value, options, **condition_of(mode)))
 
     def put(
         self,
@@ -239,10 +267,11 @@ class VarveFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         with self._bulk(callback):
-            lpaths, rpaths = pair(LocalFileSystem(), lpath, self, rpath, recursive, maxdepth)
-            if recursive:
-                check_no_folder_left_out(lpaths)
-            super().put(lpaths, rpaths, **options)
+            local, lpath = LocalSource(), lpath if is_one(lpath) else list(lpath)
+            sources, targets = pair(local, lpath, self, rpath, recursive, maxdepth)
+            pairs = list(zip(names_in(local, sources), targets, strict=True))
+            for source, target in publishable(pairs, set(names_in(local, lpath)), recursive):
+                self.put_file(source, target, **options)
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
         os.stat(lpath)  # fsspec's callers expect a missing file to be a FileNotFoundError.
@@ -253,13 +282,13 @@ class VarveFileSystem(AbstractFileSystem):
         if append is not None:
             at = self._locate(rpath, write=True)
             condition, old = ({"if_version": ABSENT}, None) if append.new else self._find_old(at)
-            options = _kept_from(old) | options
+            options = kept_from(old) | options
             with old or io.BytesIO() as content:
                 if digest(content) != append.base:
                     append.forget_copy()  # So the next attempt begins with what is there.
                     raise Conflict(f"{at} is not what the cache has appended to; nothing was applied")
             with self._bulk(callback) as call:
-                call.changes[at.with_path("")].append(_put(at, Path(lpath), options, **condition))
+                call.changes[at.with_path("")].append(put_of(at, Path(lpath), options, **condition))
                 call.exits.push(lambda failure, *_: None if failure else append.note_published())
         elif not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
@@ -274,26 +303,37 @@ class VarveFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         with self._bulk() as call:
-            sources, targets = pair(self, path1, self, path2, recursive, maxdepth)
+            sources, targets = pair(self, path1, self, path2, recursive, maxdepth, loose=not options.get("move"))
             call.sources = list(map(self._strip_protocol, sources))
             super().copy(sources, targets, on_error=on_error or "raise", **options)
 
-    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
+        refuse_conditions(options)
         # Only what was copied is deleted, so a file that arrives meanwhile stays.
         if path1 == path2:
             return
-        with self._bulk():
-            if not recursive or isinstance(path1, list) and isinstance(path2, list):
+        path1 = path1 if is_one(path1) else list(path1)
+        with self._bulk() as call:
+            check_unambiguous(self, names_in(self, path1) if is_one(path1) or is_one(path2) else ())
+            if not recursive or not is_one(path1) and not is_one(path2):
                 self._check_no_folder(path1, "moved by itself, with recursive=True")
+            named = names_in(self, path1)
+            if is_one(path1) and is_one(path2) and maxdepth is None and pattern_of(self, named[0]) is None and self.isdir(path1):
+                source, to = self._locate(path1, write=True), self._locate(place_of(self, path1, self, path2), write=True)
+                if source.host == to.host and (not to.ref or self._may_change(call, to)) and not source.covers(to.path):
+                    whole = Copy(source.as_folder().path, to.as_folder().path, recursive=True, move=True)
+                    return call.changes[to.with_path("")].append(whole)
+            call.named = set(named)
             self.copy(path1, path2, recursive, maxdepth, move=True)
 
     def _check_no_folder(self, paths: Any, how: str) -> None:
         """fsspec would pass it over, and the call would succeed."""
-        for path in map(self._strip_protocol, paths if isinstance(paths, list) else [paths]):
+        for path in names_in(self, paths):
             if pattern_of(self, path) is None and self.isdir(path):
                 raise NoSuchFile(f"{path} is no file, but a folder, which is {how}")
 
-    def cp_file(self, path1: str, path2: str, move: bool = False, **_: Any) -> None:
+    def cp_file(self, path1: str, path2: str, move: bool = False, **options: Any) -> None:
+        refuse_conditions(options)
         with self._bulk() as call:
             if self.info(path1)["type"] == "directory":
                 return
@@ -304,6 +344,10 @@ class VarveFileSystem(AbstractFileSystem):
             changing = self._may_change(call, source)
             if move and source.ref and not changing:
                 raise Invalid(f"{source} never changes, so it cannot be moved; copy it")
+            if move and source.host == to.host and not (source.ref or onto_itself or self._strip_protocol(path1) in call.named):
+                # Its name comes from a listing. With newer contents, the files that are moved would be of no one version.
+                changes.append(Copy(source.path, to.path))
+                return changes.append(Delete(source.path, if_version=self.info(path1)["version"]))
             if source.host == to.host or source.namespace == to.namespace and not (move or changing):
                 changes.append(Copy(source.path, to.path, source_ref="" if source.host == to.host else source.ref, move=move))
                 return
@@ -320,7 +364,7 @@ class VarveFileSystem(AbstractFileSystem):
                 Put(to.path, content, content_type=file.content_type, metadata=file.metadata, s3_headers=file.s3_headers)
             )
             if move:
-                call.moved[source.with_path("")].append(Delete(source.path, **_unchanged(file)))
+                call.moved[source.with_path("")].append(Delete(source.path, **unchanged(file)))
 
     def _open_source(self, call: _Call, path: str, changing: bool) -> tuple[File, Any]:
         at = self._locate(path)
@@ -331,27 +375,49 @@ class VarveFileSystem(AbstractFileSystem):
         return first.file, Refetched(len(first.data), lambda: again.data if (again := take()) else self.client.read(at))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        if isinstance(path, str) and not recursive and not has_magic(path):
-            return self.rm_file(path)
-        path = path if isinstance(path, str) else [path] if isinstance(path, os.PathLike) else list(path)
-        named = set(map(self._strip_protocol, [path] if isinstance(path, str) else path))
-        with self._bulk() as call:
-            if isinstance(path, str) and recursive and maxdepth is None and pattern_of(self, path) is None:
+        named = names_in(self, path)
+        if is_one(path) and not recursive and not may_be_pattern(named[0]):
+            return self.rm_file(named[0])
+        with self._removing(named) as call:
+            check_unambiguous(self, named)
+            if is_one(path) and recursive and maxdepth is None and pattern_of(self, named[0]) is None:
                 found = self._holds_files(self._locate(path))
                 # A key compares what a transaction asked for, so that must not depend on whether its job has run before.
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
                     return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
-            names = dict.fromkeys(self.expand_path(path, recursive, maxdepth) if path else ())
+                if self._may_change(call, at := self._locate(path).as_folder()) and at.path and not self.isfile(path):
+                    claim = Delete(at.path, recursive=True, missing_ok=True)  # As in _claim_absent.
+                    self.client.publish(self._locate(path, write=True).with_path(""), [claim])
+            names, given = dict.fromkeys(self.expand_path(named, recursive, maxdepth) if named else ()), set(named)
             for name in names:
                 # A folder that a pattern has matched is passed over. One that is named and would stay is an absent file.
-                if not self.isdir(name) or not recursive and name in named and not names.keys() >= set(self.find(name)):
+                if not self.isdir(name) or not recursive and name in given and not names.keys() >= set(self.find(name)):
                     self.rm_file(name)
 
     def rm_file(self, path: str) -> None:
         at = self._locate(path, write=True)
-        with self._bulk() as call:
+        with self._removing([self._strip_protocol(path)]) as call:
             call.changes[at.with_path("")].append(Delete(at.path))
+
+    @contextmanager
+    def _removing(self, names: list[str]) -> Iterator[_Call]:
+        try:
+            with self._bulk() as call:
+                yield call
+        except NoSuchFile as error:
+            self._claim_absent(names)
+            if any(map(has_magic, error.paths)):
+                error.args = nothing_at(error.paths).args
+            raise
+
+    def _claim_absent(self, names: list[str]) -> None:
+        """In a transaction or a branch, to delete what is absent is a write that can conflict. Zarr writes fill values so."""
+        for name in names:
+            if may_be_pattern(name) or not (at := self._locate(name)).path or not (at.named or at.in_transaction):
+                continue
+            if self.client._may_change(at) and not self.isfile(name):
+                self.client.publish(self._locate(name, write=True).with_path(""), [Delete(at.path, missing_ok=True)])
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
         """Makes a namespace. A folder comes with its first file."""
@@ -419,12 +485,12 @@ class VarveFileSystem(AbstractFileSystem):
         condition, old = ({}, None) if "w" in mode else self._find_old(at)
         if old is not None and mode == "xb":
             raise _Exists(f"{at} exists")
-        options = _kept_from(old) | options
+        put = put_of(at, b"", kept_from(old) | options, **condition)
 
         def publish(content: Any) -> None:
-            self._publish(at.with_path(""), [_put(at, content, options, **condition)])
+            self._publish(at.with_path(""), [replace(put, content=content)])
 
-        file = FileToWrite(path, mode, publish, deferred=not autocommit and not at.ref)
+        file = FileToWrite(path, mode, publish, deferred=not autocommit)
         if old is not None:
             try:
                 shutil.copyfileobj(old, file)
@@ -452,9 +518,9 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _find_old(self, at: Address) -> tuple[dict[str, Any], Any]:
         """The condition that a path stays as it is, and its open file if it has one."""
-        with self.client.pinned(at) as pinned, suppress(NoSuchFile):
+        with self.client._steady(at) as pinned, suppress(NoSuchFile):
             old = Reader(self.client._session, Address.parse(pinned))  # One look, since a branch is not pinned.
-            return _unchanged(old.file), io.BufferedReader(old)
+            return unchanged(old.file), io.BufferedReader(old)
         return {"if_version": ABSENT}, None
 
     @property
@@ -504,7 +570,7 @@ class VarveFileSystem(AbstractFileSystem):
         by_top: defaultdict[Address, list[str]] = defaultdict(list)
         with suppress(Invalid, NotFound, Denied):
             for path in paths if isinstance(paths, list | tuple) else ():
-                if not has_magic(name := self._strip_protocol(path)) and (at := self._locate(name)).path and self._looks(at):
+                if not may_be_pattern(name := self._strip_protocol(path)) and (at := self._locate(name)).path and self._looks(at):
                     by_top[at.with_path("")].append(at.path)
             for top, inner in by_top.items():
                 if len(set(inner)) > 1 and self._may_change(call, top):
@@ -553,11 +619,15 @@ class VarveFileSystem(AbstractFileSystem):
         # Another thread may just be ending it. The property would then make a new one, which nobody commits.
         if self._intrans and (transaction := self._transaction) is not None:
             at = transaction.locate(at, write)
+        if write and at.named:
+            bound = {} if self._call is None else self._call.branches
+            bound[at.host] = self.client._bound(bound.get(at.host, at))
+            return bound[at.host].with_path(at.path)
         if write or self._call is None:
             return at
         top = at.with_path("")
         if top not in self._call.pinned:
-            self._call.pinned[top] = Address.parse(self._call.exits.enter_context(self.client.pinned(top))).ref
+            self._call.pinned[top] = Address.parse(self._call.exits.enter_context(self.client._steady(top))).ref
         return replace(at, ref=self._call.pinned[top])
 
     def _list(self, name: str, recursive: bool) -> list[dict[str, Any]]:
@@ -614,6 +684,12 @@ class VarveFileSystem(AbstractFileSystem):
             return None
 
 
+def _within(kind: type[VarveFileSystem], arguments: Any, options: Any, transaction: Shared) -> VarveFileSystem:
+    fs = kind(*arguments, **options, skip_instance_cache=True)
+    fs.transaction.join(transaction)
+    return fs
+
+
 def _local_folder(call: _Call, name: str) -> Path:
     if name not in call.folders:
         if call.top is not None and call.top in Path(name).parents:
@@ -625,27 +701,3 @@ def _local_folder(call: _Call, name: str) -> Path:
 def _by_name(entries: list[dict[str, Any]]) -> dict[str, dict[str, Any]]:
     """A file and a folder may have one name. That then means the file, as it does to `info`."""
     return {entry["name"]: entry for entry in reversed(entries)}
-
-
-def _raise_if_denied(error: OSError) -> None:
-    if isinstance(error, Denied):
-        raise error
-
-
-def _put(at: Address, content: Any, options: dict[str, Any], **condition: Any) -> Put:
-    given = {name: options[name] for name in ("content_type", "metadata", "s3_headers") if name in options}
-    return Put(at.path, content, **given, **condition)
-
-
-def _kept_from(old: Any) -> dict[str, Any]:
-    """What an append keeps of the open file that it adds to, if there is one."""
-    if old is None:
-        return {}
-    file: File = old.raw.file
-    metadata = {key: value for key, value in file.metadata.items() if key not in _OF_OLD_BYTES}
-    return {"content_type": file.content_type, "metadata": metadata, "s3_headers": file.s3_headers}
-
-
-def _unchanged(file: File) -> dict[str, Any]:
-    """The condition that a path still has that file."""
-    return {"if_version": file.version} if file.version else {"if_etag": file.etag, "if_seen": file}

@@ -3,20 +3,21 @@
 import io
 import os
 import re
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, field, replace
 from http.client import HTTPResponse
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import quote
 
+from ._connection import CHUNK_BYTES, SMALL_BYTES
 from ._gateways import Failure
-from ._publish import SMALL_BYTES
 from ._same import HEADER, same_for
 from ._session import Session
-from ._sources import CHUNK_BYTES
 from .address import Address
 from .errors import Conflict, Invalid, NotFound, Unavailable
 from .records import Blocks, File, blocks_of
+
+T = TypeVar("T")
 
 _CONTENT_RANGE = re.compile(r"bytes (\d+)-\d+/(\d+)")
 
@@ -85,7 +86,7 @@ class Download:
             exchange.start("GET", f"/v1/files/{address.host}/{_escape(address.path)}", self._headers() | same.headers())
             response = exchange.reply()
             same.hear(response.getheader(HEADER))
-            left = self._accept(url, response)
+            left, chunk = self._accept(url, response), b""
             while left:
                 with exchange.guard():
                     chunk = response.read(CHUNK_BYTES)
@@ -93,7 +94,11 @@ class Download:
                     # A gateway that fails in the middle of a body cannot say why, but the next one can.
                     raise Failure.silence(url, "its reply broke off")
                 self._start, left = self._start + len(chunk), left - len(chunk)
-                yield chunk
+                if left:
+                    yield chunk
+        # The connection is free by now, since one who knows the size need not ask for more.
+        if chunk:
+            yield chunk
 
     def _headers(self) -> dict[str, str]:
         headers = {"If-Match": f'"{self._found.etag}"'} if self._found.etag else {}
@@ -109,6 +114,8 @@ class Download:
         if not at.isdecimal() or not etag or response.length is None or self._found.etag not in ("", etag):
             raise Failure.silence(url, "its reply lacks the headers of the file")
         part = _CONTENT_RANGE.fullmatch(response.getheader("Content-Range", ""))
+        if response.status != (206 if part else 200):
+            raise Failure.silence(url, "its reply does not say which range it has")
         offset, size = map(int, part.groups()) if part else (0, response.length)
         start, end, _ = slice(self._start, self._end).indices(size)
         if (offset, response.length) != (start, end - start):
@@ -167,6 +174,8 @@ class Reader(io.RawIOBase):
         count = min(len(into), len(self._rest))
         into[:count], self._rest = self._rest[:count], self._rest[count:]
         self._position += count
+        if self._position >= self.file.size:
+            self._hang_up()  # Even an empty view keeps its chunk in memory.
         return count
 
     def close(self) -> None:
@@ -177,3 +186,25 @@ class Reader(io.RawIOBase):
         if self._chunks is not None:
             self._chunks.close()
         self._chunks, self._rest, self._pid = None, memoryview(b""), os.getpid()
+
+
+def staying_on_failure(read: Callable[..., T]) -> Callable[..., T]:
+    """A read of several steps drops what it has gathered if one fails. So it goes back, or its repeat would skip that."""
+
+    def read_or_stay(file: Any, /, *arguments: Any, **options: Any) -> T:
+        start = file.tell()
+        try:
+            return read(file, *arguments, **options)
+        except BaseException:
+            if not file.closed:
+                file.seek(start)
+            raise
+
+    return read_or_stay
+
+
+class BufferedReader(io.BufferedReader):
+    read = staying_on_failure(io.BufferedReader.read)
+    readinto = staying_on_failure(io.BufferedReader.readinto)
+    readline = staying_on_failure(io.BufferedReader.readline)
+    readlines = staying_on_failure(io.BufferedReader.readlines)

@@ -4,6 +4,7 @@ import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, Literal
 
@@ -23,6 +24,8 @@ OnConflict = Literal["", "ours", "theirs"]
 
 # Within the shortest time for which a transaction may idle.
 _SOONEST_RENEWAL = 0.25
+# How many renewals may be unanswered at once, and the most seconds by which one holds up the next.
+_MOST_RENEWALS, _MOST_PATIENCE = 8, 4
 
 
 class Transaction:
@@ -105,6 +108,9 @@ class Transaction:
         """Returns the address of a path in the transaction, for fsspec, the command line or a Client."""
         return str(self._address.with_path(path))
 
+    def _at(self, path: str) -> Address:
+        return replace(self._address, path=path, _branch_id=self.branch_id)
+
     def put(
         self,
         path: str,
@@ -118,7 +124,7 @@ class Transaction:
 
     def publish(self, changes: Iterable[Change], *, progress: Progress | None = None) -> None:
         """Writes several changes. Up to 1,000 are one atomic write."""
-        self._client.publish(self._address, changes, progress=progress)
+        self._client.publish(self._at(""), changes, progress=progress)
 
     def upload(
         self,
@@ -131,11 +137,11 @@ class Transaction:
         progress: Progress | None = None,
     ) -> None:
         self._client.upload(
-            local, self.url(path), follow_links=follow_links, keep_links=keep_links, workers=workers, progress=progress
+            local, self._at(path), follow_links=follow_links, keep_links=keep_links, workers=workers, progress=progress
         )
 
     def delete(self, path: str, *, recursive: bool = False) -> None:
-        self._client.delete(self.url(path), recursive=recursive)
+        self._client.delete(self._at(path), recursive=recursive)
 
     def read(self, path: str, start: int = 0, end: int | None = None) -> bytes:
         return self._client.read(self.url(path), start, end)
@@ -214,11 +220,22 @@ class Transaction:
         return {"namespace": self.namespace, "transaction": self.ref, **meant}
 
     def _keep_alive(self, left: threading.Event) -> None:
-        pause = _SOONEST_RENEWAL
-        while not left.wait(pause):
+        """No renewal waits for the one before, since the wait for one that is lost may outlast the transaction."""
+        pause, gone, room = _SOONEST_RENEWAL, threading.Event(), threading.Semaphore(_MOST_RENEWALS)
+
+        def renew() -> None:
+            nonlocal pause
             try:
                 pause = max(_SOONEST_RENEWAL, self.renew() / 4)
             except (NotFound, Invalid, Denied):
-                return
+                gone.set()
             except VarveError:
                 pause = _SOONEST_RENEWAL
+            finally:
+                room.release()
+
+        patience = _SOONEST_RENEWAL
+        while not left.wait(pause) and not gone.is_set() and room.acquire():
+            (renewal := threading.Thread(target=renew, name=f"varve {self.ref}", daemon=True)).start()
+            renewal.join(patience)
+            patience = min(2 * patience, _MOST_PATIENCE) if renewal.is_alive() else _SOONEST_RENEWAL

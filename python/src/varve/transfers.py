@@ -50,7 +50,7 @@ class Transfer:
         if len(parts) > 1:
             _check_apart(items)
         written, doubts = [], []
-        # Each part goes to the branch that has the name then.
+        # Until a cluster's upgrade is finished, each part goes to the branch that has the name then.
         same = Same()
         branch = self._branch_id(to, same) if len(parts) > 1 and to.named else None
 
@@ -71,11 +71,11 @@ class Transfer:
             # Every other error promises that nothing was applied.
             raise Unknown(f"part of the write may be in {to.ref} ({error}); write it all again, or abort") from error
 
-    def _branch_id(self, at: Address, same: Same) -> str:
-        renewed = self._session.query(at.namespace, "RenewTransaction", {"namespace": at.namespace, "transaction": at.ref})
+    def _branch_id(self, at: Address, same: Same) -> int:
+        branch_id = branch_id_of(self._session, at)
         # A later namespace of this name may have given the same ID. Only a read says which one has answered.
         self._session.query(at.namespace, "List", {"namespace": at.namespace, "ref": at.ref, "prefix": "/"}, same)
-        return str(renewed.get("branch_id"))
+        return branch_id
 
     def run(self, tasks: Sequence[Callable[[], object]], most_at_once: int | None = None) -> None:
         if len(tasks) == 1:
@@ -96,6 +96,11 @@ class Transfer:
             task()
         except BaseException as error:
             self._error = self._error or error
+
+
+def branch_id_of(session: Session, at: Address) -> int:
+    request = {"namespace": at.namespace, "transaction": at.ref}
+    return int(session.query(at.namespace, "RenewTransaction", request).get("branch_id", 0))
 
 
 def split(items: Iterable[Item], most_bytes: int) -> Iterator[list[Item]]:

@@ -1,0 +1,15 @@
+# A job ended well although its worker had lost a file
+
+Found by: a reading (by a model) of the journal and the limits.
+
+**How it showed.** A pool's worker held an unclosed file at its end. Nothing was published, and the job's status was 0.
+
+**Cause.** No pool looks at its workers' status, and `Pool` kills them.
+
+**Fix.** A worker that holds a file between tasks leaves a note in the temporary folder until it closes the file. The note's name travels ahead of a task's pickled result, and a note that is left at the owner's exit fails the job.
+
+**What else was weighed.** To fail the task would break a worker that closes its file in a later one. A note alone would go unread, since the owner may never import the library.
+
+**Cost.** One small file for each such open file. A worker of dask's `distributed` is not covered: its loss fails only its own next call.
+
+**Test.** `test_a_job_fails_if_its_worker_never_closes_a_file` in `python/tests/test_given_up.py`.

@@ -1,0 +1,90 @@
+"""What goes where in fsspec's `put`, `get`, `cp` and `mv`. Every file gets a place of its own, or the call is refused."""
+
+import os
+from collections.abc import Collection, Iterator
+from glob import has_magic
+from typing import Any
+
+from fsspec.implementations.local import trailing_sep
+from fsspec.utils import other_paths
+
+from ._patterns import expand, is_one, names_in, pattern_of
+from .errors import Invalid, NoSuchFile
+
+
+def pair(
+    fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth: int | None, loose: bool = True
+) -> tuple[list[Any], list[Any]]:
+    """Returns the sources and their targets. Given two lists, it takes no name for a pattern."""
+    source, to = (os.fspath(paths) if is_one(paths) else list(paths) for paths in (source, to))
+    if isinstance(source, list) and isinstance(to, list):
+        sources, targets = source, to
+    elif "" in (source, to):
+        raise Invalid("an empty path names nothing")
+    else:
+        sources = expand(fs, source, recursive, maxdepth, loose)
+        if isinstance(source, str) and (not recursive or maxdepth is not None):
+            sources = [path for path in sources if not fs.isdir(path)]
+        targets = to if isinstance(to, list) else _places(fs, source, sources, to_fs, to)
+        if loose:
+            _check_no_guess_replaces(fs, source, to_fs, targets)
+    if len(sources) != len(targets):
+        raise Invalid(f"{len(sources)} sources cannot go to {len(targets)} targets; nothing was applied")
+    if isinstance(source, list) and (isinstance(to, list) or not recursive):
+        _check_no_bare_folder(fs, names_in(fs, source), names_in(fs, sources))
+    return sources, targets
+
+
+def _places(fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to: str) -> list[str]:
+    top = to_fs._strip_protocol(to).rstrip("/")
+    if isinstance(source, list):
+        # fsspec would drop the inner folders of a folder in a list, and so scatter the chunks of an array.
+        folders = set(sources) & {path.rpartition("/")[0] for path in sources}
+        return [top + path[len(_outermost(path, folders)) :] for path in sources]
+    base = fs._strip_protocol(source)
+    if pattern_of(fs, base, loose=True) is not None:
+        if has_magic(base.replace("[*]", "")):
+            return other_paths(sources, top, exists=len(sources) == 1) if sources else []
+        base = base.replace("[*]", "*")
+    if sources == [base] and trailing_sep(source) and fs.isfile(base):
+        raise NoSuchFile(f"{source} is no folder, but a file")
+    top = place_of(fs, source, to_fs, to)
+    return [top if path == base else f"{top}/{path[len(base) :].removeprefix('/')}" for path in sources]
+
+
+def place_of(fs: Any, source: Any, to_fs: Any, to: Any) -> str:
+    """Where one file or folder goes: into a folder under its own name, unless a final slash asks for its contents alone."""
+    top = str(to_fs._strip_protocol(to)).rstrip("/")
+    if os.path.basename(source) in ("", ".", "..") or not (trailing_sep(os.fspath(to)) or to_fs.isdir(to)):
+        return top
+    name = fs._strip_protocol(source)
+    return f"{top}/{os.path.basename(name if pattern_of(fs, name) is None else name.replace('[*]', '*'))}"
+
+
+def _folders_above(path: str) -> Iterator[str]:
+    while path := path.rpartition("/")[0]:
+        yield path
+
+
+def _outermost(path: str, folders: Collection[str]) -> str:
+    """The outermost of the folders that is the path or holds it, or else the one that it lies in."""
+    return min((each for each in (path, *_folders_above(path)) if each in folders), key=len, default=path.rpartition("/")[0])
+
+
+def _check_no_guess_replaces(fs: Any, source: Any, to_fs: Any, targets: list[Any]) -> None:
+    for path in names_in(fs, source):
+        if pattern_of(fs, path, loose=True) != pattern_of(fs, path):
+            if there := next(filter(to_fs.isfile, targets), None):
+                raise NoSuchFile(
+                    f"there is nothing at {path}, and what it matches as a pattern would replace {there}; "
+                    "if that is meant, give the list that fs.glob makes of it"
+                )
+            return
+
+
+def _check_no_bare_folder(fs: Any, named: list[str], sources: list[str]) -> None:
+    """fsspec passes over a folder in a list. That is right only if the list has its files too, as one from `find` does."""
+    found, above = set(sources), {folder for path in sources for folder in _folders_above(path)}
+    for path in named:
+        if path in found and path not in above and fs.isdir(path) and fs.find(path):
+            raise NoSuchFile(f"{path} is no file, but a folder whose files would be left out; give it alone, with recursive=True")

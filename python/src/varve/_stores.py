@@ -1,0 +1,55 @@
+"""Zarr reaches a file system through fsspec's mapping or its asynchronous wrapper. To those, every path is a name.
+
+And only a key that is absent may be left out of a reading of several, since Zarr fills in what is left out.
+"""
+
+from collections.abc import Callable
+from functools import wraps
+from typing import Any
+
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+from fsspec.mapping import FSMap
+
+from ._copies import varve_beneath
+from ._patterns import only_names
+
+_get_several_plainly, _wrap_plainly = FSMap.getitems, AsyncFileSystemWrapper.__init__
+
+
+def _by_name(plain: Callable[..., Any], ours: Callable[..., Any] | None = None) -> Callable[..., Any]:
+    @wraps(plain)
+    def step(mapping: Any, *arguments: Any, **options: Any) -> Any:
+        if not varve_beneath(mapping.fs):
+            return plain(mapping, *arguments, **options)
+        with only_names():
+            return (ours or plain)(mapping, *arguments, **options)
+
+    return step
+
+
+def _get_several(mapping: Any, keys: Any, on_error: str = "raise") -> Any:
+    if on_error != "omit":
+        return _get_several_plainly(mapping, keys, on_error)
+    found = {key: got for key, got in _get_several_plainly(mapping, keys, "return").items() if not isinstance(got, KeyError)}
+    for got in found.values():
+        if isinstance(got, BaseException):
+            raise got
+    return found
+
+
+def _wrap(wrapper: Any, *arguments: Any, **options: Any) -> None:
+    _wrap_plainly(wrapper, *arguments, **options)
+    if not varve_beneath(wrapper.sync_fs):
+        return
+    remove_plainly = wrapper._rm
+
+    async def remove(*arguments: Any, **options: Any) -> Any:
+        with only_names():
+            return await remove_plainly(*arguments, **options)
+
+    wrapper._rm = remove
+
+
+for _name in ("__getitem__", "__delitem__", "delitems", "clear"):
+    setattr(FSMap, _name, _by_name(getattr(FSMap, _name)))
+FSMap.getitems, AsyncFileSystemWrapper.__init__ = _by_name(FSMap.getitems, _get_several), wraps(_wrap_plainly)(_wrap)

@@ -1,0 +1,134 @@
+"""A write does just what its caller has said: no condition, folder or branch is dropped or taken for another."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+import fsspec
+import pytest
+import zarr
+from test_branches import contents
+
+import varve
+from varve import Client, Delete, Put
+from varve._gateways import Gateways
+
+
+@pytest.fixture
+def fs() -> Any:
+    return fsspec.filesystem("varve", skip_instance_cache=True)
+
+
+def test_a_condition_is_obeyed_or_refused(client: Client, fs: Any, ns: str) -> None:
+    for data in b"first", b"theirs":
+        client.publish(ns, [Put("a", data), Put("b", b"stale")])
+    path, work = f"{ns}/a", client.create_branch(ns, "work")
+    listed = next(client.ls(work.url("a")))
+    for write in (
+        lambda: fs.pipe(path, b"stale", if_version=1),
+        lambda: fs.put(__file__, path, if_version=1),
+        lambda: fs.open(path, "wb", if_version=1).close(),
+    ):
+        with pytest.raises(varve.Conflict):
+            write()
+    for write in (
+        lambda: work.publish([Put("a", b"stale", if_etag=listed.etag)]),
+        lambda: work.publish([Delete("a", if_etag=listed.etag)]),
+        lambda: fs.pipe_file(path, b"more", mode="append"),
+        lambda: fs.pipe(path, b"stale", if_head=1),
+        lambda: fs.open(path, "wb", IfNoneMatch="*"),
+        lambda: fs.open(path, "ab", if_version=1),
+        lambda: fs.cp(f"{ns}/b", path, if_version=1),
+        lambda: fs.mv(f"{ns}/b", path, if_version=1),
+    ):
+        with pytest.raises(varve.Invalid):
+            write()
+    assert client.read(path) == work.read("a") == b"theirs"
+    fs.pipe(path, b"ours", if_version=2)
+
+
+def test_what_is_of_a_whole_namespace_refuses_a_folder(client: Client, ns: str) -> None:
+    for make in client.transaction, lambda at: client.create_branch(at, "work"), lambda at: client.create_snapshot(at, "paper"):
+        with pytest.raises(varve.Invalid, match="has a path"):
+            make(f"{ns}/run2/")
+
+
+@pytest.mark.parametrize("source", ["in", "in/*"])
+def test_a_move_takes_no_half_of_a_commit(client: Client, fs: Any, ns: str, monkeypatch: pytest.MonkeyPatch, source: str) -> None:
+    def commit(part: str) -> None:
+        client.publish(ns, [Put(f"in/{part}", b""), Put("in/index", part.encode())])
+
+    commit("first")
+    publish = fs._publish
+    monkeypatch.setattr(fs, "_publish", lambda *arguments: (commit("second"), publish(*arguments)))
+    if "*" in source:
+        with pytest.raises(varve.Conflict):
+            fs.mv(f"{ns}/{source}", f"{ns}/out", recursive=True)
+    else:
+        fs.mv(f"{ns}/{source}", f"{ns}/out", recursive=True)
+    top = "in" if "*" in source else "out"
+    assert contents(client, ns) == {f"{top}/first": b"", f"{top}/second": b"", f"{top}/index": b"second"}
+
+
+@pytest.mark.parametrize(("to", "gives"), [("e", "e/d/a"), ("f", "f/a"), ("f/", "f/d/a"), ("d/inner", "d/inner/a")])
+def test_a_folder_moves_to_where_fsspec_copies_it(client: Client, fs: Any, ns: str, to: str, gives: str) -> None:
+    client.publish(ns, [Put("d/a", b""), Put("e/kept", b"")])
+    fs.mv(f"{ns}/d", f"{ns}/{to}", recursive=True)
+    assert set(contents(client, ns)) == {gives, "e/kept"}
+    fs.mv(f"{ns}/{gives[:-1]}", ns, recursive=True)
+    assert set(contents(client, ns)) == {"a", "e/kept"}
+
+
+def test_a_late_write_reaches_no_other_branch_of_its_name(client: Client, fs: Any, ns: str) -> None:
+    first = client.create_branch(ns, "nightly")
+    file = fs.open(first.url("a"), "wb")
+    first.abort()
+    client.create_branch(ns, "nightly")
+    for write in file.close, lambda: first.put("a", b""), lambda: first.upload(__file__):
+        with pytest.raises(varve.NotFound):
+            write()
+    assert contents(client, f"{ns}@nightly") == {}
+
+
+def test_jobs_that_write_one_sparse_array_conflict(client: Client, ns: str) -> None:
+    zarr.create_array(f"varve://{ns}/mask", shape=(4,), chunks=(2,), dtype="i1", fill_value=0)
+    first, second = client.transaction(ns), client.transaction(ns)
+    zarr.open_array(first.url("mask"))[:] = [1, 1, 0, 0]
+    zarr.open_array(second.url("mask"))[:] = [0, 0, 2, 2]
+    first.commit()
+    with pytest.raises(varve.Conflict):
+        second.commit()
+
+
+def test_a_download_that_returns_is_on_the_disk(client: Client, ns: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    client.publish(ns, [Put("a", b"1"), Put("d/b", b"2"), Put("d/large", bytes(5 << 20))])
+    synced: set[int] = set()
+    monkeypatch.setattr(os, "fsync", lambda fd: synced.add(os.fstat(fd).st_ino))
+    for _ in "fetched", "found equal":
+        synced.clear()
+        client.download(ns, tmp_path / "new/copy")
+        assert synced >= {path.stat().st_ino for path in [tmp_path, *tmp_path.rglob("*")]}
+
+
+def test_another_s_partial_file_never_gets_the_name(
+    client: Client, ns: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rename = os.replace
+
+    def swap_first(source: str, *arguments: Any, **options: Any) -> None:
+        (tmp_path / source).unlink()
+        (tmp_path / source).write_bytes(b"half")
+        rename(source, *arguments, **options)
+
+    client.put(f"{ns}/a", b"whole")
+    for name in "rename", "replace":
+        monkeypatch.setattr(os, name, swap_first)
+    with pytest.raises(varve.Invalid, match="was removed"):
+        client.download(f"{ns}/a", tmp_path)
+    assert not (tmp_path / "a").exists()
+
+
+def test_a_standby_comes_last_and_without_its_mark() -> None:
+    gateways = Gateways(varve.Config(["https://127.0.0.1:1", "https://127.0.0.1:2"]))
+    gateways.hear("tiles", "127.0.0.1:3 +127.0.0.1:4")
+    assert gateways.order("tiles")[:2] == ["https://127.0.0.1:3", "https://127.0.0.1:4"]
