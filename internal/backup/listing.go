@@ -47,6 +47,11 @@ func (g *group) lack(m *cluster.Map) clusterpb.Lack {
 	return clusterpb.Lack_LACK_OF_STORES
 }
 
+// MayBeGivenUpUnheard reports whether a namespace would go on without a backup while all the stores that could keep it are away.
+func MayBeGivenUpUnheard(m *cluster.Map, group uint64) bool {
+	return failTogether(m, group, slices.DeleteFunc(m.KeeperCandidates(group), func(node *clusterpb.Node) bool { return node.Draining || node.StoreDead }))
+}
+
 // keepRecords takes the next step, and reports whether none was left.
 func (s *Source) keepRecords(m *cluster.Map, g *group, record *clusterpb.Keepers, lack clusterpb.Lack) (done bool) {
 	logged, _ := s.replicas.Logged(g.id)

@@ -51,7 +51,7 @@ func backupClauses() []clause {
 		inCluster("recover-from-a-survivor-without-a-keeper", "TestARecoveryFromASurvivorWaitsForASilentKeeper",
 			"fleet/salvage/backups.go", "survivors findings, force bool) error {", "survivors findings, force bool) error {\nforce = force || len(survivors) > 0"),
 		inCluster("prefer-a-survivor-to-a-newer-backup", "TestARecoveryPrefersTheBackupToASurvivorThatLacksPartOfIt",
-			"fleet/salvage/backups.go", "c.heir.HoldsBackup || c.keeper == nil {", "true {\nc.end = nil"),
+			"fleet/salvage/backups.go", "sound(c.heir) && c.heir.HoldsBackup || c.keeper == nil {", "true {\nc.end = nil"),
 		inFile("back-up-without-a-sync", "TestWhatIsBackedUpOutlastsALossOfPower",
 			"backup/chain.go", "err = file.SyncData()", "err = nil"),
 		inFile("trust-an-inherited-backup", "TestWhatAKeeperConfirmsAfterAFailedSyncAndARestartIsOnItsDisk",

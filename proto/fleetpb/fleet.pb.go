@@ -679,7 +679,7 @@ type Survey struct {
 	// For the root: that of the sender's map.
 	Epoch  uint64               `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Backup *clusterpb.BackupEnd `protobuf:"bytes,140,opt,name=backup,proto3" json:"backup,omitempty"`
-	// For a namespace whose era has ended: `keeps` is to count what the notaries vouch for too.
+	// For a namespace whose era has ended: `keeps` is to count what the notaries vouch for too, and the rows are read.
 	Weigh         bool `protobuf:"varint,4,opt,name=weigh,proto3" json:"weigh,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -778,7 +778,9 @@ type Remains struct {
 	// After `weigh`: the notaries show that nothing more was committed.
 	KeepsAll bool `protobuf:"varint,11,opt,name=keeps_all,json=keepsAll,proto3" json:"keeps_all,omitempty"`
 	// It runs with the meta role, whatever the map says.
-	Meta          bool `protobuf:"varint,12,opt,name=meta,proto3" json:"meta,omitempty"`
+	Meta bool `protobuf:"varint,12,opt,name=meta,proto3" json:"meta,omitempty"`
+	// After `weigh`: not all of its replica's rows can be read, so no other node could be given them.
+	Rotten        bool `protobuf:"varint,13,opt,name=rotten,proto3" json:"rotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +920,13 @@ func (x *Remains) GetMeta() bool {
 	return false
 }
 
+func (x *Remains) GetRotten() bool {
+	if x != nil {
+		return x.Rotten
+	}
+	return false
+}
+
 // LevelQuery is answered by a varve.v1.NodeBuild.
 type LevelQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,7 +1051,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x121\n" +
 	"\x06backup\x18\x8c\x01 \x01(\v2\x18.varve.cluster.BackupEndR\x06backup\x12\x14\n" +
-	"\x05weigh\x18\x04 \x01(\bR\x05weigh\"\xb4\x03\n" +
+	"\x05weigh\x18\x04 \x01(\bR\x05weigh\"\xcc\x03\n" +
 	"\aRemains\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1060,7 +1069,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x05keeps\x18\n" +
 	" \x01(\x04R\x05keeps\x12\x1b\n" +
 	"\tkeeps_all\x18\v \x01(\bR\bkeepsAll\x12\x12\n" +
-	"\x04meta\x18\f \x01(\bR\x04meta\"&\n" +
+	"\x04meta\x18\f \x01(\bR\x04meta\x12\x16\n" +
+	"\x06rotten\x18\r \x01(\bR\x06rotten\"&\n" +
 	"\n" +
 	"LevelQuery\x12\x18\n" +
 	"\arequire\x18\x01 \x01(\rR\arequireB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"

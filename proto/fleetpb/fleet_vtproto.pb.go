@@ -299,6 +299,7 @@ func (m *Remains) CloneVT() *Remains {
 	r.Keeps = m.Keeps
 	r.KeepsAll = m.KeepsAll
 	r.Meta = m.Meta
+	r.Rotten = m.Rotten
 	if rhs := m.Delta; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Delta }); ok {
 			r.Delta = vtpb.CloneVT()
@@ -1137,6 +1138,16 @@ func (m *Remains) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Rotten {
+		i--
+		if m.Rotten {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Meta {
 		i--
 		if m.Meta {
@@ -1606,6 +1617,9 @@ func (m *Remains) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Meta {
+		n += 2
+	}
+	if m.Rotten {
 		n += 2
 	}
 	if m.HoldsBackup {
@@ -3832,6 +3846,26 @@ func (m *Remains) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Meta = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rotten", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Rotten = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldsBackup", wireType)

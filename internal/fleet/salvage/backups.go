@@ -87,7 +87,7 @@ func (b backups) doubt(survivor bool) string {
 	case len(b.emptied) > 0:
 		return fmt.Sprintf("its newest backup may have been on %v, and is gone from there", b.emptied)
 	case b.record.GetIncomplete():
-		return "it went on without a backup, and none has caught up since on " + cmp.Or(b.listed.String(), "any store")
+		return "it may have gone on without a backup, and none has caught up since on " + cmp.Or(b.listed.String(), "any store")
 	}
 	return ""
 }
@@ -152,12 +152,16 @@ func (s *Salvage) choose(ctx context.Context, m *cluster.Map, group uint64, fenc
 		return c, err
 	}
 	if len(survivors) > 0 {
-		weighed := s.survey(ctx, survivors.nodes(), &fleetpb.Survey{Group: group, Backup: c.end, Weigh: len(survivors) > 1}, nil)
+		weighed := s.survey(ctx, survivors.nodes(), &fleetpb.Survey{Group: group, Backup: c.end, Weigh: len(survivors) > 1 || c.keeper != nil}, nil)
 		if failed := weighed.where(func(f finding) bool { return !survives(f) }); len(failed) > 0 {
 			return c, fmt.Errorf("its replica on %v no longer answers", failed)
 		}
-		if c.heir = weighed.preferring(finding.GetHoldsBackup).fullest(); c.heir.HoldsBackup || c.keeper == nil {
+		sound := func(f finding) bool { return !f.Rotten }
+		if c.heir = weighed.preferring(sound).preferring(finding.GetHoldsBackup).fullest(); sound(c.heir) && c.heir.HoldsBackup || c.keeper == nil {
 			return c, nil
+		}
+		if err := c.check(m.NamespaceByID(group).Name, weighed.where(sound), force); err != nil {
+			return c, err
 		}
 	}
 	hosts := fenced.where(func(f finding) bool { return f.node.Meta })

@@ -37,8 +37,9 @@ func (s *Salvage) RecoverNamespace(ctx context.Context, r *varvepb.RecoverNamesp
 	}
 	found := s.survey(ctx, m.Members(), &fleetpb.Survey{Group: ns.Id}, nil)
 	if restoring := found.where(finding.GetRestoring); len(restoring) > 0 && m.Heir(ns.Id).Peer() == cluster.Peer(restoring[0].node) {
-		keeper := m.Node(consensus.ReplicaID(m.Replica(ns.Id, m.Heir(ns.Id)).GetBackup().GetKeeper()).Peer().Node)
-		return s.awaitEra(ctx, ns, choice{heir: restoring[0], backups: backups{keeper: keeper}, fromBackup: true})
+		end := m.Replica(ns.Id, m.Heir(ns.Id)).GetBackup()
+		keeper := m.Node(consensus.ReplicaID(end.GetKeeper()).Peer().Node)
+		return s.awaitEra(ctx, ns, choice{heir: restoring[0], backups: backups{keeper: keeper, end: end}, fromBackup: true})
 	}
 	if err := cmp.Or(s.checkLost(ctx, m, ns, found, r.Force), route.Permitted(ctx)); err != nil {
 		return nil, err
@@ -84,7 +85,7 @@ func (s *Salvage) awaitHeir(ctx context.Context, group uint64, node *clusterpb.N
 }
 
 // awaitEra follows a namespace whose heir has been chosen to where it serves again.
-func (s *Salvage) awaitEra(ctx context.Context, ns *clusterpb.Namespace, chosen choice) (_ *varvepb.RecoverNamespaceResponse, err error) {
+func (s *Salvage) awaitEra(ctx context.Context, ns *clusterpb.Namespace, chosen choice) (*varvepb.RecoverNamespaceResponse, error) {
 	group, survivor := ns.Id, chosen.heir
 	if err := s.awaitHeir(ctx, group, survivor.node); err != nil {
 		return nil, unfinished(ns.Name, err)
@@ -96,7 +97,11 @@ func (s *Salvage) awaitEra(ctx context.Context, ns *clusterpb.Namespace, chosen 
 	if survivor.Disputed && !chosen.fromBackup {
 		response.Notes = append(response.Notes, "the survivor's rows differed from another replica's, and no majority had said which were right; run `varve audit`")
 	}
-	if response.Recovery, err = s.lastRecovery(ctx, group); err != nil {
+	recoveries, err := s.recoveries(ctx, group, chosen.end.GetIndex())
+	if err != nil && s.survey(ctx, []*clusterpb.Node{survivor.node}, &fleetpb.Survey{Group: group}, nil)[0].GetNoHost() {
+		return nil, unfinished(ns.Name, fmt.Errorf("the disk of %s has turned out to be damaged", survivor.node.Name))
+	}
+	if report(response, recoveries); err != nil {
 		response.Notes = append(response.Notes, fmt.Sprintf("it cannot say yet what was lost (%v); `varve ns show` and `varve lost` will", err))
 	} else if !await(ctx, func(ctx context.Context) bool { return s.storesChecked(ctx, group) }) {
 		response.Notes = append(response.Notes, "the stores are still being checked for its shards, so `varve lost` may list more files later")
@@ -135,18 +140,23 @@ func (s *Salvage) chooseHeir(ctx context.Context, group uint64, nodes []*cluster
 	return chosen, err
 }
 
-// lastRecovery first makes an entry, ahead of which the log is told of the stores that are up.
-func (s *Salvage) lastRecovery(ctx context.Context, group uint64) (*varvepb.Recovery, error) {
+// recoveries first makes entries, ahead of which the log is told of the stores that are up. They also tell it how far the backup
+// was found to reach, since its last snapshots would else wait for a backup of the new era, which may have no store left.
+func (s *Salvage) recoveries(ctx context.Context, group, backedUp uint64) ([]*varvepb.Recovery, error) {
 	ns := s.Maps.Map().NamespaceByID(group)
-	if _, err := s.Meta.Propose(ctx, ns, &pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}, new(route.Doubt)); err != nil {
-		return nil, err
+	for _, command := range []*pb.Command{
+		{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}, {Op: &pb.Command_NoteBackup{NoteBackup: &pb.NoteBackup{BackedUp: backedUp}}},
+	} {
+		if _, err := s.Meta.Propose(ctx, ns, command, new(route.Doubt)); err != nil {
+			return nil, err
+		}
 	}
 	answer, _, err := s.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
 	recoveries := answer.GetDescription().GetRecoveries()
 	if len(recoveries) == 0 {
 		return nil, cmp.Or(err, errors.New("it knows of no recovery"))
 	}
-	return recoveries[len(recoveries)-1], nil
+	return recoveries, nil
 }
 
 func (s *Salvage) storesChecked(ctx context.Context, group uint64) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-imaging/varve/internal/backup"
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -114,11 +115,11 @@ func (s *Salvage) beginRootEra(ctx context.Context, newest *cluster.Cache, found
 	for _, f := range fenced {
 		newest.Merge(f.Delta)
 	}
-	m, survivor := newest.Map(), fenced.preferring(canHost).fullest()
+	m, survivor := newest.Map(), fenced.preferring(canHost).preferring(func(f finding) bool { return !f.NoHost }).fullest()
 	if m.NextEra(0) > next || m.Current(cluster.Peer(survivor.node)) == nil {
 		return nil, errors.New("the old root has changed the map meanwhile")
 	}
-	begin := &clusterpb.BeginEra{Map: withNewRoles(m, fenced), Replica: uint64(m.RootHeir(survivor.node, next)), Era: next}
+	begin := &clusterpb.BeginEra{Map: firstMap(m, fenced), Replica: uint64(m.RootHeir(survivor.node, next)), Era: next}
 	for _, node := range found.where(silent).nodes() {
 		begin.Silent = append(begin.Silent, node.Id)
 	}
@@ -135,11 +136,19 @@ func (s *Salvage) beginRootEra(ctx context.Context, newest *cluster.Cache, found
 	return response, nil
 }
 
-func canHost(f finding) bool { return answered(f) && (f.node.Meta || f.Meta) && !f.NoHost }
+func canHost(f finding) bool {
+	return answered(f) && (f.node.Meta || f.Meta) && (survives(f) || !f.NoHost)
+}
 
-// withNewRoles returns the whole map, in which the members that have been restarted with the meta role have it.
-func withNewRoles(m *cluster.Map, fenced findings) *clusterpb.Delta {
+// firstMap returns what a new root begins with. The members that have been restarted with the meta role have it.
+// A backup that the lost root may have given up, unheard by its keepers, is in doubt until its namespace has caught up.
+func firstMap(m *cluster.Map, fenced findings) *clusterpb.Delta {
 	whole := m.Since(0).CloneVT()
+	for _, ns := range whole.Namespaces {
+		if ns.Keepers != nil && backup.MayBeGivenUpUnheard(m, ns.Id) {
+			ns.Keepers.Incomplete = true
+		}
+	}
 	for _, f := range fenced.where(func(f finding) bool { return f.Meta && !f.node.Meta }) {
 		for _, node := range whole.Nodes {
 			node.Meta = node.Meta || cluster.Peer(node) == cluster.Peer(f.node)

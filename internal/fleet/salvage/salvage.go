@@ -27,6 +27,8 @@ const (
 const (
 	// surveyPatience outlasts a node's search for the root's leader, and its syncs.
 	surveyPatience = route.Timeout + 2*time.Second
+	// readingPatience bounds the search for rot in a survivor. What lies beyond is found when its heir is copied.
+	readingPatience = surveyPatience / 2
 	// settlePatience bounds each wait for the new group. It goes on by itself afterwards.
 	settlePatience = 40 * time.Second
 	// restorePatience ends the wait for a large backup before the client gives up.

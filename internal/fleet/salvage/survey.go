@@ -51,10 +51,10 @@ func (all findings) names() (names []string) {
 
 func (all findings) String() string { return strings.Join(all.names(), ", ") }
 
-// majority returns the voters that run, if they are most of them.
+// majority returns the voters that run, if they are most of them. A lone one on damaged tables may never gain a second, and does not count.
 func (all findings) majority(voters []uint64) findings {
 	running := all.where(func(f finding) bool { return slices.Contains(voters, f.GetReplica()) && !f.Stopped })
-	if 2*len(running) <= len(voters) {
+	if 2*len(running) <= len(voters) || len(voters) == 1 && running[0].NoHost {
 		return nil
 	}
 	return running
@@ -121,8 +121,7 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 	}
 	remains := s.remainsOf(survey.Group, survey.Backup)
 	if remains.Meta = s.Server != nil; survey.Weigh && remains.Replica != 0 {
-		keeps, loss := s.Server.Weigh(ctx, survey.Group)
-		remains.Keeps, remains.KeepsAll = max(remains.Keeps, keeps), loss.None
+		s.weigh(ctx, survey.Group, remains)
 	}
 	if remains.HoldsBackup {
 		remains.Keeps = max(remains.Keeps, survey.Backup.GetIndex())
@@ -141,6 +140,16 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 	return remains, err
 }
 
+func (s *Salvage) weigh(ctx context.Context, group uint64, remains *fleetpb.Remains) {
+	reading, cancel := context.WithTimeout(ctx, readingPatience)
+	defer cancel()
+	var read sync.WaitGroup
+	read.Go(func() { remains.Rotten = s.Server.Host().Rotten(reading, group) })
+	keeps, loss := s.Server.Weigh(ctx, group)
+	remains.Keeps, remains.KeepsAll = max(remains.Keeps, keeps), loss.None
+	read.Wait()
+}
+
 func (s *Salvage) remainsOf(group uint64, backup *clusterpb.BackupEnd) *fleetpb.Remains {
 	if s.Server == nil {
 		return &fleetpb.Remains{}
@@ -149,11 +158,13 @@ func (s *Salvage) remainsOf(group uint64, backup *clusterpb.BackupEnd) *fleetpb.
 		return &fleetpb.Remains{Restoring: true, NoHost: true}
 	}
 	left, found := s.Server.Host().Remains(group)
+	disk := s.Server.Host().Soundness()
+	noHost := disk.Failure != nil || disk.Damage != nil || disk.Blank
 	if !found {
-		disk := s.Server.Host().Soundness()
-		return &fleetpb.Remains{NoHost: disk.Failure != nil || disk.Damage != nil || disk.Blank}
+		return &fleetpb.Remains{NoHost: noHost}
 	}
 	return &fleetpb.Remains{
+		NoHost:  noHost,
 		Replica: uint64(left.Replica), LastTerm: left.LastTerm, LastIndex: left.LastIndex, Keeps: left.Committed, Stopped: left.Stopped, Disputed: left.Disputed,
 		HoldsBackup: s.Server.Host().Holds(group, consensus.Position{Index: backup.GetIndex(), Term: backup.GetTerm()}),
 		Checked:     slices.ContainsFunc(s.Server.Led(), func(led host.Led) bool { return led.Group == group && led.CrashIndex == 0 }),
