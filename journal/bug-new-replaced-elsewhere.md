@@ -1,16 +1,15 @@
-# A disk with a last copy does not start once another machine has taken its name
+# A new machine shut out a disk with a last copy
 
 Found by: an independent tester of the operator's tools.
 
-**Open**, as `replaced-elsewhere`.
+**How it showed.** Of a file's two stores, one was destroyed and the other only off. `node rm` refused the second, but a new machine at another address took its name at once. The old machine then refused to start.
 
-**How it showed.** Of a file's two stores, one was destroyed and the other only off. `node rm` refused the second, but a new machine at another address took its name at once. The old machine then refused to start, and the file stayed unreadable.
+**Cause.** A join asked whether groups need the old disk, and not whether packs do, which the root cannot know.
 
-**Cause.** A join asks whether groups need the old disk, and not whether packs do, which the root cannot know. An old disk takes its name back only at its successor's address, where the successor cannot be running.
+**Fix.** The member that takes the join to the root puts the questions of `node rm`. The newcomer waits, and says why. Shards are read for 5 s at most, since the repair of a large store may be waiting for that very machine. So a loss that no row knows of can be missed. The old disk can then still be started at its successor's address.
 
-**What was done.** Nothing is lost: stop the successor and start the old disk at the successor's address, and the file reads again. The refusal now says so. That is a way round, and no fix.
+**Other ways, and wrong guesses.** At first only the refusal's words changed. To let an old disk back whenever its successor is down would let a forgotten machine oust one that is only restarting.
 
-**Not tried.** To let an old disk back whenever its successor is down would let a forgotten machine oust one that is only restarting, and take its shards away in turn.
-The joining node could instead put the question of `node rm` to the namespaces and the stores, and wait. It would then wait for good where the old disk is truly gone, unless it is given another name.
+**Cost.** Such a join takes seconds more. If the disk is truly gone, it needs `node rm --force` or another name.
 
-**Test.** `TestTheLastCopyIsReadAfterAnotherMachineHasTakenItsNodesName` in `internal/node` expects the failure, and checks the way round.
+**Test.** `TestAnotherMachineDoesNotTakeTheNameOfANodeThatHasALastCopy`, in place of the test that expected the failure.

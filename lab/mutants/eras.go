@@ -49,7 +49,7 @@ func eraClauses() []clause {
 
 // lapseClauses bound what a node serves while it is cut off.
 func lapseClauses() []clause {
-	const keys = "TestAGatewayTakesOnlyTheTokensKeyAfterAnHourWithoutTheRootOrARestart"
+	const keys = "TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart"
 	return []clause{
 		inFile("trust-a-map-for-ever", keys, "doors/access/lapse.go", "trust.HasLapsed(*heard, n.trustFor)", "false"),
 		inFile("trust-a-map-after-a-restart", keys, "doors/access/lapse.go", "heard == nil || ", "heard != nil && "),

@@ -1,0 +1,15 @@
+# A small cluster could lose an acknowledged change of keys with its root
+
+Found by: a reader (a model) of the journal.
+
+**How it showed.** It was not seen in a run. Under nine nodes, a change was acknowledged once the root's majority had it.
+
+**Cause.** Too few nodes lie outside the root to insist on one.
+
+**Fix.** In part. Such a cluster waits until every node that answers has synced the map. **Open:** if all nodes beyond that majority are away, the change goes with it. The report of `root recover` says that it may.
+
+**Other ways, and wrong guesses.** To insist on one node outside the root, unless all are marked down, was built. A change then failed after 15 s whenever that node had just died, and once it was marked the hole was the same. To insist always would let one dead node stop every revocation in a cluster of four or six.
+
+**Cost.** A sync on every node for each change of names or keys, and up to 0.4 s beside a silent one.
+
+**Test.** `TestInASmallClusterAChangeOfNamesIsOnEveryDiskWhenItIsAcknowledged`.
