@@ -17,6 +17,9 @@ Found by: an independent tester (a model) of consensus.
 With no voter silent, a commit is hidden only by two faulty voters. So a notary that is known to be faulty too is not waited for: one that was emptied, removed or given up, that has lost its notes, or that cannot save.
 The last of these still says what it knows, if the sender asks for that (`Notes.even_unsaved`). Otherwise a running node with a read-only disk, which cannot be removed, would keep its groups waiting.
 
+Five voters bear two faulty disks by themselves, and need their notaries only to hear of a later era. So half of a plain set will do for them, since an unforced recovery of the root fences most of the other nodes.
+At first they needed as many as three voters do, and a test on real processes showed the root of seven machines waiting for one dead node. That part is argued, and not modelled.
+
 `status` used to ask about waits only while a node was down or a replica lost. It now also asks if a namespace has no leader.
 
 **The model** came first. `notary.pml` has two terms in these searches, and passes over nobody:
@@ -31,7 +34,7 @@ The last of these still says what it knows, if the sender asks for that (`Notes.
 To spare the notaries for voters that are merely out of recovery also loses a commit: B recovers on A's word, and A goes back before B has the entries.
 
 **Cost.** A sound group pays nothing, nor does a rolling restart among nodes of this build. When two voters restart together, each asks the notaries, which sync twice. A notary that is down adds 2 s.
-With too many down the group waits, although all its voters are there. That takes one dead node in a cluster of four or five machines, two in one of six to seven, and three or more in larger ones. `varve node rm` ends the wait.
+With too many down the group waits, although all its voters are there. That takes one dead node in a cluster of four or five machines, and two or more in larger ones. `varve node rm` ends the wait.
 Those three voters look just like two old ones and a laggard, or like those of an era that has ended.
 
 **Still open.** A voter that is silent is still passed over on the word of sets that bear one old disk, and a commit that all voters took has no note. So two old disks beside a *silent* voter can lose commits, and the model has that search too.

@@ -13,7 +13,8 @@ func Remedies() []Remedy {
 		{"NODE_DRAINING", "Wait with `varve node drain NAME`, and then `varve node rm NAME`; or call it off with --cancel."},
 		{"GROUP_DEGRADED", "Nothing, if there are meta nodes enough: the replica is replaced after --replace-after."},
 		{"GROUP_NO_MAJORITY", "Bring their nodes back, with their disks: those that are named here as down or silent. Wipe and remove none. If they are gone for good, run `varve ns recover`."},
-		{"GROUP_WAITING", "Start the node that is waited for, or others that are down, since some are its group's notaries. Remove it only if it will never return."},
+		{"GROUP_WAITING", "Start the node that is waited for, or others that are down, since some are its group's notaries. Remove it only if it will never return. " +
+			"If no voter has the last commits, put a newer disk back, or recover the group."},
 		{"REPLICAS_DIFFER", "Bring the group's other replicas back, so that a majority can say which is right."},
 		{"BACKUP_BEHIND", "Bring stores back, mend the network to them, or make room on them. Until then snapshots and collection may wait."},
 		{"META_DAMAGED", "Nothing, while the other nodes are up. If it happens again, replace the disk."},

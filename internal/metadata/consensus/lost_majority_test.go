@@ -176,3 +176,18 @@ func TestTheVotersOfAnEraThatHasEndedServeNothingWhenTheyAllComeBack(t *testing.
 		s.staysLeaderless(1, 2, 3)
 	})
 }
+
+func TestFiveVotersThatRestartTogetherNeedOneNotaryOfTwo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, o := newNotarisedStage(t, 5, Config{})
+		s.name(o.node, s.openOffice(7).node)
+		s.commit(1, 1, 0)
+		s.verify(1, 1, 2, 3, 4, 5)
+		s.stop(7)
+		o.hold(1, 2, 3, 4, 5)
+		s.restartTogether(1, 2, 3, 4, 5)
+		s.staysInRecovery(1)
+		o.hold()
+		s.commit(1, 1, 0)
+	})
+}

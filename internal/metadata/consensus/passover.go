@@ -165,8 +165,13 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(n
 		return !q.errand.hasAnswered(ReplicaID(id).Peer()) && !counts(ReplicaID(id).Peer()) && r.host.loop.ticks < q.askedAt+silenceTicks &&
 			!slices.ContainsFunc(silent, func(voter ReplicaID) bool { return voter.Peer() == ReplicaID(id).Peer() })
 	}
-	return !slices.ContainsFunc(sets, func(set []uint64) bool {
-		return !NotariesFromWire(set).CanAnswer(self, counts) || slices.ContainsFunc(set, awaited)
+	// Of five voters, none of them silent, it takes three faulty disks to hide a promise. They need their notaries only to hear of a
+	// later era, and half of a plain set meets the most of it that a recovery has fenced.
+	halfWillDo := len(silent) == 0 && len(r.members().Voters) >= 5
+	return !slices.ContainsFunc(sets, func(ids []uint64) bool {
+		set := NotariesFromWire(ids)
+		enough := set.CanAnswer(self, counts) || halfWillDo && !set.Wide() && set.CanNote(counts)
+		return !enough || slices.ContainsFunc(ids, awaited)
 	})
 }
 
