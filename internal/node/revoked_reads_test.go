@@ -41,7 +41,8 @@ func TestAGatewayThatWasCutOffShowsARevokedKeyNothingThatCameLater(t *testing.T)
 				a = l.send(thief, gateway, line, strings.NewReader(body))
 				// An operator's question waits only so long for the root, and is then answered from what the gateway knew.
 				fleet := line == "POST /v1/Status" || strings.Contains(line, "Node")
-				if fleet && time.Since(sent) >= rootPatience && a.status != http.StatusForbidden && !strings.Contains(a.body, "later") {
+				acted := line == "POST /v1/RemoveNode" && (a.status == http.StatusOK || a.status == http.StatusGatewayTimeout)
+				if fleet && !acted && time.Since(sent) >= rootPatience && a.status != http.StatusForbidden && !strings.Contains(a.body, "later") {
 					a.status = http.StatusServiceUnavailable
 				}
 			}
