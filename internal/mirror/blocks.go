@@ -3,6 +3,8 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -48,6 +50,9 @@ type shipper struct {
 	parcels *semaphore.Weighted
 	// branchHolder holds all of a branch's blocks until the mirror is finished, since a branch is begun anew after a fault.
 	branchHolder func() (string, error)
+
+	// replaced, if set, collects a branch's files that were written again before their bytes were read. Otherwise those are errors.
+	replaced *sync.Map
 
 	mu sync.Mutex
 	// planned has the hashes of the shipments that are not yet imported. A later one is imported after those, and so finds their blocks.
@@ -132,6 +137,7 @@ func (sh *shipper) sendAs(ctx context.Context, protection string, parcel []*piec
 	if err := sh.fetch(ctx, missing); err != nil {
 		return err
 	}
+	missing = slices.DeleteFunc(missing, func(p *piece) bool { return sh.isReplaced(p.file) })
 	holder, err := begin()
 	if err != nil {
 		return err
@@ -211,10 +217,33 @@ func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
 func (sh *shipper) fetchRange(ctx context.Context, p *piece) (err error) {
 	file := client.Address{Namespace: sh.Source, Ref: refOf(p.version, sh.branch), Path: p.file.Path}
 	options := client.ReadOptions{Offset: int64(p.offset), Length: int64(p.block.Size), Large: p.block.Size > client.MaxBatchedBytes}
-	if p.data, _, err = sh.From.Read(sh.source.bind(ctx), file, options); sh.branch != "" && errs.Is(err, errs.Invalid) {
+	p.data, _, err = sh.From.Read(sh.source.bind(ctx), file, options)
+	if sh.replaced != nil && (metChange(err) || errs.Is(err, errs.Invalid) || err == nil && fmt.Sprintf("%x", sha256.Sum256(p.data)) != p.block.Sha256) {
+		return sh.checkReplaced(ctx, p.file)
+	}
+	if sh.branch != "" && errs.Is(err, errs.Invalid) {
 		return errBusyBranch(sh.branch) // The file has become shorter.
 	}
 	return sh.checkLost(ctx, p, err)
+}
+
+// checkReplaced notes a file that did not read as it was listed, if the branch has indeed been written there since.
+func (sh *shipper) checkReplaced(ctx context.Context, listed *pb.File) error {
+	now := &pb.FeedChange{File: &pb.File{Path: listed.Path}}
+	if err := sh.source.stat(ctx, sh.branch, now); err != nil && !errs.Is(err, errs.NotFound) {
+		return err
+	} else if slices.EqualFunc(now.File.Blocks, listed.Blocks, sameBlock) {
+		return errBusyBranch(sh.branch)
+	}
+	sh.replaced.Store(listed, nil)
+	return nil
+}
+
+func (sh *shipper) isReplaced(file *pb.File) (replaced bool) {
+	if sh.replaced != nil {
+		_, replaced = sh.replaced.Load(file)
+	}
+	return replaced
 }
 
 // checkLost takes the error of a read, and returns it unless it proves that the block is lost. While a store that may have it is only

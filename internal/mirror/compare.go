@@ -59,7 +59,7 @@ func addTo[M proto.Message](sum hash.Hash, messages []M) {
 
 func (j *job) sumFiles(ctx context.Context, s *site, version uint64, sum hash.Hash) error {
 	files := 0
-	err := s.list(ctx, version, "", true, func(page *pb.ListResponse) error {
+	err := s.list(ctx, client.VersionRef(version), "", true, func(page *pb.ListResponse) error {
 		files += len(page.Files)
 		addTo(sum, page.Files)
 		return nil
@@ -99,10 +99,39 @@ func (j *job) sumChanges(ctx context.Context, s *site, version uint64, sum hash.
 	return err
 }
 
-// sumBranch asks as of an earlier release, so that any two sum a branch up alike.
-func sumBranch(ctx context.Context, s *site, branch *pb.Transaction, sum hash.Hash) error {
-	return oldFeed{source: s}.branch(ctx, branch, func(part *pb.FeedVersion) error {
-		addTo(sum, part.Changes)
-		return nil
-	})
+// sumBranch reads either side as the source's release allows, so that the two sum a branch up alike.
+func (j *job) sumBranch(ctx context.Context, s *site, branch *pb.Transaction, give sink) (digest string, err error) {
+	sum := sha256.New()
+	add := func(part *pb.FeedVersion) error {
+		for _, change := range part.Changes {
+			addTo(sum, []*pb.FeedChange{essenceOf(change)})
+		}
+		return give(part)
+	}
+	switch {
+	case j.old:
+		err = oldFeed{source: s}.branch(ctx, branch, add)
+	case s == j.mirror && j.canTake:
+		_, _, err = s.followBranch(ctx, branch, 0, add)
+	default:
+		err = ownFeed{source: s}.branch(ctx, branch, add)
+	}
+	if err != nil {
+		return "", err
+	}
+	return string(sum.Sum(nil)), s.checkBranch(ctx, branch)
 }
+
+// essenceOf leaves out what a mirror may rightly have otherwise: how blocks are stored, and which conflict was answered.
+func essenceOf(change *pb.FeedChange) *pb.FeedChange {
+	change = change.CloneVT()
+	for i, b := range change.File.GetBlocks() {
+		change.File.Blocks[i] = &pb.Block{Sha256: b.Sha256, Size: b.Size}
+	}
+	if change.Merge != nil {
+		change.Merge.AnsweredAt = 0
+	}
+	return change
+}
+
+func discard(*pb.FeedVersion) error { return nil }

@@ -20,8 +20,6 @@ type feed interface {
 	commits(ctx context.Context, after uint64, from string, upTo uint64, give sink) error
 	// skip gives one version with all that has changed since the mirror's head, which the source need not have any more.
 	skip(ctx context.Context, head uint64, from string, to uint64, give sink) error
-	// branch gives what a branch has changed of its base.
-	branch(ctx context.Context, branch *pb.Transaction, give sink) error
 }
 
 // ownFeed is that of a source which has the method Feed.
@@ -43,6 +41,7 @@ func (f ownFeed) skip(ctx context.Context, head uint64, from string, to uint64, 
 	return f.source.follow(ctx, request, give)
 }
 
+// branch gives what one has changed of its base.
 func (f ownFeed) branch(ctx context.Context, branch *pb.Transaction, give sink) error {
 	return f.source.follow(ctx, &pb.FeedRequest{After: branch.Base, SkipTo: branch.Ref}, give)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -11,6 +12,7 @@ import (
 // bringHealed asks the source again for the files that came as lost, perhaps in an earlier run. It may have healed them since,
 // and may be given up once the mirror is finished.
 func (j *job) bringHealed(ctx context.Context, source *pb.Namespace, named *named) error {
+	defer j.endHealing(ctx)
 	kept, byBranch := named.between(0, source.Oldest), map[string][]*pb.FeedVersion{}
 	for file, err := range j.mirror.ListLost(j.mirror.bind(ctx), j.Name) {
 		if err != nil {
@@ -20,7 +22,7 @@ func (j *job) bringHealed(ctx context.Context, source *pb.Namespace, named *name
 		if i, _ := slices.BinarySearch(kept, file.FromVersion); i < len(kept) {
 			version = kept[i]
 		}
-		if !file.MayReturn {
+		if !file.MayReturn && file.FromVersion <= source.Head {
 			changes := []*pb.FeedChange{{File: &pb.File{Path: file.Path}}}
 			byBranch[file.Branch] = append(byBranch[file.Branch], &pb.FeedVersion{Entry: &pb.LogEntry{Version: version}, Changes: changes})
 		}
@@ -51,4 +53,20 @@ func (sh *shipper) sendAgain(ctx context.Context, files []*pb.FeedVersion) error
 	defer sh.release(ctx, s)
 	sh.send(ctx, s)
 	return <-s.sent
+}
+
+// beginHealing is for a mirror that is finished, and takes no import. Any upload of a lost block heals it, so a transaction will do that never commits.
+func (j *job) beginHealing(ctx context.Context) (ref string, _ error) {
+	t, err := j.To.Begin(j.mirror.bind(ctx), j.Name, client.BeginOptions{TTL: holdLife, Author: "mirror"})
+	if err != nil {
+		return "", err
+	}
+	j.healing.Store(t, nil)
+	return t.Ref, nil
+}
+
+func (j *job) endHealing(ctx context.Context) {
+	for t := range j.healing.Range {
+		_ = t.(*client.Transaction).Abort(j.mirror.bind(ctx)) // Otherwise it expires.
+	}
 }

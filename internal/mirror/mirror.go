@@ -4,15 +4,15 @@
 // the one before it. So it can stop at any moment, and can run twice at once.
 //
 // A round reads the source's feed (feed.go, or old_feed.go for builds that have none), cuts that into batches (batches.go),
-// sends each batch's missing blocks (blocks.go), and imports the batches in order (transfer.go).
+// sends each batch's missing blocks (blocks.go), and imports the batches in order (transfer.go). Snapshots (named.go) and branches
+// (branches.go) follow, and all is compared with the source (shortfall.go) before the finish (finish.go).
 package mirror
 
 import (
 	"context"
-	"fmt"
-	"hash"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -62,6 +62,13 @@ type job struct {
 	feed           feed
 	// old is set if the source runs an earlier release.
 	old bool
+	// canTell and canTake are set if the source's cluster, and the mirror's, are at level 2.
+	canTell, canTake bool
+	// finished is set once the mirror is known to be. healing are the transactions that this run has then begun.
+	finished bool
+	healing  sync.Map
+	// reached is the source's head that this run has last caught up with.
+	reached uint64
 	// byChance is set if this run has made the mirror, and the source gave it no place.
 	byChance    bool
 	agreed      agreed
@@ -83,14 +90,18 @@ func Once(ctx context.Context, options Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	if mirror.Mirror == nil {
-		if err := j.checkFinished(ctx, source); err != nil {
-			return Report{}, err
-		}
-		return j.report(ctx, source, mirror)
+	if j.finished = mirror.Mirror == nil; j.finished {
+		return j.repeat(ctx)
 	}
 	if j.Begun != nil {
 		j.Begun()
+	}
+	if err := j.findLevels(ctx, source); err != nil {
+		return Report{}, err
+	}
+	owed, err := j.source.listBranches(ctx, source)
+	if err != nil {
+		return Report{}, err
 	}
 	// A source that is still being written is followed for as long as the distance halves.
 	for distance := uint64(math.MaxUint64); ; {
@@ -106,12 +117,7 @@ func Once(ctx context.Context, options Options) (Report, error) {
 		}
 		distance = left
 	}
-	var report Report
-	err = j.persist(ctx, func() (err error) {
-		report, err = j.finish(ctx)
-		return err
-	})
-	return report, err
+	return (&ending{job: j, owed: owed}).run(ctx)
 }
 
 // open finds both namespaces, and makes the mirror if there is none.
@@ -135,16 +141,34 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	if j.feed = (ownFeed{j.source, j.mirror}); j.old {
 		j.feed = oldFeed{j.source, j.mirror}
 	}
-	if mirror.Mirror != nil {
-		if err := j.learnProtections(ctx, source.Settings, mirror.Settings); err != nil {
-			return nil, nil, err
-		}
-		_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Source{Source: j.Source + " at " + j.Where}})
+	if err := j.learnProtections(ctx, source.Settings, mirror.Settings); err != nil || mirror.Mirror == nil {
+		return source, mirror, err
 	}
+	_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Source{Source: j.Source + " at " + j.Where}})
 	return source, mirror, err
 }
 
+// findLevels asks each side for something harmless, which is invalid below level 2. A source that is itself an unfinished
+// mirror is read as below that, so that it refuses its branches, which may not be whole.
+func (j *job) findLevels(ctx context.Context, source *pb.Namespace) error {
+	err := j.importEnded(ctx, &pb.EndedBranches{})
+	if j.canTake = err == nil; err != nil && !errs.Is(err, errs.Invalid) {
+		return err
+	} else if j.old || source.Mirror != nil {
+		return nil
+	}
+	const afterAllNames = "~"
+	_, err = j.source.listEnded(ctx, afterAllNames)
+	if j.canTell = err == nil; errs.Is(err, errs.Invalid) {
+		return nil
+	}
+	return err
+}
+
 func (j *job) apply(ctx context.Context, step *pb.ImportRequest) (*pb.Outcome, error) {
+	if j.finished && step.GetLost() != nil {
+		return &pb.Outcome{}, nil // It knows that they are.
+	}
 	step.Namespace, step.SourceId = j.Name, j.source.id
 	return j.To.Import(j.mirror.bind(ctx), step)
 }
@@ -178,113 +202,12 @@ func (j *job) persist(ctx context.Context, work func() error) error {
 		if j.steps.Load() != before {
 			fruitless = 0
 		}
-		changed := errs.Is(err, errs.NotFound) || errs.Is(err, errs.Conflict) || errs.From(err, "").GetSendBytes()
-		if !changed || fruitless == maxFruitless || ctx.Err() != nil {
+		if !metChange(err) || fruitless == maxFruitless || ctx.Err() != nil {
 			return err
 		}
 	}
 }
 
-// finish brings what has no place among the versions, and makes the mirror writable.
-func (j *job) finish(ctx context.Context) (Report, error) {
-	source, mirror, err := j.describe(ctx)
-	if err != nil {
-		return Report{}, err
-	}
-	named, err := j.source.listNamed(ctx, source)
-	if err == nil {
-		err = j.bringSnapshots(ctx, j.withRemoved(named.snapshots), mirror.Head)
-	}
-	if err == nil && mirror.Mirror.LacksDeletions && !j.old {
-		err = j.bringDeletions(ctx, mirror.Oldest, mirror.Mirror.DeletionsNext)
-	}
-	if err != nil {
-		return Report{}, err
-	}
-	finish := &pb.ImportFinish{Head: mirror.Head, Settings: limitsOf(source.Settings)}
-	if finish.BranchIds, err = j.bringBranches(ctx, named.branches, mirror.Head); err != nil {
-		return Report{}, err
-	}
-	if err := j.bringHealed(ctx, source, &named); err != nil {
-		return Report{}, err
-	}
-	if source, mirror, err = j.describe(ctx); err != nil {
-		return Report{}, err
-	}
-	mirror.Branches = uint64(len(finish.BranchIds))
-	report, err := j.report(ctx, source, mirror)
-	if err == nil {
-		_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
-	}
-	return report, err
-}
-
-// checkFinished is for a namespace that is no mirror now. A repeat succeeds only if there is still nothing to bring.
-func (j *job) checkFinished(ctx context.Context, source *pb.Namespace) error {
-	directory, err := ask[pb.ListNamespacesResponse](ctx, j.mirror, "ListNamespaces", &pb.ListNamespacesRequest{})
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(directory.Namespaces, func(ns *pb.Namespace) bool { return ns.Id == j.mirror.id && ns.Mirror.GetSourceId() == source.Id }) {
-		return errs.New(errs.Conflict, "namespace %s exists already, and is no mirror of that source", j.Name)
-	}
-	level, err := j.isLevel(ctx, source)
-	if err == nil && !level || errs.Is(err, errs.NotFound) {
-		return errs.New(errs.Conflict, "the mirror %[1]s is finished, and cannot take the versions, snapshots or branches of the source that it lacks; "+
-			"`varve mirror create NEW --source %[2]s` makes another", j.Name, j.Source)
-	}
-	return err
-}
-
-// isLevel may say not_found for false.
-func (j *job) isLevel(ctx context.Context, source *pb.Namespace) (bool, error) {
-	named, err := j.source.listNamed(ctx, source)
-	if err != nil {
-		return false, err
-	}
-	lacking, err := j.lacking(ctx, named.snapshots)
-	if err != nil || len(versionsOf(lacking)) > 0 {
-		return false, err
-	}
-	for _, branch := range named.branches {
-		equal, err := j.sumBoth(ctx, func(ctx context.Context, s *site, sum hash.Hash) error { return sumBranch(ctx, s, branch, sum) })
-		if err != nil || !equal {
-			return false, err
-		}
-	}
-	return true, j.mirror.checkRetained(ctx, source.Head)
-}
-
-func (j *job) report(ctx context.Context, source, mirror *pb.Namespace) (Report, error) {
-	r := Report{
-		Name: j.Name, Head: min(mirror.Head, source.Head), SourceHead: source.Head, Snapshots: mirror.Snapshots, Branches: mirror.Branches,
-		SentBytes: j.sentBytes.Load(), Notes: append([]string{}, mirror.Notes...),
-	}
-	if r.SourceHead > r.Head {
-		r.Notes = append(r.Notes, "the source is still being written, and its later versions were not brought")
-	} else if source.Snapshots > mirror.Snapshots || source.Branches > mirror.Branches {
-		r.Notes = append(r.Notes, "the source is still being written, and its latest snapshots or branches were not brought")
-	}
-	if source.Mirror != nil {
-		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions and snapshots of its own source")
-	}
-	if j.old {
-		r.Notes = append(r.Notes, "the source's release does not tell S3's ETags and folder markers, the deletions of expired versions, or what a branch has moved, "+
-			"deleted as a folder or written on a condition; see \"From earlier releases\" in docs/operating.md before you give the source up")
-	}
-	if source.Public && !mirror.Public {
-		r.Notes = append(r.Notes, "the source is public, and this is not; `varve ns set "+j.Name+" --public` opens it")
-	}
-	if j.protections.weaker.Load() {
-		r.Notes = append(r.Notes, "some files chose a protection at the source that this namespace has no equal of, and are weaker here; `varve ns set "+j.Name+"` raises it")
-	}
-	if j.byChance {
-		r.Notes = append(r.Notes, "the source has set no version numbers aside for this mirror, so only chance keeps it from those of its other mirrors")
-	}
-	var err error
-	if r.LostFiles, err = j.mirror.countLost(ctx); r.LostFiles > 0 {
-		r.Notes = append(r.Notes, fmt.Sprintf("files whose bytes are lost for good (%d) are here without them; `varve lost %s` lists them, "+
-			"and each heals when the same content is uploaded", r.LostFiles, j.Name))
-	}
-	return r, err
+func metChange(err error) bool {
+	return errs.Is(err, errs.NotFound) || errs.Is(err, errs.Conflict) || errs.From(err, "").GetSendBytes()
 }

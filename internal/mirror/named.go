@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -22,8 +21,8 @@ type named struct {
 
 // listNamed asks only for what the source's build knows.
 func (s *site) listNamed(ctx context.Context, described *pb.Namespace) (n named, err error) {
-	if n.snapshots, err = s.listSnapshots(ctx, described.Origin != nil); err == nil && described.Branches > 0 {
-		n.branches, err = s.listTransactions(ctx, true)
+	if n.snapshots, err = s.listSnapshots(ctx, described.Origin != nil); err == nil {
+		n.branches, err = s.listBranches(ctx, described)
 	}
 	return n, err
 }
@@ -143,68 +142,4 @@ func (j *job) explainSkipped(ctx context.Context, name string, version uint64, e
 		return errs.New(errs.Conflict, "%s is of version %d, which the mirror lacks; remove it at the source, or begin again after `varve mirror rm %s`", name, version, j.Name)
 	}
 	return err
-}
-
-// beginBranch makes an empty one, in place of any that an earlier run has left.
-func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint64, _ error) {
-	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{Branch: branch}}})
-	return outcome.GetBranchId(), j.explainSkipped(ctx, branch.Ref, branch.Base, err)
-}
-
-// bringBranches returns the IDs that those up to the mirror's head have there.
-func (j *job) bringBranches(ctx context.Context, branches []*pb.Transaction, head uint64) (ids []uint64, _ error) {
-	for _, branch := range branches {
-		if branch.Base > head {
-			continue
-		}
-		t := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref}
-		if err := j.persist(ctx, func() error { return t.bringBranch(ctx, branch) }); err != nil {
-			return nil, err
-		}
-		ids = append(ids, t.branchID)
-	}
-	return ids, nil
-}
-
-// bringBranch reads it twice, since it has no version to hold. If both readings agree, it was like that between them.
-func (t *transfer) bringBranch(ctx context.Context, branch *pb.Transaction) (err error) {
-	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
-		return err
-	}
-	first, err := t.readBranch(ctx, branch, func(*pb.FeedVersion) error { return nil })
-	if err != nil {
-		return err
-	}
-	return t.run(ctx, func(ctx context.Context, give sink) error {
-		second, err := t.readBranch(ctx, branch, give)
-		if err == nil && first != second {
-			return errBusyBranch(branch.Ref)
-		}
-		return err
-	})
-}
-
-// checkBranch fails if the name is no longer that of a branch which was listed. Another's files would not fit its base.
-func (s *site) checkBranch(ctx context.Context, listed *pb.Transaction) error {
-	open, err := s.listTransactions(ctx, true)
-	same := func(b *pb.Transaction) bool {
-		return b.Ref == listed.Ref && b.Base == listed.Base && b.BeganUnixMs == listed.BeganUnixMs
-	}
-	if err == nil && !slices.ContainsFunc(open, same) {
-		return s.blamed(errs.New(errs.NotFound, "the branch %s has ended while it was read", listed.Ref))
-	}
-	return err
-}
-
-func (j *job) readBranch(ctx context.Context, branch *pb.Transaction, give sink) (digest string, err error) {
-	sum := sha256.New()
-	err = j.feed.branch(ctx, branch, func(part *pb.FeedVersion) error {
-		addTo(sum, part.Changes)
-		return give(part)
-	})
-	return string(sum.Sum(nil)), err
-}
-
-func errBusyBranch(name string) error {
-	return errs.New(errs.Conflict, "the source's branch %s keeps changing while it is read; pause its writers", name)
 }

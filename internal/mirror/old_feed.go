@@ -49,7 +49,7 @@ func (f oldFeed) skip(ctx context.Context, head uint64, from string, to uint64, 
 	}
 	whole := func(give sink) error {
 		start := from
-		return f.source.list(ctx, to, from, false, func(page *pb.ListResponse) error {
+		return f.source.list(ctx, client.VersionRef(to), from, false, func(page *pb.ListResponse) error {
 			part := &pb.FeedVersion{Entry: entries[0], From: start, Next: string(page.Next)}
 			for _, file := range page.Files {
 				part.Changes = append(part.Changes, &pb.FeedChange{File: file})
@@ -63,13 +63,22 @@ func (f oldFeed) skip(ctx context.Context, head uint64, from string, to uint64, 
 
 func (f oldFeed) branch(ctx context.Context, branch *pb.Transaction, give sink) error {
 	paths, err := f.source.diff(ctx, branch.Base, branch.Ref, math.MaxInt)
-	if err == nil {
-		err = f.describe(ctx, partsOf(&pb.FeedVersion{After: branch.Base}, paths), branch.Ref, give)
-	}
 	if err != nil {
 		return err
 	}
-	return f.source.checkBranch(ctx, branch)
+	// A diff leaves out what was written again with the same contents. A branch's own files have no version.
+	err = f.source.list(ctx, branch.Ref, "", false, func(page *pb.ListResponse) error {
+		for _, file := range page.Files {
+			if file.Version == 0 {
+				paths[file.Path] = false
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return f.describe(ctx, partsOf(&pb.FeedVersion{After: branch.Base}, paths), branch.Ref, give)
 }
 
 // log returns the commits to a path, or all, that follow one version up to another. They are oldest first.
@@ -113,7 +122,7 @@ func lacksPaths(c *oldCommit) bool { return uint64(len(c.paths)) < c.entry.Chang
 // has a file of the window at its end, or is in some diff of it. Its own log has the rest.
 func (f oldFeed) findRewrites(ctx context.Context, window []*oldCommit) error {
 	after, last := window[0].entry.Version-1, window[len(window)-1].entry.Version
-	err := f.source.list(ctx, last, "", false, func(page *pb.ListResponse) error {
+	err := f.source.list(ctx, client.VersionRef(last), "", false, func(page *pb.ListResponse) error {
 		for _, file := range page.Files {
 			if after < file.Version && file.Version <= last {
 				window[file.Version-after-1].paths[file.Path] = false

@@ -39,6 +39,7 @@ func (j *job) catchUp(ctx context.Context) error {
 	}
 	p := &pass{job: j, target: max(target, source.Head), held: [2]func(){func() {}, func() {}}}
 	defer func() { release(); p.held[0](); p.held[1]() }()
+	j.reached = p.target
 	return j.persist(ctx, func() error { return p.round(ctx) })
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
@@ -43,12 +45,19 @@ func (s *site) blamed(err error) error {
 
 type reply[T any] interface {
 	*T
-	UnmarshalVT([]byte) error
+	proto.Message
+}
+
+// knownFields drops those of a newer build. The other cluster would refuse them, and they would make equal files differ.
+type knownFields struct{ proto.Message }
+
+func (k knownFields) UnmarshalVT(encoded []byte) error {
+	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, k.Message)
 }
 
 func ask[T any, Reply reply[T]](ctx context.Context, s *site, method string, request interface{ MarshalVT() ([]byte, error) }) (*T, error) {
 	out := new(T)
-	return out, s.blamed(s.Query(s.bind(ctx), s.name, method, request, Reply(out)))
+	return out, s.blamed(s.Query(s.bind(ctx), s.name, method, request, knownFields{Reply(out)}))
 }
 
 // describe checks the ID itself, since format 1 does not.
@@ -65,9 +74,9 @@ func (s *site) checkRetained(ctx context.Context, version uint64) error {
 	return err
 }
 
-// list visits the pages of a version's files, from a path on.
-func (s *site) list(ctx context.Context, version uint64, from string, blocks bool, visit func(*pb.ListResponse) error) error {
-	request := &pb.ListRequest{Namespace: s.name, Ref: client.VersionRef(version), Recursive: true, From: []byte(from), Limit: pageFiles, Blocks: blocks}
+// list visits the pages of a ref's files, from a path on.
+func (s *site) list(ctx context.Context, ref, from string, blocks bool, visit func(*pb.ListResponse) error) error {
+	request := &pb.ListRequest{Namespace: s.name, Ref: ref, Recursive: true, From: []byte(from), Limit: pageFiles, Blocks: blocks}
 	for {
 		page, err := ask[pb.ListResponse](ctx, s, "List", request)
 		if err == nil {

@@ -2,6 +2,8 @@ package mirror
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,12 +25,17 @@ type transfer struct {
 	// branch is the name of the one that is being brought, which is also its transaction.
 	branch   string
 	branchID uint64
+	// follows is set if what is written to it meanwhile will come in another pass. leftOut says that some file was left to that.
+	follows, leftOut bool
 }
 
 // run imports all that `read` gives. Reading, sending blocks and importing go on side by side.
 func (t *transfer) run(ctx context.Context, read func(context.Context, sink) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	queue, blocks := make(chan *shipment, batchesAhead), newShipper(ctx, t.job, t.branch)
+	if t.follows {
+		blocks.replaced = &sync.Map{}
+	}
 	// A failure to read or to send ends the run only in its turn, so that all before it is kept.
 	var readErr error
 	group.Go(func() error {
@@ -52,6 +59,11 @@ func (t *transfer) run(ctx context.Context, read func(context.Context, sink) err
 		for s := range queue {
 			if err := <-s.sent; err != nil {
 				return err
+			}
+			if t.follows {
+				listed := len(s.part.Changes)
+				s.part.Changes = slices.DeleteFunc(s.part.Changes, func(c *pb.FeedChange) bool { return blocks.isReplaced(c.File) })
+				t.leftOut = t.leftOut || len(s.part.Changes) < listed
 			}
 			if err := t.importBatch(ctx, s.batch); err != nil {
 				return err
@@ -102,6 +114,9 @@ func (t *transfer) importPart(ctx context.Context, part *pb.FeedVersion) (err er
 }
 
 func (j *job) begin(ctx context.Context) (transaction string, _ error) {
+	if j.finished {
+		return j.beginHealing(ctx)
+	}
 	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{}}})
 	return outcome.GetTransaction(), err
 }

@@ -42,6 +42,8 @@ func mirrorClauses() []clause {
 		inFile("name-a-lost-block-after-the-mirror", "TestABlockThatTheSourceHasLostIsLostInTheMirrorUntilItIsUploaded",
 			"metadata/namespace/mirror_lost.go", "h.Mirror != nil && ", ""),
 		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),
-		inFile("mirror-a-torn-branch", "TestABranchThatChangesWhileItIsReadComesAsItWasAtOneMoment", "mirror/named.go", "first != second", `first+second == ""`),
+		inFile("mirror-a-torn-branch", "TestABranchThatIsWrittenAllTheTimeComesAsItWasAtOneMoment", "mirror/branches.go", "page.LastWritten <= began", "true"),
+		inMirror("mirror-finishes-after-a-recovery", "TestAMirrorThatLosesItsWitnessBringsItsBranchesAgain", life, "s.leaseOf(finish.Witness) == 0", "false"),
+		inFile("mirror-drops-a-merged-branch", "TestABranchThatIsMergedWhileItIsBroughtComesAsItsMerge", "mirror/finish.go", "len(ended) > 0", "len(ended) < 0"),
 	}
 }

@@ -59,7 +59,11 @@ func (s step) importEnded(listed []*varvepb.EndedBranch) *pb.Result {
 func (s step) importFate(ended *varvepb.EndedBranch) {
 	name, open := ended.Name, s.leaseOf(ended.Name)
 	if known := (&pb.Fate{}); open != 0 && ended.BranchId != 0 && s.rows.Get(formerFateKey(name, ended.BranchId), known) && !hasEnded(known) && known.BranchId == open {
-		return // It has ended since it was brought.
+		if ended.Version == 0 || ended.Version > s.header.Head {
+			return // It has ended since it was brought, and the finish says whether it stays.
+		}
+		s.discard(s.leases.open[open], nil)
+		open = 0
 	}
 	fate := &pb.Fate{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.header.LoggedMs+min(ended.RestMs, branchRestMs))}
 	if ended.Version == 0 || ended.Version > s.header.Head {
@@ -71,8 +75,9 @@ func (s step) importFate(ended *varvepb.EndedBranch) {
 	if ended.Role == varvepb.EndedBranch_FORMER {
 		return
 	}
-	key, previous := textKey(tableFates, name), &pb.Fate{}
-	if open == 0 && (ended.Role == varvepb.EndedBranch_LAST || !marked(s.rows, key)) {
+	key, last, previous := textKey(tableFates, name), &pb.Fate{}, &pb.Fate{}
+	isLater := !s.rows.Get(key, last) || ended.RestMs > 0 && last.RestsUntilMs < fate.RestsUntilMs
+	if open == 0 && (ended.Role == varvepb.EndedBranch_LAST || isLater) {
 		s.batch.Put(key, fate)
 	} else if s.rows.Get(previousFateKey(name), previous); previous.RestsUntilMs <= fate.RestsUntilMs {
 		s.batch.Put(previousFateKey(name), fate)

@@ -1,0 +1,168 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// maxBranchPasses is how often what has been written to a branch meanwhile is fetched, before its writers count as faster.
+const maxBranchPasses = 20
+
+// branchKey tells a branch from others of its name, also at a release that has no IDs.
+type branchKey struct {
+	name        string
+	base        uint64
+	beganUnixMs int64
+}
+
+func keyOf(branch *pb.Transaction) branchKey {
+	return branchKey{branch.Ref, branch.Base, branch.BeganUnixMs}
+}
+
+func hasBranch(listed []*pb.Transaction, branch *pb.Transaction) bool {
+	return slices.ContainsFunc(listed, func(b *pb.Transaction) bool { return keyOf(b) == keyOf(branch) })
+}
+
+// broughtBranch is one that is whole in the mirror. It has either the source's moment that it shows, or its digest.
+type broughtBranch struct {
+	id, asOf uint64
+	digest   string
+}
+
+// listBranches does not ask format 1, which has none.
+func (s *site) listBranches(ctx context.Context, described *pb.Namespace) ([]*pb.Transaction, error) {
+	if described.Branches == 0 {
+		return nil, nil
+	}
+	return s.listTransactions(ctx, true)
+}
+
+// checkBranch fails if the name is no longer that of a branch which was listed. Another's files would not fit its base.
+func (s *site) checkBranch(ctx context.Context, listed *pb.Transaction) error {
+	open, err := s.listTransactions(ctx, true)
+	if err == nil && !hasBranch(open, listed) {
+		return s.blamed(errs.New(errs.NotFound, "the branch %s has ended while it was read", listed.Ref))
+	}
+	return err
+}
+
+// beginBranch makes an empty one, in place of any that an earlier run has left.
+func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint64, _ error) {
+	outcome, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Begin{Begin: &pb.ImportBegin{Branch: branch}}})
+	return outcome.GetBranchId(), j.explainSkipped(ctx, branch.Ref, branch.Base, err)
+}
+
+// bringBranch has it as it was at one moment. It returns nil for one that ends meanwhile.
+func (j *job) bringBranch(ctx context.Context, branch *pb.Transaction) (_ *broughtBranch, err error) {
+	t, brought := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref, follows: j.canTell && j.canTake}, &broughtBranch{}
+	if t.follows {
+		brought.asOf, err = t.followWrites(ctx, branch)
+	} else {
+		err = j.persist(ctx, func() (err error) {
+			brought.digest, err = t.readTwice(ctx, branch)
+			return err
+		})
+	}
+	if brought.id = t.branchID; err == nil {
+		return brought, nil
+	} else if metChange(err) && errs.Is(j.source.checkBranch(ctx, branch), errs.NotFound) {
+		err = nil
+	}
+	return nil, err
+}
+
+// followWrites imports a branch, and then what has been written since the last pass began, until a pass shows one moment.
+func (t *transfer) followWrites(ctx context.Context, branch *pb.Transaction) (asOf uint64, err error) {
+	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
+		return 0, err
+	}
+	var since uint64
+	for range maxBranchPasses {
+		var began uint64
+		var steady bool
+		err := t.persist(ctx, func() error {
+			t.leftOut = false
+			return t.run(ctx, func(ctx context.Context, give sink) (err error) {
+				began, steady, err = t.source.followBranch(ctx, branch, since, give)
+				return err
+			})
+		})
+		if err != nil {
+			return 0, err
+		} else if steady && !t.leftOut {
+			return began, t.source.checkBranch(ctx, branch)
+		}
+		since = began
+	}
+	return 0, errBusyBranch(branch.Ref)
+}
+
+// followBranch gives what has been written since a moment. It returns that of its first page, and whether all pages show the branch as it was then.
+func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since uint64, give sink) (began uint64, steady bool, _ error) {
+	request := &pb.FeedRequest{Namespace: s.name, After: branch.Base, SkipTo: branch.Ref, WrittenAfter: &since}
+	for steady = true; ; {
+		page, err := ask[pb.FeedResponse](ctx, s, "Feed", request)
+		if err != nil {
+			return 0, false, err
+		} else if len(page.Versions) != 1 {
+			return 0, false, s.blamed(errs.New(errs.Unavailable, "a page of the branch %s has %d parts", branch.Ref, len(page.Versions)))
+		}
+		if request.From == "" {
+			began = page.AsOf
+		}
+		request.From, steady = page.Versions[0].Next, steady && page.LastWritten <= began
+		if err := give(page.Versions[0]); err != nil || request.From == "" {
+			return began, steady, err
+		}
+	}
+}
+
+// readTwice is for clusters below level 2. If both readings agree, the branch was like that between them.
+func (t *transfer) readTwice(ctx context.Context, branch *pb.Transaction) (digest string, err error) {
+	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
+		return "", err
+	}
+	first, err := t.sumBranch(ctx, t.source, branch, discard)
+	if err != nil {
+		return "", err
+	}
+	return first, t.run(ctx, func(ctx context.Context, give sink) error {
+		second, err := t.sumBranch(ctx, t.source, branch, give)
+		if err == nil && first != second {
+			return errBusyBranch(branch.Ref)
+		}
+		return err
+	})
+}
+
+func errBusyBranch(name string) error {
+	return errs.New(errs.Conflict, "the source's branch %s keeps changing while it is read; pause its writers", name)
+}
+
+func (s *site) listEnded(ctx context.Context, from string) (*pb.EndedBranches, error) {
+	list, err := ask[pb.ListTransactionsResponse](ctx, s, "ListTransactions", &pb.ListTransactionsRequest{Namespace: s.name, Branches: true, EndedFrom: &from})
+	return list.Ended, err
+}
+
+func (j *job) importEnded(ctx context.Context, page *pb.EndedBranches) error {
+	_, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_EndedBranches{EndedBranches: page}})
+	return err
+}
+
+// bringEnded keeps a job that repeats its merge or deletion in the mirror from a later branch of that name.
+func (j *job) bringEnded(ctx context.Context) error {
+	for from, more := "", j.canTell && j.canTake; more; more = from != "" {
+		page, err := j.source.listEnded(ctx, from)
+		if len(page.GetListed()) > 0 {
+			err = j.importEnded(ctx, page)
+		}
+		if err != nil {
+			return err
+		}
+		from = page.GetNext()
+	}
+	return nil
+}
