@@ -1,11 +1,9 @@
 package console_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // openBranch returns a browser that has signed in, and a way to write to the branch "fix", whose base is version 2.
@@ -27,8 +25,8 @@ func TestCompareKeepsFromWhenToIsABranch(t *testing.T) {
 	write(put("new", "3"))
 	b.open("ns/tiles/diff")
 	b.submit("from", "v1", "at", "fix")
-	knownbug.Expect(t, "console-drops-from", b.value(`$("[name=from]")?.value == "v2" && !document.body.innerText.includes("v1")`) == "true",
-		"the page compares from the branch's base, with no word of the version that was asked for")
+	b.want(`$("h2").innerText`, "From v1 to fix")
+	b.want(`$$("td.main a").map(e => e.innerText).join()`, "new,second")
 }
 
 func TestADownloadFromABranchIsOfTheBytesThatItsPageShows(t *testing.T) {
@@ -37,8 +35,9 @@ func TestADownloadFromABranchIsOfTheBytesThatItsPageShows(t *testing.T) {
 	b.open("ns/tiles/file?at=fix&path=new")
 	b.want(`$$("pre").some(e => e.innerText == "shown")`, "true")
 	write(put("new", "later"))
-	knownbug.Expect(t, "console-downloads-other-bytes", b.value(`fetch($("#download").href).then(r => r.text())`) == "later",
-		"the page's link gives what was written after the page")
+	b.want(`fetch($("#download").href).then(r => r.status)`, "409")
+	b.open("ns/tiles/file?at=fix&path=new")
+	b.want(`fetch($("#download").href).then(r => r.text())`, "later")
 }
 
 func TestAFileThatABranchAddedHasAHistory(t *testing.T) {
@@ -46,6 +45,8 @@ func TestAFileThatABranchAddedHasAHistory(t *testing.T) {
 	write(put("new", "3"))
 	b.open("ns/tiles/file?at=fix&path=new")
 	b.follow("History")
-	knownbug.Expect(t, "console-no-branch-history", strings.Contains(b.value(`document.body.innerText`), "not_found"),
-		"its History leaves the branch, and says that there is no such file")
+	b.want(changes, "added new")
+	b.open("ns/tiles/file?at=fix&path=second")
+	b.follow("History")
+	b.want(`$("td.main a").innerText`, "Second")
 }

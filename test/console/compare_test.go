@@ -53,7 +53,7 @@ func TestABranchIsComparedWithItsBaseAndShowsItsConflicts(t *testing.T) {
 	b.follow("Compare")
 	b.want(changes, want)
 	b.look("branch-conflicts")
-	for _, query := range []string{"from=v2&at=fix", "from=fix"} {
+	for _, query := range []string{"from=v1&at=fix", "from=fix"} {
 		b.open("ns/tiles/diff?" + query)
 		b.want(changes, want)
 		b.want(`$("h2").innerText`, "What fix has changed since its base, v1")

@@ -1,10 +1,7 @@
 package console_test
 
 import (
-	"strings"
 	"testing"
-
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 func TestAnEndedSessionIsNotShownAsAFailedNode(t *testing.T) {
@@ -16,6 +13,5 @@ func TestAnEndedSessionIsNotShownAsAFailedNode(t *testing.T) {
 	// As from another tab.
 	b.value(`(form => fetch(form.action, {method: "POST", body: new URLSearchParams(new FormData(form))}))($$("button").find(e => e.textContent == "Sign out").form)`)
 	b.await(`$("#stale")?.hidden ?? false`, "false")
-	knownbug.Expect(t, "console-ended-session", strings.Contains(b.value(`document.body.innerText`), "This node gives no status"),
-		"the cluster's page blames a sound node once its session has ended")
+	b.await(`$$("[name=secret_key]").length`, "1")
 }

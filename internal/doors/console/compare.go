@@ -24,19 +24,17 @@ type comparison struct {
 	Elsewhere []string
 }
 
-// diff compares two versions. A branch does not follow the newest version, so against anything but its base it would seem to undo
-// the commits of others.
+// diff compares two versions. A branch that is named alone, or with its base, is shown as its merge would find it.
 func (v *visit) diff() error {
 	from := strings.TrimSpace(v.Value("from"))
-	for _, ref := range []string{v.Ref, from} {
-		base, isBranch, err := v.baseOf(ref)
-		if err != nil {
-			return err
-		}
-		if isBranch {
-			v.Ref = ref
-			return v.diffBranch(base)
-		}
+	last := cmp.Or(v.Ref, from)
+	base, isBranch, err := v.baseOf(last)
+	if err != nil {
+		return err
+	}
+	if isBranch && (from == "" || from == last || from == names.VersionRef(base)) {
+		v.Ref = last
+		return v.diffBranch(base)
 	}
 	if from == "" {
 		return v.show("diff", nil)

@@ -27,8 +27,10 @@ const (
 
 type filePage struct {
 	*varvepb.StatResponse
-	Image bool
-	Text  string
+	// Changing is set in a branch or a transaction, which has no version that a link could name.
+	Changing bool
+	Image    bool
+	Text     string
 	// Cut says that the text is only the file's beginning.
 	Cut bool
 	// Unread says why there is no text. The rest of the page matters most for a file that cannot be read.
@@ -43,6 +45,9 @@ func (v *visit) file() error {
 		return err
 	}
 	p := filePage{StatResponse: stat, Nodes: v.nodes()}
+	if _, p.Changing, err = v.baseOf(v.Ref); err != nil {
+		return err
+	}
 	if len(stat.Blocks) > pageRows {
 		p.MoreBlocks, p.Blocks = uint64(len(stat.Blocks)-pageRows), stat.Blocks[:pageRows]
 	}
@@ -50,7 +55,7 @@ func (v *visit) file() error {
 		p.Image = size > 0 && size <= maxImageBytes
 	} else if size > 0 {
 		p.Cut = size > maxTextBytes
-		if p.Text, err = v.readText(v.Steady(stat.At), p.Cut); err != nil {
+		if p.Text, err = v.readText(v.Steady(stat.At), stat.File.Etag, p.Cut); err != nil {
 			p.Unread = errs.From(err, errs.Unavailable)
 		}
 	}
@@ -71,7 +76,7 @@ func (v *visit) nodes() map[string]*varvepb.Node {
 }
 
 // readText returns the beginning of a file, or "" if that is not text.
-func (v *visit) readText(ref string, cut bool) (text string, err error) {
+func (v *visit) readText(ref, etag string, cut bool) (text string, err error) {
 	defer func() {
 		// That is how the API breaks off a reply that has begun.
 		if failure := recover(); failure == any(http.ErrAbortHandler) {
@@ -81,7 +86,7 @@ func (v *visit) readText(ref string, cut bool) (text string, err error) {
 		}
 	}()
 	answer := &reply{}
-	if err := v.read(answer, ref, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", maxTextBytes-1)}}); err != nil {
+	if err := v.read(answer, ref, http.Header{"Range": {fmt.Sprintf("bytes=0-%d", maxTextBytes-1)}, "If-Match": {etag}}); err != nil {
 		return "", err
 	}
 	data := answer.held.Bytes()
@@ -124,6 +129,9 @@ func (v *visit) download() error {
 	maps.DeleteFunc(asked, func(name string, _ []string) bool { return name != "Range" && !isCondition(name) })
 	if asked["If-Range"] != nil && asked["If-Match"] == nil {
 		asked["If-Match"] = asked["If-Range"]
+	}
+	if shown := v.Value("etag"); shown != "" && asked["If-Match"] == nil {
+		asked.Set("If-Match", shown)
 	}
 	return v.read(&reply{visitor: v.w, pass: func(status int, header http.Header) io.Writer {
 		for _, name := range []string{"Content-Length", "Content-Range", "Accept-Ranges", "Etag"} {

@@ -64,6 +64,7 @@ async function refresh() {
   const late = setTimeout(showUnknown, lateMs, "no answer yet");
   try {
     const reply = await fetch(location.pathname, {signal: AbortSignal.timeout(20e3)});
+    if (reply.status == 403) return location.reload(); // The session has ended, or its key's right. The page says which.
     const fresh = new DOMParser().parseFromString(await reply.text(), "text/html");
     if (!reply.ok) throw new Error(fresh.querySelector("[role=alert]")?.textContent ?? reply.statusText);
     for (const id of ["summary", "zones"]) document.getElementById(id).replaceWith(fresh.getElementById(id));
