@@ -1,6 +1,7 @@
 """A write does just what its caller has said: no condition, folder or branch is dropped or taken for another."""
 
 import os
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -132,3 +133,13 @@ def test_a_standby_comes_last_and_without_its_mark() -> None:
     gateways = Gateways(varve.Config(["https://127.0.0.1:1", "https://127.0.0.1:2"]))
     gateways.hear("tiles", "127.0.0.1:3 +127.0.0.1:4")
     assert gateways.order("tiles")[:2] == ["https://127.0.0.1:3", "https://127.0.0.1:4"]
+
+
+def test_a_stream_that_a_failed_write_has_used_up_is_refused(client: Client, ns: str) -> None:
+    client.put(f"{ns}/a", b"good")
+    with subprocess.Popen(["echo", "new"], stdout=subprocess.PIPE) as child:
+        with pytest.raises(varve.Conflict):
+            client.put(f"{ns}/a", child.stdout, if_version=varve.ABSENT)
+        with pytest.raises(varve.Invalid, match="used up"):
+            client.put(f"{ns}/a", child.stdout)
+    assert client.read(f"{ns}/a", 1, 1 << 70) == b"ood"

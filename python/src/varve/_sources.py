@@ -7,6 +7,7 @@ import shutil
 import stat
 import tempfile
 import threading
+import weakref
 from array import array
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -24,6 +25,9 @@ from .reader import Reader
 SPOOL_BYTES = 16 << 20
 
 _RESIZED, _CHANGED = "its size changed while it was being read", "it changed while it was being read"
+
+#: The streams that failed writes have read, by their ids, for as long as they live.
+_spent: dict[int, object] = {}
 
 
 @dataclass
@@ -103,6 +107,7 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
         return item if isinstance(flat.obj, bytes) else _held(item)  # An array may be a mapped file.
     given = id(content)
     if not _seekable(content):
+        spools.enter_context(_spent_on_failure(put, content))
         # A pipe can be read only once, and a retry needs it again.
         spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
         shutil.copyfileobj(content, spool)
@@ -131,6 +136,22 @@ def _rewound_on_failure(file: Any, start: int) -> Iterator[None]:
     except BaseException:
         with suppress(Exception):
             file.seek(start)
+        raise
+
+
+@contextmanager
+def _spent_on_failure(put: Put, stream: Any) -> Iterator[None]:
+    """A stream cannot be rewound, so a repeat of the write with it is refused."""
+    if id(stream) in _spent:
+        raise Invalid(f"the stream of {put.path!r} was used up by a write that failed; open it anew, or give a file")
+    try:
+        yield
+    except BaseException:
+        key = id(stream)
+        try:
+            _spent[key] = weakref.ref(stream, lambda _: _spent.pop(key, None))
+        except TypeError:
+            _spent[key] = stream
         raise
 
 

@@ -1,0 +1,15 @@
+# A repeated put of a stream published an empty file
+
+Found by: an independent tester (a model) of the clients and connectors.
+
+**How it showed.** After `Unavailable`, the same call replaced a good file with no bytes.
+
+**Cause.** The first call had drained the pipe.
+
+**Fix.** A stream that a failed write has read is refused for as long as it lives.
+
+**What else was weighed.** To keep its bytes for a repeat would hold any amount of disk for a call that may never come.
+
+**Cost.** The job must make its stream again.
+
+**Test.** `test_a_stream_that_a_failed_write_has_used_up_is_refused`.
