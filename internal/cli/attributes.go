@@ -44,13 +44,22 @@ func attributesOf(info fs.FileInfo) attributes {
 func (a attributes) with(own map[string]string) map[string]string {
 	metadata := map[string]string{}
 	if !a.modified.IsZero() {
-		metadata[names.TimeKey] = fmt.Sprintf("%d.%09d", a.modified.Unix(), a.modified.Nanosecond())
+		metadata[names.TimeKey] = decimalSeconds(a.modified)
 	}
 	maps.Copy(metadata, own)
 	if a.kind == kindLink || a.kind == kindExecutable && metadata[modeKey] == "" {
 		metadata[modeKey] = strconv.FormatUint(uint64(a.kind), 8)
 	}
 	return metadata
+}
+
+// decimalSeconds writes a plain number, whose fraction has its sign.
+func decimalSeconds(t time.Time) string {
+	sign := ""
+	if t.Unix() < 0 {
+		sign, t = "-", time.Unix(-t.Unix(), -int64(t.Nanosecond()))
+	}
+	return fmt.Sprintf("%s%d.%09d", sign, t.Unix(), t.Nanosecond())
 }
 
 // attributesIn ignores values that it cannot read, since another tool may have meant something else by them.
@@ -68,7 +77,9 @@ func attributesIn(metadata map[string]string) attributes {
 	seconds, secondsErr := strconv.ParseInt(whole, 10, 34)
 	nanoseconds, fractionErr := strconv.ParseUint((fraction + "000000000")[:9], 10, 32)
 	if secondsErr == nil && fractionErr == nil {
-		a.modified = time.Unix(seconds, int64(nanoseconds))
+		if a.modified = time.Unix(seconds, int64(nanoseconds)); strings.HasPrefix(whole, "-") {
+			a.modified = time.Unix(seconds, -int64(nanoseconds))
+		}
 	}
 	return a
 }

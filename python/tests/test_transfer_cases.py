@@ -123,6 +123,16 @@ def test_a_list_leaves_no_file_out(client: Client, ns: str, tmp_path: Path, monk
     assert {path for path in made if path.startswith("x")} == {"x/a", "x/b", "x/c/0"}
 
 
+@pytest.mark.parametrize("way", ["command line", "client"])
+@pytest.mark.parametrize("seconds", [-1.25, -0.25, -2, 1.25])
+def test_a_time_is_a_plain_number(client: Client, ns: str, tmp_path: Path, way: str, seconds: float) -> None:
+    (local := tmp_path / "a").touch()
+    os.utime(local, (0, seconds))
+    transfer(way, ns, {"put": [str(local), "a"]})
+    transfer(way, ns, {"get": ["a", str(tmp_path / "b")]})
+    assert (client.stat(f"{ns}/a").metadata["mtime"], (tmp_path / "b").stat().st_mtime) == (f"{seconds:.9f}", seconds)
+
+
 def test_a_depth_drops_no_folder_from_the_paths(client: Client, ns: str) -> None:
     client.put(f"{ns}/d/c/0", b"")
     fsspec.filesystem("varve").cp(f"{ns}/d", f"{ns}/e", recursive=True, maxdepth=2)

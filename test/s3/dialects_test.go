@@ -47,7 +47,7 @@ func aBucketInTheHostsNameIsRefused(u user, c *harness.Cluster) {
 	if head(u.t, c, "hosted-june") != 0 {
 		u.t.Error("another namespace was written")
 	}
-	for _, host := range []string{"localhost:9000", "s3.localhost", "hosted", "proxy.example:443", "192.0.2.1", "[::1]:9000"} {
+	for _, host := range []string{"localhost:9000", "s3.localhost", "hosted", "s3.proxy.example:443", "192.0.2.1", "[::1]:9000"} {
 		if a := at(host, "PUT /hosted/a"); a.status != http.StatusOK {
 			u.t.Errorf("a bucket in the path at %s gets %v", host, a)
 		}

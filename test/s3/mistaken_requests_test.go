@@ -32,6 +32,7 @@ func aBucketInAnUnknownHostsNameIsRefused(u user, c *harness.Cluster) {
 	r := u.unsigned("PUT /june/a", nil)
 	r.Host = "misspelt.gateway.example"
 	a := send(signer.SignV4(*r, u.accessKey, u.secretKey, "", "us-east-1"))
-	knownbug.Expect(u.t, "unknown-host-bucket", a.status == http.StatusOK && head(u.t, c, "june") == 1,
-		"a PUT of june/a to a bucket that does not exist lands in the namespace june")
+	if a.code() != "InvalidRequest" || head(u.t, c, "june") != 0 {
+		u.t.Errorf("got %v", a)
+	}
 }

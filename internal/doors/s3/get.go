@@ -35,8 +35,10 @@ func (r *request) find(open opener, a read.Address) (*read.Download, error) {
 	return d, err
 }
 
-// modified is in whole seconds, as the dates are that it is compared with.
-func modified(d *read.Download) time.Time { return time.Unix(d.File.ModifiedUnixMs/1000, 0).UTC() }
+// inSeconds makes a time as exact as the dates that it is compared with.
+func inSeconds(unixMs int64) time.Time { return time.Unix(unixMs/1000, 0).UTC() }
+
+func modified(d *read.Download) time.Time { return inSeconds(d.File.ModifiedUnixMs) }
 
 // objectReply holds its headers back until there are verified bytes to send, so that an early failure can still be an error.
 type objectReply struct {

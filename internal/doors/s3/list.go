@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/utils"
@@ -133,7 +132,7 @@ func (r *request) owner() *types.Owner {
 func (l *listing) object(entry *pb.Listed, owner *types.Owner) s3response.Object {
 	o := s3response.Object{
 		Key: new(l.encode(entry.File.Path)), Size: new(int64(entry.File.Size)), ETag: new(quoted(entry.Object.GetEtag())),
-		LastModified: new(time.UnixMilli(entry.File.ModifiedUnixMs).UTC()), StorageClass: types.ObjectStorageClassStandard, Owner: owner,
+		LastModified: new(inSeconds(entry.File.ModifiedUnixMs)), StorageClass: types.ObjectStorageClassStandard, Owner: owner,
 	}
 	if entry.Object.GetChecksum() != "" {
 		o.ChecksumAlgorithm = []types.ChecksumAlgorithm{types.ChecksumAlgorithm(entry.Object.ChecksumAlgorithm)}

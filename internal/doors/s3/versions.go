@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -21,7 +22,7 @@ import (
 // An object's version ID is the ref of the commit that wrote it, such as v42. What a transaction has written has none yet.
 const noVersionID = "null"
 
-const maxLooksAtOldest = 5
+const versionsPerLook = 1000
 
 // versionID is of the namespace that the request has last used. One whose name was another's before binds its IDs to itself,
 // so that no two of a name give the same.
@@ -74,7 +75,7 @@ func (r *request) setAt(version uint64) {
 type opener func(context.Context, read.Address) (*read.Download, error)
 
 // openVersion finds an object, at a version ID unless that is empty. The commit that wrote it may have expired while the object
-// lived on: at the bucket's own ref, or at least until the oldest version that is retained.
+// lived on: at the bucket's own ref, at the newest version, or until the commit that replaced it.
 func (r *request) openVersion(open opener, a read.Address, id string) (*read.Download, error) {
 	if id == "" {
 		return open(r.ctx, a)
@@ -100,27 +101,47 @@ func (r *request) openVersion(open opener, a read.Address, id string) (*read.Dow
 		}
 		return d, err
 	}
-	for _, ref := range []string{names.VersionRef(version), a.Ref} {
+	for _, ref := range slices.Compact([]string{names.VersionRef(version), a.Ref, ""}) {
 		if d, err := at(ref); !errs.Is(err, errs.NotFound) {
 			return d, err
 		}
 	}
-	for range maxLooksAtOldest {
-		ns, err := r.gateway.Namespaces.GetNamespace(r.ctx, &varvepb.GetNamespaceRequest{Name: a.Namespace})
-		if err != nil {
-			return nil, err
-		}
-		// If that version has expired meanwhile, the next may still have the object.
-		switch d, err := at(names.VersionRef(ns.Oldest)); {
-		case noSuchKey(err) && version != 0 && version < ns.Oldest:
-			return nil, errGone("version %d has expired, and no version that is kept has %.200q as it was then", version, a.Path)
-		case noSuchKey(err):
-			return nil, s3err.GetNoSuchVersionErr(a.Path, id)
-		case !errs.Is(err, errs.NotFound):
+	switch next, err := r.replacedBy(a, version); {
+	case err != nil:
+		return nil, err
+	case next != 0:
+		if d, err := at(names.RefBefore(next)); !errs.Is(err, errs.NotFound) {
 			return d, err
 		}
 	}
-	return nil, errs.New(errs.Unavailable, "versions expire faster than the oldest can be read; nothing was applied")
+	ns, err := r.gateway.Namespaces.GetNamespace(r.ctx, &varvepb.GetNamespaceRequest{Name: a.Namespace})
+	if err != nil {
+		return nil, err
+	}
+	if version != 0 && version < ns.Oldest {
+		return nil, errGone("version %d has expired, and no version that is kept has %.200q as it was then", version, a.Path)
+	}
+	return nil, s3err.GetNoSuchVersionErr(a.Path, id)
+}
+
+// replacedBy returns the first kept version after the given one that wrote or deleted the object, or 0.
+func (r *request) replacedBy(a read.Address, version uint64) (next uint64, err error) {
+	for asked := (&pb.ListObjects{Prefix: a.Path, Versions: true, Limit: versionsPerLook}); ; {
+		page, err := r.gateway.Reads.ListObjects(r.ctx, a.Namespace, "", asked)
+		if err != nil {
+			return 0, err
+		}
+		for _, entry := range page.Entries {
+			if entry.File.Path != a.Path || entry.File.Version <= version {
+				return next, nil
+			}
+			next = entry.File.Version
+		}
+		if !page.More || page.After != a.Path {
+			return next, nil
+		}
+		asked.After, asked.AfterVersion = page.After, page.AfterVersion
+	}
 }
 
 // checkReached keeps a snapshot's bucket, or any other with a ref, from serving what was written after it.

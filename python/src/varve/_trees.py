@@ -86,7 +86,7 @@ def _put(entry: Path, path: str, status: os.stat_result, named: bool) -> Put:
         raise OSError("it is a socket, pipe or device")
     if not os.access(entry, os.R_OK):
         raise OSError("it cannot be read")
-    metadata = {"mtime": "{}.{:09}".format(*divmod(status.st_mtime_ns, 10**9))}
+    metadata = {"mtime": "-" * (status.st_mtime_ns < 0) + "{}.{:09}".format(*divmod(abs(status.st_mtime_ns), 10**9))}
     return Put(path, entry, metadata=metadata | ({"mode": _EXECUTABLE} if status.st_mode & stat.S_IXUSR else {}))
 
 
@@ -119,7 +119,7 @@ def apply_first_attributes(fd: int, metadata: Mapping[str, str]) -> None:
 
 def _modified_ns(metadata: Mapping[str, str]) -> int | None:
     match = _TIME.fullmatch(metadata.get("mtime", ""))
-    return int(match[1]) * 10**9 + int((match[2] or "").ljust(9, "0")[:9]) if match else None
+    return int(match[1] + (match[2] or "").ljust(9, "0")[:9]) if match else None
 
 
 def sync(fd: int) -> None:
