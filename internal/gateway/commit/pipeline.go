@@ -361,7 +361,10 @@ func (p *Publish) smallButForItsBlocks() bool {
 func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
 	for rewrites := 0; ; {
 		result, err := p.attempt(piece, r, rewrites)
-		if err != nil || result.GetOutcome() != nil {
+		if outcome := result.GetOutcome(); err != nil || outcome != nil {
+			if p.upload != nil && outcome != nil && !outcome.Replayed {
+				p.upload.Succeeded()
+			}
 			return result, err
 		}
 		if again, err := p.remedy(piece, r, result, rewrites); !again || err != nil {

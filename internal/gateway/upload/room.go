@@ -84,7 +84,7 @@ func (u *Upload) takeBudget() error {
 		return u.up.countStaging(err)
 	}
 	shared := u.lease
-	u.lease, u.own, u.sized = own, true, bytes > 0
+	u.lease, u.own, u.sized = own, true, own.Sized()
 	shared.Release()
 	return nil
 }
@@ -134,9 +134,13 @@ func (u *Upload) DropBudget() {
 		u.lease.Shrink(uint64(u.writtenBytes))
 	default:
 		u.lease.Return(uint64(max(u.leftBytes, 0)))
+		u.returnedBytes = max(u.leftBytes, 0)
 	}
 	u.sized = false
 }
+
+// Succeeded says that its packs have entered the log's rows, and so count against its lease no more.
+func (u *Upload) Succeeded() { u.succeeded = true }
 
 // nextLease returns another lease of the same kind, with nothing taken.
 func (u *Upload) nextLease() (*leases.Lease, error) {

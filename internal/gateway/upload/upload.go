@@ -79,6 +79,9 @@ type Upload struct {
 	// leftBytes is how much more the sender may send, and sized is set while the lease has set that aside.
 	leftBytes, writtenBytes int64
 	sized, small            bool
+	// returnedBytes were set aside of a shared lease, and not used.
+	returnedBytes int64
+	succeeded     bool
 
 	shareBytes int64
 	intake     []byte
@@ -475,6 +478,9 @@ func (u *Upload) Close() {
 	u.DropIntake()
 	if !u.own {
 		u.DropBudget()
+	}
+	if !u.own && !u.succeeded && (u.began || !u.small) {
+		u.lease.Waste(uint64(u.writtenBytes + u.returnedBytes))
 	}
 	for _, l := range u.earlier {
 		l.Release()

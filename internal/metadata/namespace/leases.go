@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -110,17 +111,21 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 	case lease == nil && len(s.leases.open) >= s.leases.mostOpen(s.header.Level):
 		return failed(errTooManyLeases())
 	case lease == nil:
-		lease = &pb.Lease{Id: s.index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: s.leaseOf(r.GetTransaction())}
+		lease = &pb.Lease{Id: s.index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: s.payerFor(r.GetTransaction())}
 		lease.Holder = r.GetHolder()
 	}
 	budgetBytes, freeBytes, err := s.grant(lease, r)
 	if err != nil {
 		return failed(err)
 	}
+	// What is only announced does not go beyond the cap. Nothing will refuse this upload more, so it takes its room as its bytes come.
+	if lease.Id == s.index && lease.Uncapped && s.header.Settings.GetQuotaBytes() == 0 && s.header.Level >= level.Two {
+		budgetBytes = min(budgetBytes, smallPublishBytes)
+	}
 	giveBack := lease.BudgetBytes > r.GetNeedBytes() && s.spareIsWanted(lease)
 	lease.BudgetBytes = budgetBytes
 	s.leases.renew(lease, s.header.LoggedMs)
-	return &pb.Result{Lease: lease.CloneVT(), Header: s.headerForLease(), FreeBytes: freeBytes, GiveBack: giveBack}
+	return &pb.Result{Lease: lease.CloneVT(), Header: s.headerForLease(lease), FreeBytes: freeBytes, GiveBack: giveBack}
 }
 
 // Idle reports whether a lease has gone unused for its whole life. One that the log is at work on is in use.
@@ -143,9 +148,25 @@ func (s step) endLease(end *pb.EndLease) *pb.Result {
 }
 
 // headerForLease has what a lease's holder needs to know.
-func (s step) headerForLease() *pb.Header {
+func (s step) headerForLease(lease *pb.Lease) *pb.Header {
 	if s.header.Level == level.Zero {
 		return s.header.CloneVT()
 	}
-	return &pb.Header{Settings: s.header.Settings.CloneVT(), RawBytes: s.header.RawBytes}
+	h := &pb.Header{Settings: s.header.Settings.CloneVT(), RawBytes: s.header.RawBytes}
+	if s.header.Level >= level.Two {
+		h.RawBytes += s.othersUploadBytes(lease)
+	}
+	return h
+}
+
+// othersUploadBytes is about what the large uploads that are under way take on the disks, but for that of a lease.
+func (s step) othersUploadBytes(lease *pb.Lease) (bytes uint64) {
+	for _, room := range [...]staging{s.leases.jobs, s.leases.uncapped} {
+		bytes += less(room.bytes, room.transactionBytes+room.sharedBytes)
+	}
+	if lease.Own && !lease.Upkeep {
+		bytes = less(bytes, stagedBytes(lease))
+	}
+	scheme := block.SchemeFor(s.header.Settings, "", block.MaxBytes)
+	return bytes / uint64(max(1, scheme.GetData())) * uint64(block.Width(scheme))
 }

@@ -104,6 +104,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		for _, change := range commit.Changes {
 			s.claim(lease, change)
 		}
+		s.inheritParts(lease, completed)
 		s.complete(completed, 0)
 		s.recordCall(call, 0)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -57,6 +58,33 @@ func (s step) complete(o *pb.Object, version uint64) {
 		Error:     errs.New(errs.NotFound, "it was completed"),
 		Completed: &pb.Completion{Upload: &pb.Upload{Path: u.Path, Transaction: u.Transaction}, Object: o, Version: version},
 	})
+}
+
+// reserverFor returns the lease of the transaction that has set room aside for an upload, which may be nil; or else 0.
+func (s step) reserverFor(u *pb.Upload) uint64 {
+	if s.header.Level < level.Two {
+		return 0
+	}
+	if into := s.leases.open[s.leaseOf(u.GetTransaction())]; into.GetTransaction().GetReservedBytes() > 0 {
+		return into.Id
+	}
+	return 0
+}
+
+// payerFor returns the lease whose reserved room a write to a transaction draws on, or 0.
+func (s step) payerFor(ref string) uint64 {
+	id := s.leaseOf(ref)
+	return cmp.Or(s.leases.open[id].GetForTransaction(), id)
+}
+
+// inheritParts comes before an upload is completed in a transaction. Its bytes are staged still, and are now that one's.
+func (s step) inheritParts(into *pb.Lease, o *pb.Object) {
+	if o == nil || into.Transaction.Branch || s.header.Level < level.Two {
+		return
+	}
+	upload := s.leases.open[s.leaseOf(o.Upload)]
+	into.BudgetBytes, into.Uncapped = into.BudgetBytes+stagedBytes(upload), into.Uncapped || upload.Uncapped
+	s.leases.renew(into, s.header.LoggedMs)
 }
 
 // lifeOf returns how long a new transaction may idle. An upload into another has that one's life, so that whoever renews

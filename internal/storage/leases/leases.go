@@ -31,6 +31,8 @@ const (
 	maxSpareBytes = 256 << 20
 	// Under a small cap it asks for at most this part, or a dozen gateways would hold most of it, but for enough for a small publish.
 	capShare, leastSpareBytes = 64, 512 << 10
+	// Failed uploads may leave this part of the cap in a shared lease.
+	wasteShare = 256
 )
 
 // Keeper opens, renews and ends leases.
@@ -68,10 +70,11 @@ type Lease struct {
 	id       uint64
 	openedAt time.Time
 	// writer is random, so that no one else can make the same names under this lease (rule 1).
-	writer    uint64
-	packs     atomic.Uint64
-	freeBytes atomic.Uint64
-	rawBytes  atomic.Uint64
+	writer      uint64
+	packs       atomic.Uint64
+	freeBytes   atomic.Uint64
+	rawBytes    atomic.Uint64
+	wastedBytes atomic.Uint64
 
 	// Guarded by Keeper.mu.
 	users                   int
@@ -248,6 +251,18 @@ func (l *Lease) Return(bytes uint64) {
 	l.keeper.mu.Lock()
 	defer l.keeper.mu.Unlock()
 	l.takenBytes -= bytes
+}
+
+// Waste tells of budget that a failed upload took. The log counts that against the quota and the cap until the lease ends, so it is
+// retired once that is more than a little.
+func (l *Lease) Waste(bytes uint64) {
+	little := l.Settings.GetMaxStagedBytes() / wasteShare
+	if l.Settings.GetQuotaBytes() != 0 {
+		little = 0
+	}
+	if l.wastedBytes.Add(bytes) > little {
+		l.Retire()
+	}
 }
 
 // tryTake also tops up a budget that is running low.

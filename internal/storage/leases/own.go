@@ -18,7 +18,7 @@ type Upload struct {
 }
 
 // Open returns a lease for one large upload, which ends when that releases it: so what it leaves unused is free at once, whatever
-// other writers do. It has already taken `bytes`, which may be 0 if the size is not known.
+// other writers do. `bytes` may be 0 if the size is not known. If the lease is Sized, it has already taken them.
 func (k *Keeper) Open(ns *clusterpb.Namespace, upload Upload, bytes uint64) (*Lease, error) {
 	reserve := &pb.Reserve{LifeMs: uint64(k.life.Milliseconds()), NeedBytes: bytes, Own: true}
 	reserve.Transaction, reserve.Holder, reserve.Small = upload.Transaction, upload.Holder, upload.Small
@@ -32,11 +32,21 @@ func (k *Keeper) Open(ns *clusterpb.Namespace, upload Upload, bytes uint64) (*Le
 		return nil, err
 	}
 	l := k.newLease(ns, result, sentAt)
+	if l.budgetBytes < bytes {
+		bytes = 0
+	}
 	l.users, l.retired, l.takenBytes, l.sized = 1, true, bytes, bytes > 0
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.used[l] = struct{}{}
 	return l, nil
+}
+
+// Sized reports whether Open has set all the upload's bytes aside. The log does not for one that goes beyond the cap.
+func (l *Lease) Sized() bool {
+	l.keeper.mu.Lock()
+	defer l.keeper.mu.Unlock()
+	return l.sized
 }
 
 // Shrink gives back all but `bytes` of what Open took. From then on the writer takes budget as it goes.
@@ -53,5 +63,5 @@ func (l *Lease) Shrink(bytes uint64) {
 // FreeBytes returns how much of the namespace's cap was free once the lease had its present budget.
 func (l *Lease) FreeBytes() uint64 { return l.freeBytes.Load() }
 
-// RawBytes returns the size of all the namespace's shards at that time.
+// RawBytes returns the size of all the namespace's shards at that time, with those that its other large uploads had room for.
 func (l *Lease) RawBytes() uint64 { return l.rawBytes.Load() }
