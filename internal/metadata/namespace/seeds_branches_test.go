@@ -149,8 +149,8 @@ func (s *sim) contestSome() {
 		if s.oneIn(2) {
 			s.touch(oneOf(s, append(keysOf(t.edits), s.drawPath(s.seenBy(t)))...))
 		}
-		// A query sees a transaction only once its batch has ended.
-		if s.open[t.ref] == t && !t.busy && marked(&s.batch.Reader, numberKey(tableLeases, t.lease)) {
+		// A query comes between batches, when the transaction's row is up to date.
+		if _, unsaved := s.machine.leases.changed[t.lease]; s.open[t.ref] == t && !t.busy && !unsaved {
 			got, want := reviewed(&s.batch.Reader, s.machine.header, t.ref, 1+i*40), s.resolve(t, "").lost
 			if !slices.Equal(got, want) {
 				breakf("the review of %s marks %q, want %q", t.ref, got, want)
