@@ -9,6 +9,9 @@ import (
 
 // account says how much of a segment is of use.
 type account struct {
+	// unremoved says that it is dead, and its file could not be removed. It waits until retryAt, and so holds up no other work.
+	unremoved bool
+
 	id        segmentID
 	fileBytes int64
 	liveBytes int64 // of the records that the index points to, trashed or not

@@ -65,7 +65,7 @@ type disk struct {
 
 func newDisk(c Config) *disk {
 	return &disk{
-		fs: c.FS, dir: c.Dir, reserveBytes: c.ReserveBytes, indexBytes: int(c.IndexMemoryBytes),
+		fs: lossyFS{c.FS}, dir: c.Dir, reserveBytes: c.ReserveBytes, indexBytes: int(c.IndexMemoryBytes),
 		log: cmp.Or(c.Log, slog.Default()), closing: make(chan struct{}), synced: c.Synced,
 		spent:    spentFiles{reading: map[block.ShardName]int{}},
 		readers:  sharedFiles{open: map[fileID]*sharedFile{}},
@@ -238,7 +238,9 @@ func (d *disk) markMade() error {
 func (d *disk) emptyTemp() error {
 	names, err := d.fs.List(d.path(tempDir))
 	for _, name := range names {
-		err = errors.Join(err, d.fs.Remove(d.path(tempDir, name)))
+		if failure := d.fs.Remove(d.path(tempDir, name)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
 	}
 	return err
 }

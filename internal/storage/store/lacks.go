@@ -108,6 +108,9 @@ func (s *Store) readFront(q *question, name block.ShardName, p place) (err error
 // has is holds for a row that may be out of date, since its record may have moved after it was read.
 func (s *Store) has(name block.ShardName, p place) (bool, error) {
 	present, err := s.disk.holds(name, p)
+	if errs.Code(err) == "" && unreadable(err) {
+		return true, s.disk.checkMounted() // Its file is not known to be gone, and must not hide the others.
+	}
 	if err != nil || present || p.kind == kindFile {
 		return present, err
 	}

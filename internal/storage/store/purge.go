@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -14,17 +15,24 @@ import (
 // PurgeConfirmed erases about `limit` confirmed shards that have been in the trash at least that long. It returns
 // their size, and whether there may be more.
 func (s *Store) PurgeConfirmed(atLeast time.Duration, limit int) (bytes int64, more bool, err error) {
+	var stuck error
 	err = s.eachRested(atLeast, true, func(l lot) (bool, error) {
 		kept := false
 		erased, err := s.erase(l.names, func(_ block.ShardName, p place) bool { return p.trashed == l.at }, &kept)
-		if bytes, limit = bytes+erased, limit-len(l.names); err == nil && !kept {
+		if bytes += erased; errors.Is(err, errUnremoved) {
+			stuck = err // Its lot is tried again the next time.
+			return true, nil
+		}
+		if limit -= len(l.names); err == nil && !kept {
 			err = s.dropLot(l)
 		}
 		return limit > 0, err
 	})
 	s.trash.purgedBytes.Add(bytes)
-	return bytes, limit <= 0, err
+	return bytes, limit <= 0, cmp.Or(err, stuck)
 }
+
+var errUnremoved = errors.New("a shard's file cannot be removed")
 
 // Purge erases those of the shards that are in the trash, and returns their size. The space of a large one
 // returns at once unless another is about to take it, and that of a small one when its segment is removed. It needs no room on the disk.
@@ -103,7 +111,7 @@ func (s *Store) unlink(names []block.ShardName, doomed func(block.ShardName, pla
 		}
 		file, err := s.retire(name, p.size, len(spent))
 		if spent = append(spent, file...); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			failure = err
+			failure = fmt.Errorf("%w: %w", errUnremoved, err)
 			continue
 		}
 		gone = append(gone, name)

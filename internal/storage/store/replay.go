@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -90,14 +91,20 @@ func openAccounts(d *disk, x *index) ([]segmentID, error) {
 	if err != nil {
 		return nil, err
 	}
+	var present []segmentID
 	for _, id := range ids {
 		info, err := d.fs.Stat(d.segmentPath(id))
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			d.log.Warn("a segment's file is corrupt, and its shards count as lost; only fsck frees its room", "error", err)
+			d.faults.noteLoss()
+			continue
+		} else if err != nil {
 			return nil, err
 		}
+		present = append(present, id)
 		d.accounts.change(id, func(a *account) { a.fileBytes, a.missing = info.Size(), false })
 	}
-	return ids, nil
+	return present, nil
 }
 
 func (d *disk) syncSegment(id segmentID) error {

@@ -32,7 +32,7 @@ const (
 func (t *tidier) removeDead(recycle bool) error {
 	var failure error
 	for _, a := range t.disk.accounts.all() {
-		if !a.dead() {
+		if !a.dead() || a.unremoved && time.Now().Before(a.retryAt) {
 			continue
 		}
 		if err := t.disk.failure(); err != nil {
@@ -45,6 +45,7 @@ func (t *tidier) removeDead(recycle bool) error {
 		}
 		if err := t.disk.fs.Remove(t.disk.segmentPath(a.id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			failure = err
+			t.disk.accounts.change(a.id, func(a *account) { a.unremoved, a.retryAt = true, time.Now().Add(retryTicks*t.every) })
 			continue
 		}
 		t.disk.accounts.forget(a.id)

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+)
+
+// withBadFiles fails every call on a path with the error that has been stored for it.
+func withBadFiles(bad *sync.Map) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		stored, _ := bad.Load(op.Path)
+		err, _ := stored.(error)
+		return err
+	}))
+}
+
+func TestARottenInodeCostsOnlyWhatItsFileHeld(t *testing.T) {
+	bothSizes(t, func(t *testing.T, size int) {
+		for _, errno := range []error{syscall.EBADMSG, errUnclean} {
+			var bad sync.Map
+			r, other := newRig(t, withBadFiles(&bad)), small+large-size
+			must(t, r.put(1, size))
+			must(t, r.put(2, other))
+			path, _, _ := r.locate(1)
+			temp, err := r.store.disk.createTemp()
+			must(t, err)
+			must(t, temp.Close())
+			must(t, r.store.Close())
+			bad.Store(path, errno)
+			bad.Store(temp.path, errno)
+			r = openRig(t, r.config)
+			must(t, r.read(2, other))
+			if lacking, err := r.lacks(nameOf(1)); !lacking || err != nil {
+				t.Fatalf("the shard is lacking: %t, with %v", lacking, err)
+			}
+			must(t, r.put(3, size))
+			for serial := 1; serial <= 3; serial++ {
+				must(t, r.store.TrashConfirmed([]block.ShardName{nameOf(serial)}))
+			}
+			_, _, err = r.store.PurgeConfirmed(0, 100)
+			must(t, err)
+			if left, err := r.store.List(block.ShardName{}, 100); len(left) > 0 || err != nil {
+				t.Fatalf("it lists %v and %v", left, err)
+			}
+		}
+	})
+}
+
+func TestAFileThatCannotBeRemovedHoldsUpNoOtherInTheTrash(t *testing.T) {
+	var bad sync.Map
+	r := newRig(t, withBadFiles(&bad))
+	for serial := 1; serial <= 2; serial++ {
+		must(t, r.put(serial, large))
+		must(t, r.store.TrashConfirmed([]block.ShardName{nameOf(serial)}))
+	}
+	bad.Store(r.store.disk.largePath(nameOf(1)), syscall.EIO)
+	if bytes, _, err := r.store.PurgeConfirmed(0, 1); bytes != large || err == nil {
+		t.Fatalf("it has purged %d bytes, with %v", bytes, err)
+	}
+	if left, err := r.store.List(block.ShardName{}, 100); len(left) != 1 || err != nil {
+		t.Fatalf("it lists %v and %v", left, err)
+	}
+}
+
+func TestAStoreStartsThoughOneSegmentsNameGivesAnErrorOfTheDisk(t *testing.T) {
+	var bad sync.Map
+	r := newRig(t, withBadFiles(&bad))
+	must(t, r.put(1, small))
+	path, _, _ := r.locate(1)
+	must(t, r.store.Close())
+	bad.Store(path, syscall.EIO)
+	s, err := Open(r.config)
+	if err == nil {
+		must(t, s.Close())
+	}
+	knownbug.Expect(t, "unreadable-inode-stops-a-start", err != nil, "the store does not open")
+}
