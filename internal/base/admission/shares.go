@@ -86,6 +86,17 @@ func (s *Shares) take(f Flow, bytes int64) bool {
 	return true
 }
 
+// Shuts reports whether others hold so much that a flow which has nothing would have to wait. Their bytes then count as wanted.
+func (s *Shares) Shuts(f Flow, bytes int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	shut := s.heldBytes[f] == 0 && s.freeBytes < bytes
+	if shut {
+		s.refusedAt = time.Now()
+	}
+	return shut
+}
+
 // Room returns how much more a flow is sure to be given just now.
 func (s *Shares) Room(f Flow) int64 {
 	s.mu.Lock()

@@ -141,6 +141,9 @@ func (b *Buffers) Wanted() bool {
 	return b.small.waiters.Len()+b.large.waiters.Len() > 0
 }
 
+// SizeFor returns the least that a buffer of n bytes takes of the pool.
+func (b *Buffers) SizeFor(n int) int { return b.roundUp(n) }
+
 func (b *Buffers) roundUp(n int) int {
 	n = max(n, minBufferBytes)
 	step := 1 << (bits.Len(uint(n)) - 1 - sizeStepBits)

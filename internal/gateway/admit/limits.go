@@ -36,7 +36,9 @@ type Limits struct {
 	Changes *admission.Shares
 	// Small publishes have a share of the intake that large ones cannot take.
 	SmallUploads, LargeUploads *admission.Shares
-	Intake                     *block.Buffers
+	// Newcomers is for the uploads of flows that find all of LargeUploads taken. They need little, since their blocks arrive on the disk.
+	Newcomers *admission.Shares
+	Intake    *block.Buffers
 	// Fetched and Filling share out the buffers, which a slow client holds for long. A request takes one of the two.
 	Fetched, Filling *admission.Shares
 	// Unheld bounds the large downloads that may be fetched whole.
@@ -57,7 +59,7 @@ func NewLimits(memoryBytes int64, queueDelay time.Duration) *Limits {
 	// Of the four parts for uploads, three are their intake, and one is left for the copies that batches make.
 	part := max(cmp.Or(memoryBytes, DefaultMemoryBytes), minMemoryBytes) / 18
 	// By default senders fill two full blocks at a time, which leaves room for one from the spool, and so do all downloads.
-	fillingBytes := 9 * part
+	fillingBytes := 9*part - part/8
 	queueDelay = cmp.Or(queueDelay, DefaultQueueDelay)
 	commits := admission.NewLimiter("commits", queueDelay)
 	return &Limits{
@@ -67,6 +69,7 @@ func NewLimits(memoryBytes int64, queueDelay time.Duration) *Limits {
 		Changes:          admission.NewShares("changes", part),
 		SmallUploads:     admission.NewShares("small publishes", 2*part),
 		LargeUploads:     admission.NewShares("uploads", 2*part),
+		Newcomers:        admission.NewShares("uploads", part/2),
 		Intake:           block.NewBuffers(3 * part),
 		Fetched:          admission.NewShares("downloads", 8*part),
 		Filling:          admission.NewShares("large blocks", fillingBytes),
@@ -75,6 +78,11 @@ func NewLimits(memoryBytes int64, queueDelay time.Duration) *Limits {
 		Buffers:          block.NewBuffers(13 * part),
 		CacheBytes:       int(2 * part),
 	}
+}
+
+// FillingWeight is what a buffer counts for in Filling. It goes by the pool's sizes, or senders could take the room of a block from the spool.
+func (l *Limits) FillingWeight(bufferBytes int) int64 {
+	return min(int64(l.Buffers.SizeFor(bufferBytes)), l.MostFillingBytes)
 }
 
 // Borrow takes a buffer, or refuses the request if none comes free soon.
@@ -96,7 +104,7 @@ func (l *Limits) Refusals() map[string]uint64 {
 	return map[string]uint64{
 		"commit_queue": l.commits.Refused(),
 		"read_queue":   l.reads.Refused(),
-		"memory":       l.Changes.Refused() + l.SmallUploads.Refused() + l.LargeUploads.Refused() + l.Fetched.Refused() + l.Refused.Buffers.Load(),
+		"memory":       l.Changes.Refused() + l.SmallUploads.Refused() + l.LargeUploads.Refused() + l.Newcomers.Refused() + l.Fetched.Refused() + l.Refused.Buffers.Load(),
 		"staging":      l.Refused.Staging.Load(),
 		"stalled":      l.Refused.Stalled.Load(),
 	}

@@ -20,6 +20,8 @@ const (
 	uploadOverheadBytes = 1 << 10
 	// A flow's share of the intake allows too few uploads for buffers of up to fewBlockBytes to fill the pool.
 	fewBlockBytes = 16 << 20
+	// A newcomer gathers blocks below newcomerBytes, in packs of twice that.
+	newcomerBytes = 64 << 10
 )
 
 // takeMemory borrows the intake buffer. The upload's share also covers the copy that a batch will make of it.
@@ -27,6 +29,10 @@ func (u *Upload) takeMemory() (err error) {
 	bytes := int(min(int64(u.gatherBytes()+u.largeBytes()), u.leftBytes+1))
 	copied := min(bytes, SmallBytes)
 	weight := int64(bytes + block.CodedBytes(u.scheme(copied), copied) + uploadOverheadBytes)
+	if u.newcomer = !u.small && u.up.Spool != nil && u.up.Limits.LargeUploads.Shuts(u.flow, weight); u.newcomer {
+		bytes = u.gatherBytes() + u.largeBytes()
+		weight = int64(bytes + uploadOverheadBytes)
+	}
 	if err := u.shares().Take(u.ctx, u.flow, weight, admit.MemoryTimeout); err != nil {
 		return err
 	}
@@ -36,21 +42,26 @@ func (u *Upload) takeMemory() (err error) {
 }
 
 // startFilling counts a large block's buffer against the flow's share for as long as its sender decides when it comes back.
-func (u *Upload) startFilling(bufferBytes int) (done func(), err error) {
+// The pool may lend a kept one that is half as large again, so it counts as that until its size is known.
+func (u *Upload) startFilling(scheme *block.Scheme, blockBytes int) (weight int64, err error) {
+	bufferBytes := block.CodedBytes(scheme, blockBytes)
 	if bufferBytes <= fewBlockBytes {
-		return func() {}, nil
+		return 0, nil
 	}
-	weight := min(int64(bufferBytes), u.up.Limits.MostFillingBytes)
+	weight = u.up.Limits.FillingWeight(min(bufferBytes*3/2, block.CodedBytes(scheme, u.blockBytes())))
 	patience := admit.MemoryTimeout
 	if u.spooled {
 		patience, u.spooled = 0, false // It has waited for these senders before.
 	}
-	return func() { u.up.Limits.Filling.Give(u.flow, weight) }, u.up.Limits.Filling.Take(u.ctx, u.flow, weight, patience)
+	return weight, u.up.Limits.Filling.Take(u.ctx, u.flow, weight, patience)
 }
 
 func (u *Upload) shares() *admission.Shares {
-	if u.small {
+	switch {
+	case u.small:
 		return u.up.Limits.SmallUploads
+	case u.newcomer:
+		return u.up.Limits.Newcomers
 	}
 	return u.up.Limits.LargeUploads
 }

@@ -83,6 +83,8 @@ type Upload struct {
 	returnedBytes int64
 	succeeded     bool
 
+	// newcomer is set if other flows held all the usual intake.
+	newcomer   bool
 	shareBytes int64
 	intake     []byte
 	gathered   []*blockpb.Block
@@ -153,9 +155,22 @@ func (up *Uploader) Begin(ctx context.Context, ns *clusterpb.Namespace, to Targe
 	return u, nil
 }
 
-func (u *Upload) blockBytes() int  { return int(u.settings.GetBlockSize()) }
-func (u *Upload) gatherBytes() int { return min(gatherBytes, u.blockBytes()) }
-func (u *Upload) largeBytes() int  { return min(block.LargeBytes, u.blockBytes()) }
+func (u *Upload) blockBytes() int { return int(u.settings.GetBlockSize()) }
+
+func (u *Upload) gatherBytes() int {
+	if u.newcomer {
+		return min(2*newcomerBytes, u.blockBytes())
+	}
+	return min(gatherBytes, u.blockBytes())
+}
+
+// largeBytes is the size from which a block gets a pack of its own.
+func (u *Upload) largeBytes() int {
+	if u.newcomer {
+		return min(newcomerBytes, u.blockBytes())
+	}
+	return min(block.LargeBytes, u.blockBytes())
+}
 
 func (u *Upload) scheme(blockBytes int) *block.Scheme {
 	return block.SchemeFor(u.lease.Settings, u.to.Protection, blockBytes)
@@ -226,18 +241,23 @@ func (u *Upload) block(content io.Reader, mostBytes int) (b *blockpb.Block, ende
 	case n < u.largeBytes():
 		b, err = u.gather(start[:n])
 		return b, ended, err
+	case u.newcomer:
+		return u.spooledBlock(content, start, ended, mostBytes, errs.New(errs.Overloaded, "the gateway has neither memory nor disk for this key's uploads; nothing was applied"))
 	}
 	// Its scheme does not depend on how much more comes.
 	scheme := u.scheme(n)
-	filled, err := u.startFilling(block.CodedBytes(scheme, mostBytes))
+	weight, err := u.startFilling(scheme, mostBytes)
 	if err != nil {
 		return u.spooledBlock(content, start, ended, mostBytes, err)
 	}
-	defer filled()
+	defer func() { u.up.Limits.Filling.Give(u.flow, weight) }()
 	buffer, err := u.buffer(scheme, mostBytes)
 	if err != nil {
 		return nil, false, err
 	}
+	spare := max(0, weight-u.up.Limits.FillingWeight(cap(u.burst.buffer)))
+	u.up.Limits.Filling.Give(u.flow, spare)
+	weight -= spare
 	copy(buffer, start)
 	hasher := new(block.Hasher)
 	u.burst.hashers = append(u.burst.hashers, hasher)
