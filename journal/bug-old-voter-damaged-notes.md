@@ -23,6 +23,6 @@ They first prove by a fresh read that they lead. My first version did not, and a
 
 **Cost.** A note takes two syncs in turn where it took one, so a commit that lacks a voter is one sync slower. A notary is waited for 20 s, where it was 15.
 
-**Still open.** A notary that goes back to an old image unnoticed, or whose files are both zeroed, is believed. One that has lost both files has also forgotten which starts it refuses, and takes a note that was long on its way for a renewal.
+**Still open.** A notary that goes back to an old image unnoticed is believed. One that has lost both files has also forgotten which starts it refuses, and takes a note that was long on its way for a renewal.
 
 **Test.** `TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell`, and the three that follow it in `internal/metadata/consensus/twin_test.go`.

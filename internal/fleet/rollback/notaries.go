@@ -42,8 +42,9 @@ func (w *Witness) lookAtNotaries() {
 func (w *Witness) serveAsNotary(ctx context.Context) {
 	consensus.RunNotary(ctx, consensus.NotaryConfig{
 		FS: w.Syncs, Dir: w.Dir, Net: w.Net, Log: w.Log,
-		MustExist: w.HasRun && w.Maps.Map().Level() >= level.One, // Level 0 had no notaries.
-		Deleted:   func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
+		MustExist:      w.HasRun && w.Maps.Map().Level() >= level.One, // Level 0 had no notaries.
+		MustHaveRecord: w.HasRun && w.Maps.Map().Level() >= level.Two,
+		Deleted:        func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
 	})
 }
 

@@ -33,6 +33,8 @@ type NotaryConfig struct {
 	Log *slog.Logger
 	// MustExist says that a notary has run here before, so that missing files are a loss and not a beginning.
 	MustExist bool
+	// MustHaveRecord says the same of files that begin with zeros. Builds before level 2 left them so until the first note.
+	MustHaveRecord bool
 	// Deleted reports whether a group is known to have ended for good.
 	Deleted func(group uint64) bool
 }
@@ -131,7 +133,7 @@ func (n *notary) run(ctx context.Context) {
 // load takes in both files, since what they hold only ever rises. If neither has a record, and that is not since
 // none was made, it keeps a note of hostGroup from then on, which says that it has lost notes.
 func (n *notary) load() {
-	harmed := false
+	harmed := n.config.MustHaveRecord
 	for _, path := range []string{n.file.path(0), n.file.path(1)} {
 		saved := &consensuspb.Notes{}
 		body, err := n.file.read(path)

@@ -21,7 +21,9 @@ import (
 type quietNotary struct{ *notary }
 
 func startQuietNotary(disk vfs.FS, mustExist bool) quietNotary {
-	n := quietNotary{openNotary(NotaryConfig{FS: disk, Dir: "/", MustExist: mustExist, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false }})}
+	n := quietNotary{openNotary(NotaryConfig{
+		FS: disk, Dir: "/", MustExist: mustExist, MustHaveRecord: mustExist, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false },
+	})}
 	n.work()
 	return n
 }
@@ -86,7 +88,7 @@ func TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell(t *tes
 		}
 	}
 	harms := map[string]func(vfs.FS, string) error{
-		"rotten": overwrite([]byte("rot"), 20), "missing": vfs.FS.Remove,
+		"rotten": overwrite([]byte("rot"), 20), "zeroed": overwrite(make([]byte, 512), 0), "missing": vfs.FS.Remove,
 		"emptied": func(disk vfs.FS, path string) error {
 			return errors.Join(disk.Remove(path), overwrite(nil, 0)(disk, path))
 		},
