@@ -100,7 +100,7 @@ func (r doorRequest) send(t *testing.T, via *http.Transport, endpoint, namespace
 		body = fmt.Append(nil, outcome.Version, outcome.Replayed)
 	}
 	var text strings.Builder
-	passing := map[string]bool{"Date": true, "Content-Length": method != http.MethodGet, varvepb.HeaderBusy: true, varvepb.HeaderGateways: true}
+	passing := map[string]bool{"Date": true, "Last-Modified": true, "Content-Length": method != http.MethodGet, varvepb.HeaderBusy: true, varvepb.HeaderGateways: true}
 	must(t, response.Header.WriteSubset(&text, passing))
 	return ownToANamespace.ReplaceAllString(strings.ReplaceAll(text.String()+string(body), namespace, "NS"), "")
 }
