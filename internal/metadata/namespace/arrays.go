@@ -100,12 +100,19 @@ func (a arrays) mayReplace(m metadataFile, path string) bool {
 
 // liesBeneath reports whether a path in the folder of some metadata belongs to an array or a group further down.
 func (a arrays) liesBeneath(metadata, path string) bool {
-	if folderOf(path) == folderOf(metadata) {
-		return false
-	}
-	nearest := a.above(folderOf(path))
-	return names.IsZarrMetadata(path) || len(nearest) > 0 && len(folderOf(nearest[0].path)) > len(folderOf(metadata))
+	return folderOf(path) != folderOf(metadata) && (names.IsZarrMetadata(path) || a.beneath(metadata, path) != "")
 }
+
+// beneath returns the folder of that array or group, if it has metadata still; or else "".
+func (a arrays) beneath(metadata, path string) string {
+	if nearest := a.above(folderOf(path)); len(nearest) > 0 && len(folderOf(nearest[0].path)) > len(folderOf(metadata)) {
+		return folderOf(nearest[0].path)
+	}
+	return ""
+}
+
+// pastFolder returns the least path that follows all those in a folder.
+func pastFolder(folder string) string { return folder[:len(folder)-1] + string('/'+1) }
 
 // overridesArray reports whether the commit makes an array's whole folder what the transaction sees. Any other choice of a side
 // would leave the chunks of one under the metadata of the other.
@@ -156,11 +163,29 @@ func (s step) meetGuards(l *pb.StagedCommit, lease *pb.Lease, path string) {
 			case !marked(s.rows, numberTextKey(tableClaims, lease.Id, metadata)):
 			case !s.isShallow(lease.Id, metadata) || folder == folderOf(path):
 				s.checkGuard(l, lease, metadata, path, math.MaxUint64)
-			case !s.arraysOf(lease).liesBeneath(metadata, path) && !slices.Contains(l.Conflicts, metadata):
-				l.Recheck = true // The same commit may be about to bring nearer metadata.
+			default:
+				s.guardsMet = append(s.guardsMet, guardMet{metadata, path}) // The same commit may be about to bring nearer metadata.
 			}
 		}
 	}
+}
+
+// guardMet is a change to a path in a folder below a shallow guard.
+type guardMet struct{ metadata, path string }
+
+// judgeGuardsMet follows the last change of a commit.
+func (s step) judgeGuardsMet() {
+	if len(s.guardsMet) == 0 {
+		return
+	}
+	l := s.header.StagedCommit
+	arrays := s.arraysOf(s.leases.open[l.Lease])
+	for _, met := range s.guardsMet {
+		if !arrays.liesBeneath(met.metadata, met.path) {
+			s.checkGuard(l, arrays.lease, met.metadata, met.path, math.MaxUint64)
+		}
+	}
+	s.guardsMet = nil
 }
 
 // meetArray comes before another commit's change to a metadata file. The staged commit's check begins again if it has passed an intent

@@ -79,6 +79,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 			s.change(path, e.before, e.after, by)
 		}
 	}
+	s.judgeGuardsMet()
 	s.complete(completed, s.header.Head)
 	s.recordCall(call, s.header.Head)
 	return s.madeVersion(s.header.Head)

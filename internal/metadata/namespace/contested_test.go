@@ -104,3 +104,22 @@ func TestAnAnsweredConflictOnAnArrayCoversNoLaterChunk(t *testing.T) {
 	}
 	b.wantContested()
 }
+
+func TestAChangeToAGroupsMetadataEndsSoonThoughItsArraysAreLargeAndMoreKeepComing(t *testing.T) {
+	b := newRig(t).withArrays(put("g/zarr.json"))
+	for i := range 500 {
+		b.commit(put(fmt.Sprint("g/a/c/", i, "/0")))
+	}
+	merge := b.committing("work")
+	b.machine.pieceWork, merge.GetCommitTransaction().AskAgain = 1, true
+	b.wantInProgress(b.apply(merge))
+	b.machine.pieceWork = 40
+	for pieces := 0; !b.machine.Progress().Asking; pieces++ {
+		b.commit(puts(fmt.Sprint("g/", pieces, "/c/0"), fmt.Sprint("g/", pieces, "/zarr.json"))...)
+		if b.apply(advancing()); pieces > 10 {
+			t.Fatal("the check does not end")
+		}
+	}
+	b.leadToRest(nil)
+	b.wantConflicts(b.apply(merge))
+}

@@ -37,6 +37,7 @@ type applying struct {
 	loggedBy dataFormat
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
 	unentered map[block.Hash]bool
+	guardsMet []guardMet
 	// review is set in place of the batch if a query runs a commit's check.
 	review *review
 }

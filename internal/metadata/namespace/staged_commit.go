@@ -144,6 +144,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 		}
 		s.fold(l, path, intent)
 	}
+	s.judgeGuardsMet()
 	return succeeded(l.Version)
 }
 

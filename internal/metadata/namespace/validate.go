@@ -19,7 +19,7 @@ func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
 	if l.IntentsChecked && !l.ClaimsChecked {
 		l.ClaimsChecked = s.checkClaims(l, lease, b)
 	}
-	if done = l.ClaimsChecked && len(l.Stale) == 0; done && l.Recheck && (len(l.Conflicts) == 0 || s.header.Level >= level.Two) {
+	if done = l.ClaimsChecked && len(l.Stale) == 0; done && l.Recheck && len(l.Conflicts) == 0 {
 		l.Reset()
 		l.Lease, done = lease.Id, false
 	}
@@ -163,13 +163,25 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b bu
 		s.doubtFolder(l, t, under)
 	}
 	atBase.withTombstones = t.Base < s.header.Oldest
-	walkBoth(atBase, s.head(), under, from, func(path string, then, now *pb.File) bool {
-		if look(path, then, now); path != from && (b.spent() || len(l.Stale) >= staleAtOnce) {
-			l.From = path
+	for {
+		skipped := ""
+		walkBoth(atBase, s.head(), under, from, func(path string, then, now *pb.File) bool {
+			if shallow {
+				skipped = arrays.beneath(l.Claim, path)
+			}
+			if look(path, then, now); path != from && (b.spent() || len(l.Stale) >= staleAtOnce) {
+				l.From = path
+			}
+			return l.From == "" && skipped == ""
+		})
+		if skipped == "" {
+			return l.From == ""
 		}
-		return l.From == ""
-	})
-	return l.From == ""
+		if from = pastFolder(skipped); l.From != "" || b.spent() {
+			l.From = from
+			return false
+		}
+	}
 }
 
 // changedSince also knows of a file that has come and gone again.
