@@ -119,12 +119,12 @@ func (w *watch) await() bool {
 	raw, err := w.bell.SyscallConn()
 	asked := false
 	return err == nil && raw.Read(func(bell uintptr) (done bool) {
-		if asked {
-			poll(int(bell), make([]unix.EpollEvent, 1)) // Only this silences it.
+		woken := asked
+		if asked = true; !woken && unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, w.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) != nil {
 			return true
 		}
-		asked = true
-		return unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, w.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}) != nil
+		// Only this silences it. And it may have been left armed, and have rung before Go began to listen.
+		return poll(int(bell), make([]unix.EpollEvent, 1)) > 0 || woken
 	}) == nil
 }
 
