@@ -52,6 +52,7 @@ func (fs *fields) addUsual(ctx context.Context, method string) {
 func (w *watchdog) ask(m *message) (*incoming, error) {
 	if m.fields.addUsual(w.parent, m.method); w.asksProcessing {
 		m.fields.add("Prefer", varvepb.PreferProcessing)
+		m.fields.add(varvepb.HeaderDirect, "trailers")
 	}
 	a, err := w.send(m)
 	if err == nil && a.busy != "" {

@@ -40,3 +40,6 @@ const HeaderBusy = "Varve-Busy"
 
 // PreferProcessing, as a request's Prefer header, asks for an interim reply of status 102 if the answer is late.
 const PreferProcessing = "processing"
+
+// HeaderDirect must come with that, unless Expect does. A proxy passes on neither, and may take a 102 for the final reply.
+const HeaderDirect = "Te"

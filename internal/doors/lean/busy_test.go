@@ -28,7 +28,7 @@ func TestAServerIsBusyWhileLateAnswersKeepComingAndNotAfterOneStall(t *testing.T
 func TestABusyServerSaysSoInEveryReply(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.server.lateness.busyUntil.Store(int64(time.Hour))
-		r.send(post("/v1/late", "", "Prefer: processing\r\n"))
+		r.send(post("/v1/late", "", "Prefer: processing\r\nTE: trailers\r\n"))
 		for _, status := range []int{http.StatusProcessing, http.StatusOK} {
 			response, err := http.ReadResponse(r.in, nil)
 			if err != nil || response.Body.Close() != nil || response.StatusCode != status || response.Header.Get(varvepb.HeaderBusy) == "" {

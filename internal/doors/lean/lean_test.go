@@ -276,7 +276,7 @@ func TestALateReplyIsAnnouncedAndThenArrivesWhole(t *testing.T) {
 	for want, fields := range map[string]string{"lean a": "", "full a": "X: 1\r\nX: 2\r\n"} {
 		withRig(t, func(r *rig) {
 			began := time.Now()
-			r.send(post("/v1/late", "a", fields, "Prefer: processing\r\n"))
+			r.send(post("/v1/late", "a", fields, "Prefer: processing\r\nTE: trailers\r\n"))
 			if r.expectStatus(http.StatusProcessing); time.Since(began) != lateAfter {
 				t.Errorf("it was announced after %v", time.Since(began))
 			}
@@ -289,6 +289,8 @@ func TestALateReplyIsAnnouncedAndThenArrivesWhole(t *testing.T) {
 				t.Errorf("got %v with %q", response, body)
 			}
 			r.send(post("/v1/late", "a", fields))
+			r.expectStatus(http.StatusOK)
+			r.send(post("/v1/late", "a", fields, "Prefer: processing\r\n")) // As a proxy passes it on.
 			r.expectStatus(http.StatusOK)
 		})
 	}

@@ -16,10 +16,10 @@ import (
 // requests just when the gateway is busiest.
 const lateAfter = 120 * time.Millisecond
 
-// wantsProcessing leaves out requests to which net/http may write an interim reply of its own.
+// wantsProcessing leaves out requests to which net/http may write an interim reply of its own, and those from a proxy.
 func wantsProcessing(r *http.Request) bool {
 	prefer := r.Header["Prefer"]
-	return len(prefer) == 1 && prefer[0] == varvepb.PreferProcessing && r.Header["Expect"] == nil
+	return len(prefer) == 1 && prefer[0] == varvepb.PreferProcessing && r.Header["Expect"] == nil && r.Header[varvepb.HeaderDirect] != nil
 }
 
 // processing is a reply of net/http's that says so if it is late.

@@ -23,6 +23,7 @@ func TestAHandlerMayChangeItsRequestWhileItsReplyIsAnnounced(t *testing.T) {
 		t.Fatal(err)
 	}
 	request.Header.Set("Prefer", varvepb.PreferProcessing)
+	request.Header.Set(varvepb.HeaderDirect, "trailers")
 	response, err := server.Client().Do(request)
 	if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusAccepted {
 		t.Fatalf("got %v, %v", response, err)
