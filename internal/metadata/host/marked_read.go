@@ -49,7 +49,7 @@ func (r *markedRead) enqueue(rows *tables.Reader, err error) {
 	if r.rows = rows; err != nil {
 		r.end(nil, err)
 	} else {
-		r.server.workers.add(r, isLookup(r.query), route.AttemptTimeout)
+		r.server.shares.add(r.motion.Group, r, isLookup(r.query), route.AttemptTimeout)
 	}
 }
 

@@ -23,7 +23,7 @@ func (c call) enqueue(work func()) {
 	if c.ThisReplica {
 		allowed = route.Timeout
 	}
-	c.server.workers.add(callJob{c, work}, false, allowed)
+	c.server.shares.add(c.Group, callJob{c, work}, false, allowed)
 }
 
 type callJob struct {

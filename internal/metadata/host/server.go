@@ -75,7 +75,7 @@ type Server struct {
 	asking   sync.Map // likewise
 	owing    sync.Map // group → uint64, for those whose staged commit has yet to write so many bytes
 	asked    chan struct{}
-	workers  *workers
+	shares   *workerShares
 	looks    chan struct{} // one for each that is under way
 	prompts  chan *replica
 	agenda   agenda
@@ -112,7 +112,7 @@ type Server struct {
 func Open(c Config) (*Server, error) {
 	s := &Server{
 		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown, trustFor: c.TrustFor,
-		workers: newWorkers(),
+		shares:  newWorkerShares(newWorkers()),
 		asked:   make(chan struct{}, 1),
 		looks:   make(chan struct{}, maxLooks),
 		prompts: make(chan *replica, maxWaitingPrompts),
@@ -147,7 +147,7 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(s.room.keepWatch)
 	s.running.Go(func() { s.keepWord(ctx) })
 	for range queryWorkers {
-		s.running.Go(s.workers.work)
+		s.running.Go(s.shares.workers.work)
 	}
 	s.handle(route.KindPropose, s.propose)
 	s.handle(route.KindQuery, s.query)
@@ -167,7 +167,7 @@ func (s *Server) Host() *consensus.Host { return s.host }
 func (s *Server) Close() error {
 	s.stop()
 	s.host.Stop() // A replica that is being made or dropped may be waiting for room.
-	s.workers.close()
+	s.shares.workers.close()
 	s.running.Wait()
 	return s.host.Close()
 }

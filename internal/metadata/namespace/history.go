@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -27,16 +28,18 @@ func (t tree) log(q *pb.Log) (*varvepb.LogResponse, error) {
 	if err := check(path); err != nil {
 		return nil, err
 	}
+	const maxLogPageBytes = 256 << 10 // JSON can make six times as much of it.
+	bytes := 0
 	page, limit := &varvepb.LogResponse{}, min(cmp.Or(int(q.GetLimit()), defaultPageEntries), maxPageEntries)
 	first := versionsBack(t.header, min(t.at, cmp.Or(q.GetFrom(), t.at)), 0)
 	for version := first; version > t.header.Origin && (version >= t.header.Oldest || version == t.at); {
-		if len(page.Entries) == limit || spent(t.rows) && version != first {
+		if len(page.Entries) == limit || bytes > maxLogPageBytes && t.header.Level >= level.Two || spent(t.rows) && version != first {
 			page.Next = version
 			break
 		}
 		var entry *varvepb.LogEntry
 		if entry, version = entryAt(path, version); entry != nil {
-			page.Entries = append(page.Entries, entry)
+			page.Entries, bytes = append(page.Entries, entry), bytes+entry.SizeVT()
 		}
 	}
 	return page, nil

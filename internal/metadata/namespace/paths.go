@@ -15,14 +15,20 @@ func (t tree) lookUp(paths []string) (*varvepb.ListResponse, error) {
 	if len(paths) > maxPathsLookedUp {
 		return nil, errs.New(errs.Invalid, "ask for at most %d paths at once", maxPathsLookedUp)
 	}
-	found := &varvepb.ListResponse{At: t.at}
+	found, seen := &varvepb.ListResponse{At: t.at}, map[string]*varvepb.File{}
 	for _, path := range paths {
 		if err := names.CheckPath(path); err != nil {
 			return nil, err
 		}
-		if file := t.file(path); file != nil {
-			listed := t.stamped(path, file)
-			listed.Etag = etag(file)
+		listed, again := seen[path]
+		if !again {
+			if file := t.file(path); file != nil {
+				listed = t.stamped(path, file)
+				listed.Etag = etag(file)
+			}
+			seen[path] = listed
+		}
+		if listed != nil {
 			found.Files = append(found.Files, listed)
 		}
 	}

@@ -1,0 +1,53 @@
+package host
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// stuckJobs run until they are let go.
+type stuckJobs struct {
+	letGo          chan struct{}
+	began, refused atomic.Int64
+}
+
+func (j *stuckJobs) run()         { j.began.Add(1); <-j.letGo }
+func (j *stuckJobs) refuse(error) { j.refused.Add(1) }
+
+func TestOneGroupsLongJobsLeaveWorkersForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shares := newWorkerShares(newWorkers())
+		for range queryWorkers {
+			go shares.workers.work()
+		}
+		defer shares.workers.close()
+		want := func(j *stuckJobs, began, refused int64) {
+			t.Helper()
+			if synctest.Wait(); j.began.Load() != began || j.refused.Load() != refused {
+				t.Errorf("%d began and %d were refused, not %d and %d", j.began.Load(), j.refused.Load(), began, refused)
+			}
+		}
+		letGo := make(chan struct{})
+		busy, hasty, quiet := &stuckJobs{letGo: letGo}, &stuckJobs{letGo: letGo}, &stuckJobs{letGo: letGo}
+		for range 100 {
+			shares.add(1, busy, false, time.Hour)
+		}
+		for range maxWaitingQueries {
+			shares.add(1, hasty, false, time.Second)
+		}
+		want(hasty, 0, maxWaitingQueries/2+100-queryWorkers/2)
+		shares.add(2, quiet, false, time.Second)
+		shares.add(1, quiet, true, time.Second)
+		want(quiet, 2, 0)
+		want(busy, queryWorkers/2, 0)
+		time.Sleep(time.Minute)
+		want(hasty, 0, maxWaitingQueries)
+		close(letGo)
+		want(busy, 100, 0)
+		if len(shares.groups)+shares.passed+shares.waiting != 0 {
+			t.Errorf("%d groups, %d passed and %d waiting are left", len(shares.groups), shares.passed, shares.waiting)
+		}
+	})
+}
