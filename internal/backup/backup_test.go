@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -311,5 +312,25 @@ func TestAHomesKeepersAreInTwoZonesAndOnNoMachineOfAReplica(t *testing.T) {
 		if keepers[0].Zone == keepers[1].Zone || cluster.SameMachine(keepers[0], replica) || cluster.SameMachine(keepers[1], replica) {
 			t.Errorf("beside a replica on %v, the keepers are %v", replica, keepers)
 		}
+	}
+}
+
+func TestANewLeaderOwnsUpToTheLagThatItTakesOver(t *testing.T) {
+	r := newRig(t)
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	for _, node := range r.ranked {
+		r.mesh.Stop(node)
+	}
+	index := r.commit(1)
+	r.await("the follower has seen the entry", func() bool {
+		seen := make(chan bool)
+		r.follower.post(func() { seen <- r.follower.unsettle(tiles).goal == index })
+		return <-seen
+	})
+	handedOver := time.Now()
+	r.handOvers.Add(1)
+	r.await("the new leader has a lag", func() bool { return r.follower.Figures().Lag > 0 })
+	if since := r.follower.Figures().oldest; since.After(handedOver) {
+		t.Errorf("the lag began again, %v after the hand-over", since.Sub(handedOver))
 	}
 }

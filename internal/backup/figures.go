@@ -33,7 +33,7 @@ func (s *Source) Figures() (figures Figures) {
 func (s *Source) count() {
 	figures := &Figures{Without: len(s.homeless)}
 	for _, g := range s.unsettled {
-		if len(g.unmet) == 0 {
+		if len(g.unmet) == 0 || !g.leads {
 			continue
 		}
 		since := g.unmet[0].set

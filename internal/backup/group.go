@@ -26,6 +26,8 @@ type group struct {
 	changed bool
 	// due and inLine say that it is in the source's list of those to visit, and of those that wait to send a base.
 	due, inLine bool
+	// leads is as of the last visit.
+	leads bool
 	// asked says that a follower wants the mark.
 	asked bool
 	// noting and changing say that an entry is on its way to its log, or a change to the root. After one has failed, neither is tried in this round.
@@ -74,6 +76,7 @@ func (s *Source) visit(g *group) {
 	m := s.Maps.Map()
 	status, hosted := s.replicas.Status(g.id)
 	leads := hosted && status.Leader == status.Self && m.ReplicaSet(g.id) != nil
+	g.leads = leads
 	settled := !hosted || g.id == cluster.RootGroup || m.NamespaceByID(g.id).GetTombstone() != nil
 	switch delete(s.homeless, g.id); {
 	case settled:
@@ -103,7 +106,8 @@ func (s *Source) listen(m *cluster.Map, g *group, status consensus.Status) (sett
 	}
 	s.marks.raise(g.id, s.reached(m, g, record))
 	mark, awaited := s.marks.of(g.id)
-	if g.unmet = nil; mark != g.lastMark {
+	g.unmet = slices.DeleteFunc(g.unmet, func(one goal) bool { return one.index <= mark.Made }) // It may lead next, and then owes the lag.
+	if mark != g.lastMark {
 		g.lastMark, g.quiet = mark, 0
 	}
 	if settled = follows && covers(mark.Made, g.goal); follows && !settled && !g.asked && (awaited || g.quiet >= quietRounds) {

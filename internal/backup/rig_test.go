@@ -100,7 +100,7 @@ func (r replicaOf) Status(uint64) (consensus.Status, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	voters := []consensus.ReplicaID{replicaOn(1), replicaOn(2), replicaOn(3)}
-	return consensus.Status{Self: replicaOn(r.node), Leader: replicaOn(1), Applied: r.applied, Voters: voters}, true
+	return consensus.Status{Self: replicaOn(r.node), Leader: replicaOn(1 + r.handOvers.Load()), Applied: r.applied, Voters: voters}, true
 }
 
 func (h *history) ReadApplied(_, after, upTo uint64, maxBytes int, visit func(consensus.Command)) (consensus.Position, error) {
@@ -165,6 +165,7 @@ type rig struct {
 	mesh             *transporttest.Mesh
 	maps             *cluster.Cache
 	changingMap      sync.Mutex
+	handOvers        atomic.Uint32
 	rootDown         atomic.Bool
 	leader, follower *Source
 	noted            [2]atomic.Bool

@@ -55,7 +55,7 @@ func drawStatus(status client.Status, width int) string {
 		count(status.Namespaces, "namespace"))
 	s.line("repair", "%s degraded, %d lost; %s", count(status.PacksDegraded, "pack"), status.PacksLost, describeRepair(status.Repair))
 	s.line("upkeep", "%s", describeBacklog(status.Backlog))
-	s.line("backup", "%s", describeBackup(status.Backlog))
+	s.line("backup", "%s", describeBackup(status))
 	s.line("load", "%.0f requests/s%s", status.RequestsPerSecond,
 		prefixed("; hottest: ", listed(status.Hot, func(h client.HotNamespace) string { return fmt.Sprintf("%s %.0f", h.Name, h.RequestsPerSecond) })))
 	s.line("refused", "%s", cmp.Or(listedByValue(status.RefusalsPerSecond, "%s %.1f/s"), "nothing"))
@@ -98,10 +98,19 @@ func describeBacklog(b client.Backlog) string {
 	return text
 }
 
-func describeBackup(b client.Backlog) string {
-	switch {
+// describeBackup knows that only a namespace's leader reports its lag.
+func describeBackup(status client.Status) string {
+	var unknown string
+	if len(status.NodesSilent) > 0 || slices.ContainsFunc(status.Problems, func(p client.Problem) bool {
+		return p.Code == "GROUP_NO_MAJORITY" || p.Code == "GROUP_WAITING" || p.Code == "PACKS_UNCOUNTED"
+	}) {
+		unknown = "not known for namespaces whose leaders do not answer"
+	}
+	switch b := status.Backlog; {
 	case b.BackupLagSeconds > 0:
-		return roughly(b.BackupLagSeconds) + " behind"
+		return roughly(b.BackupLagSeconds) + " behind" + prefixed("; ", unknown)
+	case unknown != "":
+		return unknown
 	case b.WithoutBackup > 0:
 		return "none for " + count(int(b.WithoutBackup), "namespace") + " with a replica on every store"
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -28,19 +29,23 @@ func TestADirectoryOfTheFormerFormatIsMarkedBeforeItIsOpened(t *testing.T) {
 
 	t.Log("If the mark cannot be written, the former build may still open it, so nothing else is.")
 	before, config := fuzztest.TakeImage(t, p.FS, p.Dir), p.Config
+	var roomy atomic.Bool
+	waits := &phrase{}
+	waits.words.Store(&[]string{"waits for room", "raise the format"})
+	s.overhear, config.SingleVoter = waits, true
 	config.FS = errorfs.Wrap(p.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Path == "/node/formats.new" {
+		if op.Path == "/node/formats.new" && !roomy.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	s.expectEnd(s.start(config), "raise the format")
+	p = s.start(config)
+	s.await("the node waits for room", waits.heard.Load)
 	if !maps.EqualFunc(before, fuzztest.TakeImage(t, p.FS, p.Dir), bytes.Equal) {
 		t.Error("the directory has changed")
 	}
 
-	p.SingleVoter = true
-	p = s.start(p.Config)
+	roomy.Store(true)
 	s.awaitSettled([]*process{p})
 	must(t, s.change(s.client(p), client.Delete("kept")))
 	found := &fleetpb.Formats{}

@@ -153,6 +153,7 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindSalvage, reach: governs, message: &fleetpb.Survey{Group: cluster.RootGroup, Era: 2, Epoch: 1}},
 		{kind: transport.KindSalvage + 1, reach: governs, message: &clusterpb.BeginEra{Map: s.m.Since(0), Replica: replica, Era: 2}},
 		{kind: transport.KindLimp, message: &fleetpb.Pace{Worried: true}},
+		{kind: transport.KindFleet + 2, message: &fleetpb.Reach{Disks: []uint32{1<<16 | 1}}},
 		{kind: transport.KindFleet + 15, message: &fleetpb.LevelQuery{Require: 1}},
 		{kind: transport.KindBackup, reach: writes, message: backedUpEntry()},
 		{kind: transport.KindBackup + 1, message: &backuppb.Fetch{Group: backedUpGroup, File: 1}},
@@ -160,7 +161,7 @@ func (s *stranger) requests() []peerRequest {
 	}...)
 }
 
-const peerRequests, backedUpGroup = 45, 5
+const peerRequests, backedUpGroup = 46, 5
 
 // backedUpEntry has a record with one empty entry, for a namespace that the yard lacks.
 func backedUpEntry() *backuppb.Parcel {

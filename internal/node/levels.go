@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
 // levelRecord writes into a node's directory which level it needs, for checkFormats.
@@ -35,6 +36,9 @@ func (n *node) requireLevel(needed uint32) error {
 		if err := membership.SaveRecord(n.FS, n.Dir, formatsFile, record); err != nil {
 			return err
 		}
+	}
+	if err := n.changeIdentity(func(next *membershippb.Identity) { next.Level = record.Level }); err != nil {
+		return err
 	}
 	r.required = record.Level
 	return nil

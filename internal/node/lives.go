@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
@@ -37,7 +38,13 @@ func Run(ctx context.Context, config Config) (err error) {
 		return cannotStart(err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if err := checkFormats(config); err != nil {
+	for err = checkFormats(config); byFullDisk(err); err = checkFormats(config) {
+		config.Log.Error("the node waits for room on its disk", "error", err)
+		if background.Sleep(ctx, reopenPause); ctx.Err() != nil {
+			return nil
+		}
+	}
+	if err != nil {
 		return cannotStart(err)
 	}
 	if config.Listener == nil {
@@ -61,7 +68,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		err := n.run(ctx)
 		resumed, served = n.resumable, served || n.served
 		found, renew := errors.AsType[membership.RolledBack](err)
-		if (errors.Is(err, host.ErrSetAside) || errors.Is(err, host.ErrReadable) || errors.Is(err, errDiskBack)) && !renew {
+		if (errors.Is(err, host.ErrSetAside) || errors.Is(err, host.ErrReadable) || errors.Is(err, errDiskBack) || errors.Is(err, store.ErrPassed)) && !renew {
 			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen.
 			if rolledBack, renewals = nil, renewals-1; ctx.Err() != nil {
 				return nil
@@ -74,8 +81,9 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 			continue
 		}
-		// Nobody asked for this start, so nobody is there to read a refusal. The next try is as a new process's would be.
-		if served && !n.served && !n.stopping && !renew && byFailingDisk(err) {
+		// Nobody asked for this start, so nobody is there to read a refusal. Lack of room is waited out at any start.
+		// The next try is as a new process's would be.
+		if !n.served && !n.stopping && !renew && (served && byFailingDisk(err) || byFullDisk(err)) {
 			config.Log.Error("the node cannot open its disk anew, and goes on trying", "error", err)
 			if rolledBack, resumed, renewals = nil, false, renewals-1; !port.refuseFor(ctx, reopenPause) {
 				return nil
@@ -102,6 +110,10 @@ func byFailingDisk(err error) bool {
 	return err != nil && strings.Contains(err.Error(), syscall.EIO.Error())
 }
 
+func byFullDisk(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
+}
+
 // run is one life.
 func (n *node) run(ctx context.Context) (err error) {
 	defer func() {
@@ -113,7 +125,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		err = errors.Join(err, closing)
 	}()
 	// The last life may have ended between the renaming of a record and the sync of that, and this one vouches for what it reads.
-	if err := syncDirectory(n.FS, n.Dir); err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err := syncDirectory(n.FS, n.Dir); err != nil && !byFullDisk(err) {
 		return err
 	}
 	identity, err := n.prepare()

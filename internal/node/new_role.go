@@ -2,12 +2,9 @@ package node
 
 import (
 	"context"
-	"errors"
-	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -16,44 +13,13 @@ import (
 // A member's roles do not change, with one exception. A cluster that has lost all its meta nodes can admit no new one, so a member
 // may start with the meta role added. `varve root recover` makes that last. Beside a root that answers, the node stops instead.
 
-// savedIdentity is the identity as the directory has it, while a life serves.
-type savedIdentity struct {
-	mu       sync.Mutex
-	identity *membershippb.Identity
-}
-
-func (s *savedIdentity) hold(identity *membershippb.Identity) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.identity = identity
-}
-
-func (s *savedIdentity) node() *clusterpb.Node {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.identity.Node
-}
-
 func mayHaveRoles(member, asked *clusterpb.Node) bool {
 	return asked.Gateway == member.Gateway && asked.Store == member.Store && (asked.Meta || !member.Meta)
 }
 
 // keepRoles is salvage.Config.KeepRoles.
 func (n *node) keepRoles() error {
-	n.saved.mu.Lock()
-	defer n.saved.mu.Unlock()
-	next := n.saved.identity.CloneVT()
-	if next == nil {
-		return errors.New("the node is stopping")
-	} else if next.Node.Meta == n.record.Meta {
-		return nil
-	}
-	next.Node.Meta = true
-	if err := membership.SaveIdentity(n.FS, n.Dir, next); err != nil {
-		return err
-	}
-	n.saved.identity = next
-	return nil
+	return n.changeIdentity(func(next *membershippb.Identity) { next.Node.Meta = n.record.Meta })
 }
 
 // checkNewRole fails if the root answers while the node has a role that no recovery has taken up.

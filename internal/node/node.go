@@ -203,12 +203,12 @@ func (n *node) live(ctx context.Context, front *front) error {
 		return fmt.Errorf("this disk has joined as node %s in zone %s with --machine %q and the roles %s; start it with these",
 			admitted.Name, admitted.Zone, admitted.Machine, roles(admitted))
 	}
+	n.saved.hold(identity)
+	n.onClose(func() error { n.saved.hold(nil); return nil })
 	parts, err := n.openParts(identity)
 	if err != nil {
 		return err
 	}
-	n.saved.hold(identity)
-	n.onClose(func() error { n.saved.hold(nil); return nil })
 	monitor := n.newMonitor(parts)
 	fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
 	parts.Pace, parts.CheckReplaceable = monitor, fleet.CheckReplaceable
@@ -351,7 +351,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 		}
 	}
 	identity.HasRun = true
-	return parts, membership.SaveIdentity(n.FS, n.Dir, identity)
+	return parts, n.changeIdentity(func(next *membershippb.Identity) { next.HasRun = true })
 }
 
 func (n *node) startGuard(parts membership.Parts, fleet *admin.Fleet) *access.Guard {

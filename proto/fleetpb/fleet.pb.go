@@ -973,6 +973,51 @@ func (x *LevelQuery) GetRequire() uint32 {
 	return 0
 }
 
+// Reach asks a node to call some others, each a cluster.DiskNumber. It is answered by a Reach with those that did not answer.
+type Reach struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disks         []uint32               `protobuf:"fixed32,1,rep,packed,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reach) Reset() {
+	*x = Reach{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reach) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reach) ProtoMessage() {}
+
+func (x *Reach) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reach.ProtoReflect.Descriptor instead.
+func (*Reach) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Reach) GetDisks() []uint32 {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
 var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
@@ -1073,7 +1118,9 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x06rotten\x18\r \x01(\bR\x06rotten\"&\n" +
 	"\n" +
 	"LevelQuery\x12\x18\n" +
-	"\arequire\x18\x01 \x01(\rR\arequireB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
+	"\arequire\x18\x01 \x01(\rR\arequire\"\x1d\n" +
+	"\x05Reach\x12\x14\n" +
+	"\x05disks\x18\x01 \x03(\aR\x05disksB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
 
 var (
 	file_fleetpb_fleet_proto_rawDescOnce sync.Once
@@ -1087,7 +1134,7 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Replicas)(nil),            // 0: varve.fleet.Replicas
 	(*Replica)(nil),             // 1: varve.fleet.Replica
@@ -1099,22 +1146,23 @@ var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Survey)(nil),              // 7: varve.fleet.Survey
 	(*Remains)(nil),             // 8: varve.fleet.Remains
 	(*LevelQuery)(nil),          // 9: varve.fleet.LevelQuery
-	nil,                         // 10: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                         // 11: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                         // 12: varve.fleet.Report.WritesPerSecondEntry
-	(*clusterpb.BackupEnd)(nil), // 13: varve.cluster.BackupEnd
-	(*clusterpb.Delta)(nil),     // 14: varve.cluster.Delta
+	(*Reach)(nil),               // 10: varve.fleet.Reach
+	nil,                         // 11: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 12: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 13: varve.fleet.Report.WritesPerSecondEntry
+	(*clusterpb.BackupEnd)(nil), // 14: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 15: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
 	2,  // 1: varve.fleet.Branch.below:type_name -> varve.fleet.Branch
 	4,  // 2: varve.fleet.Reports.reports:type_name -> varve.fleet.Report
-	10, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	11, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	12, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	11, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	12, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	13, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
 	1,  // 6: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	13, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
-	14, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	14, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	15, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1134,7 +1182,7 @@ func file_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,7 +95,9 @@ type Identity struct {
 	HasRun bool `protobuf:"varint,5,opt,name=has_run,json=hasRun,proto3" json:"has_run,omitempty"`
 	// What the directory was before, for as long as that incarnation's replicas have not been set aside.
 	// It is empty if that could not be read.
-	Former        *Identity `protobuf:"bytes,6,opt,name=former,proto3" json:"former,omitempty"`
+	Former *Identity `protobuf:"bytes,6,opt,name=former,proto3" json:"former,omitempty"`
+	// The level that the directory needs, if that is 2 or more. It also sets the format of this record.
+	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +172,13 @@ func (x *Identity) GetFormer() *Identity {
 		return x.Former
 	}
 	return nil
+}
+
+func (x *Identity) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
 }
 
 // Greeting asks any node over HTTP what it is. It serves those who cannot use links: a blank node,
@@ -807,7 +816,7 @@ var File_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1dmembershippb/membership.proto\x12\x10varve.membership\x1a\x17clusterpb/cluster.proto\"\xd2\x01\n" +
+	"\x1dmembershippb/membership.proto\x12\x10varve.membership\x1a\x17clusterpb/cluster.proto\"\xe8\x01\n" +
 	"\bIdentity\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\tR\x06diskId\x12\x1d\n" +
 	"\n" +
@@ -815,7 +824,8 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\x04node\x18\x03 \x01(\v2\x13.varve.cluster.NodeR\x04node\x12\x18\n" +
 	"\afounder\x18\x04 \x01(\bR\afounder\x12\x17\n" +
 	"\ahas_run\x18\x05 \x01(\bR\x06hasRun\x122\n" +
-	"\x06former\x18\x06 \x01(\v2\x1a.varve.membership.IdentityR\x06former\"\x8a\x01\n" +
+	"\x06former\x18\x06 \x01(\v2\x1a.varve.membership.IdentityR\x06former\x12\x14\n" +
+	"\x05level\x18\a \x01(\rR\x05level\"\x8a\x01\n" +
 	"\bGreeting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

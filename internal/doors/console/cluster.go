@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -43,4 +44,12 @@ func (p clusterPage) State(node *varvepb.Node) string {
 		return "draining"
 	}
 	return "up"
+}
+
+// NodesAnswering leaves out the silent, which only a root can mark down.
+func (p clusterPage) NodesAnswering() int { return int(p.NodesUp) - len(p.NodesSilent) }
+
+// WorstFirst returns the problems, errors before warnings.
+func (p clusterPage) WorstFirst() []*varvepb.Problem {
+	return slices.SortedStableFunc(slices.Values(p.Problems), func(a, b *varvepb.Problem) int { return cmp.Compare(a.Severity, b.Severity) })
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -38,7 +39,8 @@ type Fleet struct {
 	silences *silences
 	turns    sync.Map // node → *semaphore.Weighted
 	// replacements are the checks of CheckReplaceable that are under way.
-	replacements singleflight.Group
+	replacements   singleflight.Group
+	unfinishedStop atomic.Pointer[stopProgress]
 }
 
 // New returns a Fleet, which needs no closing. downAfter is how long a node may be silent before it is marked down.

@@ -41,6 +41,8 @@ type removal struct {
 	failed   failedStores
 	// waiting are the groups that wait for the node under rule 8.
 	waiting []uint64
+	// unread has the stores only say which shards they have.
+	unread bool
 	// sound, if set, has the hashes of a namespace's pages that need no node, since a second replica mostly lists the same.
 	sound map[[sha256.Size]byte]bool
 }
@@ -240,6 +242,9 @@ func (r removal) unsound(ctx context.Context, on transport.Peer, asked *reading)
 	defer turns.Release(1)
 	ctx, cancel := context.WithTimeout(ctx, readingPatience)
 	defer cancel()
+	if r.unread {
+		return store.NewClient(r.net).Lacks(ctx, on, asked.names)
+	}
 	return store.NewClient(r.net).Unsound(ctx, on, asked.names, asked.spans)
 }
 

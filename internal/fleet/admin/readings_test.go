@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,15 +14,21 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func TestOkToStopReadsNoShard(t *testing.T) {
+func TestOkToStopHasOnlyPacksWithNoMarginRead(t *testing.T) {
 	r := newRig(t)
 	pack := r.publish("cited")
-	r.onRead.Store(new(func(node uint32) {
-		if bytes.Contains(debug.Stack(), []byte("serveLacks")) {
-			t.Errorf("node %d reads a shard", node)
+	var read atomic.Bool
+	r.onRead.Store(new(func(uint32) {
+		if bytes.Contains(debug.Stack(), []byte("Store).unsound")) {
+			read.Store(true)
 		}
 	}))
-	r.wantLeaveToStop(pack.Shards[0])
+	if r.wantLeaveToStop(pack.Shards[0]); read.Load() {
+		t.Error("a pack that could lose another copy is read")
+	}
+	if why := r.askStores(t.Context(), []uint32{pack.Shards[0].Node, pack.Shards[1].Node}, r.callOut(r.maps.Map())); len(why) > 0 || !read.Load() {
+		t.Errorf("the last copy is read: %v, and the objections are %v", read.Load(), why)
+	}
 }
 
 func TestARemovalsReadingIsNotLostToANamespaceThatIsDeletedMeanwhile(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 const (
 	kindReplicas = transport.KindFleet + iota // empty, answered by Replicas
 	kindReport                                // Branch, answered by Reports
+	kindReach                                 // Reach, answered by a Reach
 
 	answerPatience = 2 * time.Second
 	// syncPatience is the longest sync under which commits go on.
@@ -41,6 +42,7 @@ func Serve(net *transport.Net, server *host.Server, storeInDoubt, storeDead func
 			reply(replicas, nil)
 		}
 	})
+	serveReach(net)
 	serveReports(net, func() *fleetpb.Report {
 		said := withSoundness(report(), groups)
 		said.MetaLow, said.StoreDead = low(), storeDead()

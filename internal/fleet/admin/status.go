@@ -81,6 +81,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	r.addRepair(reports(), counts)
 	r.addLoad(reports())
 	r.addWrites(reports())
+	r.spareDisks()
 	return r.StatusResponse, nil
 }
 
@@ -149,6 +150,18 @@ func (r report) add(severity, code, message string) {
 	}
 }
 
+// spareDisks takes back the advice to empty or remove nodes that are down, if their disks may be all that is left of something.
+func (r report) spareDisks() {
+	atStake := slices.ContainsFunc(r.Problems, func(p *varvepb.Problem) bool {
+		return slices.Contains([]string{"ROOT_UNAVAILABLE", "GROUP_NO_MAJORITY", "PACKS_LOST", "PACKS_UNCOUNTED"}, p.Code)
+	})
+	for _, problem := range r.Problems {
+		if atStake && problem.Code == "NODE_DOWN" {
+			problem.Remedy = "Start them again on their own disks, which may be needed. If one runs, others cannot reach its address in `varve node ls`."
+		}
+	}
+}
+
 func (r report) addIfAny(severity, code, message string, culprits []string) {
 	if len(culprits) > 0 {
 		r.add(severity, code, naming(message, culprits))
@@ -189,9 +202,10 @@ func (r report) addGroups(reports nodeReports) {
 	lacking := reports.lackingNotaries()
 	hosts := countFunc(r.m.Nodes(), func(node *clusterpb.Node) bool { return node.Meta && !r.away(node) && !node.Draining })
 	for _, g := range groups(r.m) {
+		recovering := g.id != cluster.RootGroup && (r.m.BetweenEras(g.id) || r.m.Heir(g.id) != 0)
 		present := countFunc(g.replicas, func(replica uint64) bool {
 			node := r.m.Current(peerOf(replica))
-			return node != nil && !r.away(node) && !r.m.Lost(g.id, consensus.ReplicaID(replica))
+			return node != nil && !r.away(node) && !r.m.Lost(g.id, consensus.ReplicaID(replica)) && !recovering
 		})
 		// A dismissal is carried out even if the voter has come back.
 		leaving := countFunc(g.replicas, func(replica uint64) bool {
@@ -200,9 +214,12 @@ func (r report) addGroups(reports nodeReports) {
 		// One on a full disk confirms reads, but takes no commit.
 		full := countFunc(g.replicas, func(replica uint64) bool { return r.m.Current(peerOf(replica)).GetMetaFull() })
 		r.WeakestGroup = weaker(r.WeakestGroup, int32(present-len(g.replicas)/2-1), g.name)
-		if 2*present <= len(g.replicas) {
+		switch size := r.m.WantedVoters(g.id); {
+		case recovering:
+			stopped = append(stopped, fmt.Sprintf("%[1]s (until `varve ns recover %[1]s` has finished; run it again if it has ended)", g.name))
+		case 2*present <= len(g.replicas):
 			stopped = append(stopped, g.name)
-		} else if size := r.m.WantedVoters(g.id); present < len(g.replicas) || full > 0 || lacking[g.id] || present-leaving < size && size <= hosts {
+		case present < len(g.replicas) || full > 0 || lacking[g.id] || present-leaving < size && size <= hosts:
 			short = append(short, g.name)
 		}
 	}

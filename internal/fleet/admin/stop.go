@@ -45,19 +45,25 @@ func (f *Fleet) OkToStop(ctx context.Context, r *varvepb.OkToStopRequest) (*varv
 	if rootErr != nil {
 		return &varvepb.OkToStopResponse{Reasons: []string{noRoot}}, nil
 	}
-	why := f.judgeStop(ctx, m, stopping)
+	why, t := f.judgeStop(ctx, m, stopping)
+	if began := time.Now(); len(why) == 0 {
+		// Nodes may have failed while the stores were asked.
+		if why = f.askStores(ctx, slices.Sorted(maps.Keys(stopping)), t); len(why) == 0 && time.Since(began) > answerPatience {
+			why, _ = f.judgeStop(ctx, f.maps.Map(), stopping)
+		}
+	}
 	return &varvepb.OkToStopResponse{Ok: len(why) == 0, Reasons: why}, nil
 }
 
-// judgeStop goes by a roll call, and by the rows. A stop erases nothing, and rot is for scrubbing to find.
-func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint32]bool) reasons {
+// judgeStop goes by a roll call, and by the rows.
+func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint32]bool) (reasons, turnout) {
 	// This comes first, since it wakes each group and has it choose a leader if it lacks one.
 	settings := askAll(ctx, orderPatience, m, liveNamespaces(m), f.settings)
 	t := f.callOutWithin(m, markedDownPatience)
 	// A store that is no longer in doubt may have told the root of its crash only just now.
 	m, _, rootErr := f.refresh(ctx)
 	if rootErr != nil {
-		return reasons{noRoot}
+		return reasons{noRoot}, t
 	}
 	m = t.failed.markIn(m)
 	silent := func(node uint32) bool { return !t.answered[node] }
@@ -73,6 +79,7 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 		unnoted = appendIf(works && !t.keepsNotaries(g.id, away, jammed), unnoted, g.name)
 	}
 	why.addIfAny("groups would lack a majority of voters that keep pace and are not in recovery", stalled)
+	why.addIfAny("groups would lack a majority of voters that reach each other", f.splitGroups(ctx, m, t, stopping))
 	why.addIfAny("groups would lack both a voter and most of the notaries that stand in for it", unnoted)
 	why.addIfAny("groups would refuse writes, since they would depend on voters whose disks are full or nearly so", cramped)
 	if !slices.ContainsFunc(m.Members(), func(node *clusterpb.Node) bool { return node.Gateway && !away(node.Id) }) {
@@ -98,7 +105,7 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	why.addIfAny("packs would become unreadable", unreadable)
 	why.addIfAny("packs would depend on stores that have restarted, and whose shards are not checked yet, or whose scrubbing is overdue", doubted)
 	why.addIfAny("namespaces did not count their packs", mute)
-	return why
+	return why, t
 }
 
 // staysWritable does not hold it against a stop that the cluster is full already.
@@ -140,8 +147,8 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 	})
 }
 
-// lastFallbacks counts the fallbacks that need the nodes, of blocks whose own packs are lost. Their shards are the only ones
-// that a stop has read, since no row records their faults. Such blocks are few, and soon moved.
+// lastFallbacks counts the fallbacks that need the nodes, of blocks whose own packs are lost. Their shards are
+// read, since no row records their faults. Such blocks are few, and soon moved.
 func (r removal) lastFallbacks(ctx context.Context, ns *clusterpb.Namespace) (count uint64, err error) {
 	withAll := removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
 	for list := (&pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:], From: namespace.FromFallbacks()}); len(list.From) > 0; {

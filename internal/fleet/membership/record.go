@@ -8,6 +8,9 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
 // A record is a format byte, a message, and the CRC32C of both. Files and the bodies of greetings are records.
@@ -42,6 +45,15 @@ func writeRecord(w io.Writer, format byte, m message) error {
 	return err
 }
 
+// formatOf gives the identity of a directory that needs a level a format of its own. An earlier build, which would write a damaged
+// record of the directory's formats anew, then still trips over that.
+func formatOf(m message) (format, newest byte) {
+	if identity, is := m.(*membershippb.Identity); is {
+		return byte(fileFormat + max(identity.Level, level.One) - level.One), fileFormat + level.Newest - level.One
+	}
+	return fileFormat, fileFormat
+}
+
 func readRecord(r io.Reader, format byte, m message) error {
 	record, err := io.ReadAll(io.LimitReader(r, maxRecordBytes))
 	if err != nil {
@@ -55,7 +67,7 @@ func readRecord(r io.Reader, format byte, m message) error {
 	if record[0] < format {
 		return ErrOlderFormat
 	}
-	if record[0] != format {
+	if _, newest := formatOf(m); record[0] != format && (format != fileFormat || record[0] > newest) {
 		return fmt.Errorf("the record has format %d, and this program reads only format %d", record[0], format)
 	}
 	return m.UnmarshalVT(record[1:end])
@@ -68,7 +80,8 @@ func SaveRecord(fs vfs.FS, dir, name string, m message) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeRecord(file, fileFormat, m), file.Sync(), file.Close()); err != nil {
+	format, _ := formatOf(m)
+	if err := errors.Join(writeRecord(file, format, m), file.Sync(), file.Close()); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	if err := fs.Rename(path+".new", path); err != nil {

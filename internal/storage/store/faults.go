@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/pulse"
 )
 
 const (
@@ -94,13 +95,30 @@ func (s *Store) LossesReported(losses uint64) {
 // ErrReopen says that the store takes no shards until it is opened again.
 var ErrReopen = errors.New("the store's index is damaged, and is rebuilt when the store is opened again")
 
-// AwaitDamage returns ErrReopen if the index turns out to be corrupt on a disk that works, and nil when ctx ends.
+// ErrPassed says the same of a store whose sync has failed for lack of room, or of the process's files or memory. It has those again.
+var ErrPassed = errors.New("a sync of the store's has failed for a reason that has passed")
+
+// AwaitDamage returns ErrReopen if the index turns out to be corrupt on a disk that works, or ErrPassed, and nil when ctx ends.
 func (s *Store) AwaitDamage(ctx context.Context) error {
-	select {
-	case <-s.index.broken:
-	case <-ctx.Done():
-		return nil
+	looks := pulse.NewTicker(4 * probeEvery)
+	defer looks.Stop()
+	for {
+		select {
+		case <-s.index.broken:
+			return s.awaitSoundDisk(ctx)
+		case <-ctx.Done():
+			return nil
+		case <-looks.C:
+		}
+		if failure := s.disk.failed.Load(); failure != nil && transient(*failure) && !s.Dead() {
+			if s.disk.suspected.Store(true); s.disk.probe() == nil {
+				return ErrPassed
+			}
+		}
 	}
+}
+
+func (s *Store) awaitSoundDisk(ctx context.Context) error {
 	// On a disk that is dying the store would not open again, and its node, which may have sound replicas, would end.
 	ticker := time.NewTicker(probeEvery)
 	defer ticker.Stop()

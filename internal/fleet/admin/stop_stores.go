@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+const (
+	// One answer has stopPatience for the stores. The next about the same nodes goes on from there, if it comes within resumeWithin.
+	stopPatience, resumeWithin = 30 * time.Second, 5 * time.Minute
+)
+
+// stopProgress is how far the stores were asked about a stop when the time ran out.
+type stopProgress struct {
+	nodes []uint32
+	ended time.Time
+	// next has the page at which each namespace goes on, which is empty if it is done.
+	next sync.Map // uint64 → []byte
+}
+
+// askStores objects to a stop after which packs could not be read, whatever their rows say. The other stores say which shards they have,
+// and read those of the packs that could lose no more.
+func (f *Fleet) askStores(ctx context.Context, nodes []uint32, t turnout) (why reasons) {
+	m, progress := f.maps.Map(), f.unfinishedStop.Swap(nil)
+	if progress == nil || !slices.Equal(progress.nodes, nodes) || time.Since(progress.ended) > resumeWithin {
+		progress = &stopProgress{nodes: nodes}
+	}
+	stop := removal{Fleet: f, nodes: nodes, answered: t.answered, failed: t.failed}
+	var needy, unfinished []string
+	for _, found := range askAll(ctx, stopPatience, m, liveNamespaces(m), func(ctx context.Context, ns *clusterpb.Namespace) (int, error) {
+		return stop.countStranded(ctx, ns, progress)
+	}) {
+		needy = appendIf(found.answer > 0, needy, fmt.Sprintf("at least %d of %s", found.answer, found.ns.Name))
+		unfinished = appendIf(found.err != nil, unfinished, found.ns.Name)
+	}
+	if len(needy) == 0 && len(unfinished) > 0 {
+		progress.ended = time.Now()
+		f.unfinishedStop.Store(progress)
+	}
+	why.addIfAny("packs would become unreadable, since the other stores lack too many of their shards", needy)
+	why.addIfAny("the stores have yet to be asked about all their packs; ask this gateway again to go on", unfinished)
+	return why
+}
+
+// countStranded stops at the first page with packs that read now, and would not without the nodes.
+func (r removal) countStranded(ctx context.Context, ns *clusterpb.Namespace, progress *stopProgress) (int, error) {
+	list, withAll := &pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:]}, removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
+	for {
+		if from, begun := progress.next.Load(ns.Id); begun {
+			if list.From = from.([]byte); len(list.From) == 0 {
+				return 0, nil
+			}
+		}
+		answer, _, err := r.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}})
+		if err != nil {
+			return 0, err
+		}
+		page := answer.Held
+		needy := func(packs []*blockpb.Pack) []*blockpb.Pack {
+			return r.unreadable(ctx, ns.Id, r.withoutMargin(ctx, ns.Id, packs))
+		}
+		stranded := withAll.countNotLost(ctx, ns.Id, needy(slices.Concat(page.Packs, fallbacksOf(page.Fallbacks, needy(page.Fallbacks.GetSuccessors())))))
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		} else if stranded > 0 {
+			return stranded, nil
+		}
+		progress.next.Store(ns.Id, page.Next)
+	}
+}
+
+// withoutMargin returns the packs that could lose no further shard, by what the other stores say that they have.
+func (r removal) withoutMargin(ctx context.Context, group uint64, packs []*blockpb.Pack) []*blockpb.Pack {
+	r.unread = true
+	present := r.present(ctx, group, packs)
+	return filter(packs, func(pack *blockpb.Pack) bool {
+		return countFunc(pack.Shards, func(shard *blockpb.Shard) bool { return !present[block.NameOf(group, pack, shard)] }) >= int(pack.Scheme.GetParity())
+	})
+}
