@@ -357,7 +357,8 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 func (n *node) startGuard(parts membership.Parts, fleet *admin.Fleet) *access.Guard {
 	guard := access.New(n.authority, parts.Maps, parts.Meta)
 	guard.Among(access.Gateways{
-		Ask: func(ctx context.Context) (time.Time, bool) { return membership.AskGateways(ctx, parts.Net, parts.Maps) },
+		Ask:       func(ctx context.Context) (time.Time, bool) { return membership.AskGateways(ctx, parts.Net, parts.Maps) },
+		SavedWord: membership.LoadWord(n.members), SaveWord: func(at time.Time) { membership.SaveWord(n.members, at) },
 		Tell: func(ctx context.Context) ([]string, error) {
 			return fleet.TellGateways(ctx), membership.Deposit(ctx, parts.Net, parts.Maps.Map())
 		},

@@ -77,8 +77,8 @@ func TestAStoreWhoseSyncFoundNoRoomGoesOnOnceThereIsSome(t *testing.T) {
 		s.adjustFounded = func(c *node.Config) {
 			disk, sick := disktest.New(), c.Name == "n3"
 			disk.SetHook(func(op disktest.Op, path string) error {
-				if sick && full.Load() && op == disktest.Sync && strings.Contains(path, "/store/") {
-					failed.CompareAndSwap(false, strings.Contains(path, "/segments"))
+				if sick && full.Load() && op == disktest.Sync && strings.Contains(path, "/store/segments") {
+					failed.Store(true)
 					return syscall.ENOSPC
 				}
 				return nil

@@ -46,10 +46,13 @@ type RootGroup interface {
 	Refresh(context.Context) (leader uint32, err error)
 }
 
-// Gateways is how a guard reaches the other gateways. Without them it takes itself for the only one.
+// Gateways is how a guard reaches the other gateways, and its own next process. Without them it takes itself for the only one.
 type Gateways struct {
 	// Ask is membership.AskGateways.
 	Ask func(context.Context) (lastWord time.Time, answered bool)
+	// SavedWord is the last time that an earlier process gave to SaveWord, or zero.
+	SavedWord time.Time
+	SaveWord  func(time.Time)
 	// Tell has this node's map outlast the root's loss, brings it to every gateway, and names those that have not taken it.
 	Tell func(context.Context) (unheard []string, err error)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
@@ -26,6 +27,7 @@ func (g *Guard) TrustFor(limit time.Duration) {
 func (g *Guard) KeepWord(ctx context.Context) {
 	usual := g.news.trustFor / trust.RenewalsPerLapse
 	var asking sync.WaitGroup
+	var saving atomic.Bool
 	defer asking.Wait()
 	if usual > 0 && g.gateways.Ask != nil {
 		asking.Go(func() { g.askGateways(ctx) })
@@ -33,7 +35,10 @@ func (g *Guard) KeepWord(ctx context.Context) {
 	for retry := askGap; usual > 0 && ctx.Err() == nil; {
 		pause := usual
 		if g.news.catchUp(ctx) {
-			retry = askGap
+			// A disk that hangs must not hold up the next question.
+			if retry = askGap; g.gateways.SaveWord != nil && !saving.Swap(true) {
+				asking.Go(func() { g.gateways.SaveWord(g.LastWord()); saving.Store(false) })
+			}
 		} else {
 			retry = min(2*retry, usual)
 			pause = retry
@@ -68,14 +73,14 @@ func (g *Guard) LastWord() time.Time {
 
 // trustsFirstKey lets that key work after a restart while the root is down. Any revocation that has succeeded is known to a gateway
 // that has had word since its own start. One that has had none may be on an old disk too, so its map is taken only if
-// it shows no other admin, without whom the first key cannot be revoked.
+// it shows no other admin, without whom the first key cannot be revoked, and only for the rest of the time that this node had.
 func (g *Guard) trustsFirstKey() bool {
 	since := g.LastWord()
 	otherAdmin := func(key *clusterpb.Key) bool { return key.Admin && key.AccessKey != trust.FirstAccessKey }
 	if since.IsZero() && g.news.compared.Load() && !slices.ContainsFunc(g.maps.Map().Keys(), otherAdmin) {
-		since = g.news.started
+		since = g.gateways.SavedWord
 	}
-	return !since.IsZero() && !trust.HasLapsed(since, g.news.trustFor)
+	return !since.IsZero() && !since.After(time.Now()) && !trust.HasLapsed(since, g.news.trustFor)
 }
 
 // checkWord refuses a key if the map is too old to say whether it holds.

@@ -53,7 +53,7 @@ func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatew
 		"one has had word lately":                    {true, true, 20 * time.Minute, 40 * time.Minute},
 		"one has had word too long ago":              {true, false, 2 * time.Hour, 0},
 		"all have restarted, and it may be revoked":  {true, true, 0, 0},
-		"all have restarted, and it is the only one": {true, false, 0, time.Hour},
+		"all have restarted, and it is the only one": {true, false, 0, 10 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -68,7 +68,7 @@ func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatew
 				root.gateway.Merge(root.truth.Map().Since(0))
 				guard := New(authority, root.gateway, goneRoot{root})
 				guard.TrustFor(time.Hour)
-				guard.Among(Gateways{Ask: func(context.Context) (lastWord time.Time, answered bool) {
+				guard.Among(Gateways{SavedWord: time.Now().Add(-50 * time.Minute), Ask: func(context.Context) (lastWord time.Time, answered bool) {
 					if c.wordAge > 0 {
 						lastWord = time.Now().Add(-c.wordAge)
 					}

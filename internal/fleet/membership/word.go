@@ -18,9 +18,26 @@ import (
 // the root, can learn of it from another gateway, though from no other node.
 
 const (
+	wordFile      = "word"
 	gatewaysAsked = 16
 	wordPatience  = time.Second
 )
+
+// SaveWord records when a gateway had word from the root, so that a restart does not begin its time of trust anew.
+func SaveWord(c Config, at time.Time) {
+	if err := SaveRecord(c.FS, c.Dir, wordFile, &membershippb.Ping{UnixMs: at.UnixMilli()}); err != nil {
+		c.Log.Debug("cannot record the root's word, so a restart will trust it for less long", "error", err)
+	}
+}
+
+// LoadWord returns zero if there is no sound record.
+func LoadWord(c Config) time.Time {
+	saved := &membershippb.Ping{}
+	if LoadRecord(c.FS, c.Dir, wordFile, saved) != nil {
+		return time.Time{}
+	}
+	return time.UnixMilli(saved.UnixMs)
+}
 
 // ServeWord tells other gateways when this node last had word from the root. `last` gives the zero time if it has had none since its start.
 func ServeWord(net *transport.Net, maps *cluster.Cache, last func() time.Time) {
