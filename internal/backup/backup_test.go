@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/backuppb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -333,4 +334,27 @@ func TestANewLeaderOwnsUpToTheLagThatItTakesOver(t *testing.T) {
 	if since := r.follower.Figures().oldest; since.After(handedOver) {
 		t.Errorf("the lag began again, %v after the hand-over", since.Sub(handedOver))
 	}
+}
+
+// cite returns once a new snapshot may be shown, with the number of keepers that have it then.
+func (r *rig) cite(up []uint32) (keepers int) {
+	r.mu.Lock()
+	r.logged.SnapshotsIndex = r.applied + 1
+	r.mu.Unlock()
+	index := r.commit(1)
+	if !r.backedUpWithin(patience, r.leader, index) {
+		r.t.Fatal("the snapshot is never shown")
+	}
+	return len(slices.DeleteFunc(slices.Clone(up), func(node uint32) bool { return r.held(node) < index }))
+}
+
+func TestASnapshotIsShownOnlyOnceTwoKeepersHaveIt(t *testing.T) {
+	r := newRig(t)
+	r.awaitHeld(r.commit(1), r.ranked[:2]...)
+	if r.mesh.Stop(r.ranked[0]); r.cite(r.ranked[1:]) < 2 {
+		t.Error("beside a keeper that is away, one disk has the snapshot")
+	}
+	r.mesh.Stop(r.ranked[2])
+	r.mesh.Stop(r.ranked[3])
+	knownbug.Expect(t, "recovery-loses-snapshots", r.cite(r.ranked[1:2]) < 2, "where one candidate is left, a snapshot rests on its disk alone")
 }

@@ -28,6 +28,8 @@ type group struct {
 	due, inLine bool
 	// leads is as of the last visit.
 	leads bool
+	// cites says that its leader has yet to show a snapshot. That waits for two keepers, where two work.
+	cites bool
 	// asked says that a follower wants the mark.
 	asked bool
 	// noting and changing say that an entry is on its way to its log, or a change to the root. After one has failed, neither is tried in this round.
@@ -76,7 +78,7 @@ func (s *Source) visit(g *group) {
 	m := s.Maps.Map()
 	status, hosted := s.replicas.Status(g.id)
 	leads := hosted && status.Leader == status.Self && m.ReplicaSet(g.id) != nil
-	g.leads = leads
+	g.leads, g.cites = leads, false
 	settled := !hosted || g.id == cluster.RootGroup || m.NamespaceByID(g.id).GetTombstone() != nil
 	switch delete(s.homeless, g.id); {
 	case settled:
@@ -119,10 +121,12 @@ func (s *Source) listen(m *cluster.Map, g *group, status consensus.Status) (sett
 // lead is a leader's visit. It reports whether every keeper has all, and the log and the root know what they should.
 func (s *Source) lead(m *cluster.Map, g *group, status consensus.Status) (settled bool) {
 	record := m.KeepersOf(g.id)
+	before, _ := s.marks.of(g.id)
+	logged, _ := s.replicas.Logged(g.id)
+	g.cites = logged.SnapshotsIndex > max(logged.BackedUp, before.Made)
 	s.feedAll(m, g, record)
 	s.considerBase(g)
 
-	before, _ := s.marks.of(g.id)
 	held, lack := g.held(), g.lack(m)
 	if record.Lack == clusterpb.Lack_LACK_OF_ROOM && lack == clusterpb.Lack_LACK_NONE && held <= before.Made && held < g.goal {
 		lack = record.Lack // A full store answers questions too. It has room once it takes something.
@@ -162,18 +166,38 @@ func (g *group) held() (index uint64) {
 	return index
 }
 
-// choose takes the preferred keepers that are up, and further candidates until one works. It takes none that the root does not list.
+// shown is how far snapshots may be. One that a single keeper had would be lost in silence if that came back on an old disk.
+func (g *group) shown() uint64 {
+	var held []uint64
+	for _, c := range g.copies {
+		if c.failure() == nil {
+			held = append(held, c.held.GetIndex())
+		}
+	}
+	if slices.Sort(held); !g.cites || len(held) < preferredKeepers {
+		return g.held()
+	}
+	return min(g.held(), held[len(held)-preferredKeepers])
+}
+
+// choose takes the preferred keepers that are up, and further candidates until one works, or two for a snapshot.
+// It takes none that the root does not list.
 // Earlier keepers stay until one of those has a base, so that a move stalls nothing.
 func (g *group) choose(m *cluster.Map, candidates []*clusterpb.Node, record *clusterpb.Keepers) {
 	var chosen []*remoteCopy
-	works := func(c *remoteCopy) bool { return c.failure() == nil }
+	lacking := 1
+	if g.cites {
+		lacking = preferredKeepers
+	}
 	up := func(node *clusterpb.Node) bool { return node != nil && !node.Down }
 	counts := func(node *clusterpb.Node) bool {
 		return up(node) && slices.Contains(record.Current, cluster.DiskNumber(cluster.Peer(node)))
 	}
 	for i, node := range candidates {
-		if counts(node) && (i < preferredKeepers || !slices.ContainsFunc(chosen, works)) {
-			chosen = append(chosen, g.copyOn(node))
+		if counts(node) && (i < preferredKeepers || lacking > 0) {
+			if chosen = append(chosen, g.copyOn(node)); chosen[len(chosen)-1].failure() == nil {
+				lacking--
+			}
 		}
 	}
 	if slices.ContainsFunc(candidates, up) && !slices.ContainsFunc(chosen, (*remoteCopy).keepsUp) {

@@ -17,7 +17,7 @@ func (s *Source) reached(m *cluster.Map, g *group, record *clusterpb.Keepers) Ma
 	case !open || m.Epoch() < logged.KeepersEpoch:
 		return Mark{}
 	case record.Lack == clusterpb.Lack_LACK_NONE:
-		return Mark{g.held(), g.held()}
+		return Mark{g.shown(), g.held()}
 	case record.Lack == clusterpb.Lack_LACK_OF_ROOM:
 		return Mark{g.held(), g.goal}
 	}

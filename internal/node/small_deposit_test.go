@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -31,4 +33,15 @@ func TestInASmallClusterAChangeOfNamesIsOnEveryDiskWhenItIsAcknowledged(t *testi
 	must(t, nodes[3].stop())
 	_, err := c.CreateNamespace(t.Context(), "without-one", copiesOn(2))
 	must(t, err)
+}
+
+func TestInAClusterOfThreeAnAcknowledgedChangeOutlastsTheRootsMajority(t *testing.T) {
+	s := newSalvaging(t, "abc", 2)
+	s.cutOffTogether(s.nodes[2].Advertise)
+	_, err := s.client(s.nodes[0]).CreateNamespace(t.Context(), "later", copiesOn(2))
+	must(t, err)
+	s.lose(s.nodes[:2]...)
+	recovered, err := s.client(s.nodes[2]).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
+	must(t, err)
+	knownbug.Expect(t, "small-root-no-deposit", recovered.Namespaces < 2, "a name that was acknowledged while the third node was cut off is lost with the other two")
 }
