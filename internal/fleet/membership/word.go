@@ -43,7 +43,7 @@ func LoadWord(c Config) time.Time {
 func ServeWord(net *transport.Net, maps *cluster.Cache, last func() time.Time) {
 	net.Handle(kindWord, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if at := last(); reply != nil && at.IsZero() {
-			reply(nil, errs.New(errs.NotFound, "this node has had no word from the root since its start"))
+			reply(nil, errs.New(errs.Unavailable, "this node has had no word from the root since its start"))
 		} else if reply != nil {
 			ageMs := max(time.Since(at).Milliseconds(), time.Now().UnixMilli()-at.UnixMilli())
 			reply(&membershippb.Word{Epoch: maps.Map().Epoch(), AgeMs: ageMs}, nil)
