@@ -140,6 +140,24 @@ func TestATransactionInAChangedArrayMayLoseButNotWin(t *testing.T) {
 	}
 }
 
+func TestATransactionThatRemovesAnArrayLosesToAChunkEvenWithTheirsAndOnlyThen(t *testing.T) {
+	for _, c := range []struct {
+		side, others string
+		mayLose      bool
+	}{{"theirs", arrayFolder + "f0", true}, {"ours", arrayFolder + "f0", false}, {"theirs", "elsewhere", false}} {
+		removal, commit, rival := &Write{ID: 1, Changes: []Change{{Path: arrayFolder}}}, &Write{In: 1, OnConflict: c.side}, &Write{Changes: []Change{{Path: c.others}}}
+		txn, base := &transaction{base: 1, commit: commit, staged: []*Write{removal}}, tree{arrayMetadata: entry{version: 1}}
+		record := newSequel().record
+		judge := newChecker(record, record.Namespaces[0])
+		judge.checkNamespace()
+		judge.transactions[1], judge.attempts[1], judge.authors[2] = txn, attempts{{Code: CodeOK}}, rival
+		judge.model[1] = base
+		if got := judge.outlastsASide(txn, &Call{End: never, Files: []File{{Path: arrayMetadata}}}); got != c.mayLose {
+			t.Errorf("with %q, beside a write to %q, it may lose: %t", c.side, c.others, got)
+		}
+	}
+}
+
 // put returns the one change that begin made.
 func (s *sequel) put(begin *Call) *Change { return &s.Writes[begin.Write+1].Changes[0] }
 

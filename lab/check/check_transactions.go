@@ -113,6 +113,9 @@ func (c *checker) land(txn *transaction, version uint64) tree {
 
 // checkArray requires that no chunk lands under other metadata than it was written for, whichever side was chosen.
 func (c *checker) checkArray(txn *transaction, written []string, version uint64) {
+	if c.guardsArray(txn) && slices.ContainsFunc(changed(c.model[txn.base], c.model[version-1]), isChunk) {
+		c.breach(firstCommitter, fmt.Sprintf("a transaction from version %d made %d, and left others' chunks without their metadata", txn.base, version), txn.commit)
+	}
 	if !slices.ContainsFunc(written, isChunk) {
 		return
 	}
@@ -120,6 +123,11 @@ func (c *checker) checkArray(txn *transaction, written []string, version uint64)
 	if c.model[txn.base][arrayMetadata] != c.model[version-1][arrayMetadata] {
 		c.breach(firstCommitter, fmt.Sprintf("a transaction from version %d made %d, in an array that had changed", txn.base, version), txn.commit, written)
 	}
+}
+
+// guardsArray reports whether a transaction has removed the array, and chose a side that would keep others' chunks without their metadata.
+func (c *checker) guardsArray(txn *transaction) bool {
+	return txn.commit.OnConflict == string(client.Theirs) && c.model[txn.base].has(arrayMetadata) && !c.view(txn, never).has(arrayMetadata)
 }
 
 func isChunk(path string) bool {
@@ -321,7 +329,11 @@ func (c *checker) outlastsASide(txn *transaction, conflict *Call) bool {
 		}
 		moved := txn.commit.OnConflict == string(client.Theirs) && slices.ContainsFunc(c.applied(txn, never), movesThere)
 		array := file.Path == arrayMetadata && slices.Contains(c.restsOn(txn.commit), arrayMetadata)
-		return !moved && !array || !c.hasRival(txn.commit, []string{file.Path}, txn.base, conflict.End)
+		contested := file.Path
+		if array && c.guardsArray(txn) {
+			contested = arrayFolder
+		}
+		return !moved && !array || !c.hasRival(txn.commit, []string{contested}, txn.base, conflict.End)
 	}
 	return len(conflict.Files) > 0 && !slices.ContainsFunc(conflict.Files, other)
 }
