@@ -26,6 +26,11 @@ A block's row has a bit for each protection that a successful commit asked: the 
 
 `model/owed.pml` has the rules, and breaks without each.
 
+## What the first fix missed
+
+An independent tester (a model) of the fix found two more, which de1d3e55 has too. `owed` left out a stripe that was wider than the cluster, so equal bytes that came while a store was being replaced left a block weak; copies of that parity now stand in.
+And copies for which a commit had chosen `auto` were never re-coded in a `replicated` namespace; they now are, if its stripe is stronger and fits.
+
 ## Other ways, reasoned and not built
 
 - To begin a pass whenever a commit leaves a block weak. A job that writes steadily would keep the pass from ending, and each pass also re-codes copies that were chosen.

@@ -11,6 +11,8 @@ Found by a model that read the documents, which gave it as a limit.
 **What failed.** At first a commit beside the check had that begin again if a new array's chunk came before its metadata. An independent tester (a model) showed that a change to a busy group then never ended, and kept other large commits waiting.
 Such paths are now judged at the end of their commit, and the check steps over the arrays in a group. `TestAChangeToAGroupsMetadataEndsSoonThoughItsArraysAreLargeAndMoreKeepComing` shows it.
 
+The same tester found that a mirror took a shallow guard for a full one. The feed now leaves those out.
+
 **Cost.** A resize or a change of attributes now conflicts with chunks that were committed since its base. To write the metadata again answers that.
 
 **Tests.** Three rows of `TestChunksAreNeverCommittedUnderMetadataThatTheyWereNotWrittenFor`. They replace the row "chunks first, then resized", which asserted the bug.

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // reviewed returns the paths of all pages of a review, in order.
@@ -122,4 +124,22 @@ func TestAChangeToAGroupsMetadataEndsSoonThoughItsArraysAreLargeAndMoreKeepComin
 	}
 	b.leadToRest(nil)
 	b.wantConflicts(b.apply(merge))
+}
+
+func TestAFeedTellsNoShallowGuard(t *testing.T) {
+	b := newRig(t).withArrays(puts("g/zarr.json", "x")...)
+	b.commit(put("x"))
+	b.wantContested("x")
+	feed := b.ask(&pb.Query{Op: &pb.Query_Feed{Feed: &varvepb.FeedRequest{After: 1, SkipTo: "work"}}}).Feed
+	if change := feed.Versions[0].Changes[0]; change.File.Path != "g/zarr.json" || change.Merge.Claimed {
+		t.Fatalf("it tells %v", change)
+	}
+}
+
+func TestTheirsKeepsNoChunkInAnArrayThatItRemovesAtAnyLevelThatKnowsArrays(t *testing.T) {
+	for _, atLevel := range []uint32{level.One, level.Two} {
+		b := newRigAt(t, atLevel).withArrays(removing("g/b/"))
+		b.commit(put("g/b/1.0"))
+		b.wantConflicts(b.mergeWith(theirs), "g/b/.zarray")
+	}
 }

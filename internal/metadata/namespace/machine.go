@@ -153,7 +153,7 @@ func (m *Machine) Progress() Progress {
 		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
 		p.Raising, p.Relieving = mayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
-		if h.RecodableBytes > 0 && block.Recodes(h.Settings) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
+		if h.RecodableBytes > 0 && (block.Recodes(h.Settings) || recodesQueue(h) && m.stores.fit(h.Settings.Stripe)) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
 		}
 	}

@@ -27,7 +27,9 @@ func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
 		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
 		claimed := claims.Valid() && (path == "" || pathOf(claims, numberedBytes, 0) <= path)
 		if claimed {
-			path = pathOf(claims, numberedBytes, 0)
+			claim := &pb.Claim{}
+			claims.Read(claim)
+			path, claimed = pathOf(claims, numberedBytes, 0), !claim.Shallow // A merge's check makes a shallow one again.
 			claims.Next()
 		}
 		written := intents.Valid() && pathOf(intents, numberedBytes, 0) == path

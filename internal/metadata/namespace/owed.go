@@ -36,18 +36,28 @@ func asking(protection string) asked {
 }
 
 // owed returns the scheme that a block must have now, and whether copies must also wait to be re-coded.
-// It leaves out a scheme for which the cluster has too few stores, and is nil if that leaves none.
+// Copies stand in for a stripe for which the cluster has too few stores. If not even those fit it is left out, which may leave nil.
 func (s *stores) owed(settings *varvepb.Settings, a asked, blockBytes uint32) (now *block.Scheme, recoded bool) {
 	for i, protection := range protections() {
 		if a>>i&1 == 0 {
 			continue
 		}
-		if scheme := block.SchemeFor(settings, protection, int(blockBytes)); s.fit(scheme) {
+		scheme := block.SchemeFor(settings, protection, int(blockBytes))
+		if !s.fit(scheme) {
+			scheme = &block.Scheme{Data: 1, Parity: scheme.GetParity()}
+		}
+		if s.fit(scheme) {
 			now = s.stronger(now, scheme)
 		}
 		recoded = recoded || cmp.Or(protection, settings.GetProtection()) == block.Auto
 	}
 	return now, recoded
+}
+
+// recodesQueue reports whether queued copies are to become stripes. They are in a replicated namespace too, where a commit has chosen auto.
+func recodesQueue(h *pb.Header) bool {
+	stripe := h.Settings.GetStripe()
+	return block.Recodes(h.Settings) || h.Level >= level.Two && stripe.GetData() > 1 && stripe.Parity > h.Settings.GetCopies().GetParity()
 }
 
 // serves reports whether a pack gives one of its blocks all that a protection does, so that this need not be uploaded.

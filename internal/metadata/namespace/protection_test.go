@@ -136,8 +136,9 @@ func TestABlockEndsAsStrongAsItIsOwedAndTheUpgradeMendsWhatLevelOneLeft(t *testi
 			b.upload(block.Replicated, nil)
 			b.tell(1, 1, false)
 		}},
-		"skipped for another's copies": {auto, block.Replicated, "6+3", func(b oneBlock) { b.skip("") }},
-		"taken over by a refused put":  {auto, "", "6+3", func(b oneBlock) { b.loseInABatch(block.Replicated) }},
+		"skipped for another's copies":   {auto, block.Replicated, "6+3", func(b oneBlock) { b.skip("") }},
+		"auto in a replicated namespace": {withSchemes(block.Replicated, 2, 2, 3), block.Auto, "2+3", func(oneBlock) {}},
+		"taken over by a refused put":    {auto, "", "6+3", func(b oneBlock) { b.loseInABatch(block.Replicated) }},
 		"a stripe that became copies": {withSchemes(block.Replicated, 3, 2, 2), block.Erasure, "2+4", func(b oneBlock) {
 			b.set(withSchemes(block.Replicated, 4, 2, 2))
 			b.passAround(func() {})
@@ -241,5 +242,15 @@ func TestNoHistoryOfPutsAndRaisesLeavesABlockBelowWhatWasAsked(t *testing.T) {
 				t.Fatalf("seed %d: it was put as %q, and ends as %v under %v", seed, chosen, got, s)
 			}
 		}
+	}
+}
+
+func TestEqualBytesLeaveABlockAsStrongWhileItsStripeIsWiderThanTheCluster(t *testing.T) {
+	b := newOneBlock(t, level.Two, withSchemes(block.Replicated, 3, 6, 2), block.Erasure)
+	b.set(withSchemes(block.Replicated, 3, 9, 3))
+	b.atRest()
+	b.news(12, func(s *pb.Store) { s.Absent, s.Incarnation = true, 2 })
+	if b.upload("", nil); b.packOf("a").Scheme.Parity != 3 {
+		t.Fatalf("it is %v", b.packOf("a").Scheme)
 	}
 }

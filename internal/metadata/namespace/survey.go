@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const (
@@ -47,7 +46,7 @@ func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, scratch *QueryScrat
 	s, answer := &surveyor{Survey: q, rows: rows, known: &scratch.blocks, arena: &scratch.arena}, &scratch.answer
 	switch {
 	case q.GetRecodable() != nil:
-		answer.Recodables = s.recodable(h.Settings)
+		answer.Recodables = s.recodable(h)
 	case q.GetWeak() != nil:
 		answer.Weak, answer.Error = s.weak(h)
 	case q != nil && q.Fallbacks != nil:
@@ -118,9 +117,10 @@ func (s *surveyor) add(row *packRow, from uint32, mostBytes uint64) bool {
 }
 
 // recodable takes blocks in the order that their packs entered in.
-func (s *surveyor) recodable(settings *varvepb.Settings) *pb.Recodables {
+func (s *surveyor) recodable(h *pb.Header) *pb.Recodables {
+	settings := h.Settings
 	span, found := s.Recodable, &pb.Recodables{Settings: settings}
-	if !block.Recodes(settings) {
+	if !recodesQueue(h) {
 		return found
 	}
 	if span.Runt != nil {
