@@ -198,6 +198,13 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 	if n.closed || groups > maxNoted || len(n.starts) >= maxStarts {
 		return true, errs.New(errs.Unavailable, "this node takes no more notes")
 	}
+	// A voter of the last release, which never sets EvenUnsaved, would take cannotTell for an entry, whatever other notaries say.
+	asksForLost := func(note *consensuspb.Note) bool {
+		return note.Term == 0 && len(note.Starts) > 0 && n.mayHaveLost(note.Group) && !n.config.Deleted(note.Group)
+	}
+	if !notes.EvenUnsaved && slices.ContainsFunc(notes.Notes, asksForLost) {
+		return true, errs.New(errs.Unavailable, "this notary has lost its notes")
+	}
 	if notes.Trial {
 		n.changes++
 	}

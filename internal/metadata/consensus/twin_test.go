@@ -152,3 +152,13 @@ func TestADeposedLeaderRenewsNoNote(t *testing.T) {
 		}
 	})
 }
+
+func TestANotaryThatHasLostItsNotesIsSilentToAVoterOfTheLastRelease(t *testing.T) {
+	n := startQuietNotary(vfs.NewMem(), true)
+	for _, current := range []bool{false, true} {
+		question := &consensuspb.Note{Group: 7, Starts: []*consensuspb.Start{startToWire(id(1).Peer(), 5)}}
+		if _, err := n.take(&consensuspb.Notes{Notes: []*consensuspb.Note{question}, EvenUnsaved: current}, nil); (err == nil) != current {
+			t.Errorf("a voter (of this build: %v) gets %v", current, err)
+		}
+	}
+}
