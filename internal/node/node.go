@@ -211,7 +211,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	}
 	monitor := n.newMonitor(parts)
 	fleet := admin.New(parts.Net, parts.Maps, parts.Meta, n.DownAfter)
-	parts.Pace, parts.CheckReplaceable = monitor, fleet.CheckReplaceable
+	parts.Pace, parts.CheckReplaceable, parts.CheckOutdated = monitor, fleet.CheckReplaceable, fleet.CheckOutdated
 	if parts.Host != nil {
 		n.manager = replicas.Start(replicas.Config{
 			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,

@@ -485,7 +485,7 @@ type Wait struct {
 	Missing []*Peer                `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`
 	// It may well end by itself.
 	Early bool `protobuf:"varint,3,opt,name=early,proto3" json:"early,omitempty"`
-	// The notaries know of commits that no voter has, so only a recovery or a newer disk ends the wait.
+	// The notaries know of commits that no voter has, unless it is one of the missing.
 	LacksCommits  bool `protobuf:"varint,4,opt,name=lacks_commits,json=lacksCommits,proto3" json:"lacks_commits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -116,6 +116,9 @@ func (m *Member) checkSuccession(ctx context.Context, join *clusterpb.Join) erro
 		return errs.New(errs.Unavailable, "node %s has an empty, old or damaged disk, but %s would lose its majority for good "+
 			"without the old one, unless nodes that do not answer return", holder.Name, group)
 	}
+	if join.FormerIncarnation == holder.Incarnation {
+		return m.CheckOutdated(ctx, holder)
+	}
 	if holder.Store && holder.Address != node.Address && join.FormerIncarnation == 0 {
 		return m.CheckReplaceable(ctx, holder)
 	}

@@ -108,7 +108,8 @@ type Wait struct {
 	// Early says that it may well end by itself.
 	Early bool
 	// LacksCommits says that it waits for nobody: the notaries know of commits that no voter has.
-	LacksCommits bool
+	// BehindNotes says so too, or that only one of those that are waited for may have them.
+	LacksCommits, BehindNotes bool
 }
 
 func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.Reply) {
@@ -134,7 +135,7 @@ func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.
 			if status, _ := host.Status(group); status.LacksCommits && status.Stopped == nil {
 				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, LacksCommits: true})
 			} else if len(missing) > 0 {
-				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, Missing: convert(missing, toWire), Early: early})
+				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, Missing: convert(missing, toWire), Early: early, LacksCommits: status.BehindNotes})
 			}
 		}
 	}
@@ -173,7 +174,10 @@ func AskWaits(ctx context.Context, net *transport.Net, nodes []*clusterpb.Node, 
 			continue
 		}
 		for _, wait := range answer.Waits {
-			waits = append(waits, Wait{Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire), Early: wait.Early, LacksCommits: wait.LacksCommits})
+			waits = append(waits, Wait{
+				Node: peer.Node, Group: wait.Group, For: convert(wait.Missing, fromWire), Early: wait.Early,
+				LacksCommits: wait.LacksCommits && len(wait.Missing) == 0, BehindNotes: wait.LacksCommits,
+			})
 		}
 	}
 	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Node, b.Node)) })

@@ -152,5 +152,7 @@ type Status struct {
 	Early bool
 	// LacksCommits says that the notaries know of commits that no voter has. Only a newer disk or a new era ends that.
 	LacksCommits bool
-	Stopped      error // why the replica does not run, or nil
+	// BehindNotes says that no voter which has answered has them, though one that is waited for may.
+	BehindNotes bool
+	Stopped     error // why the replica does not run, or nil
 }

@@ -115,8 +115,10 @@ func (r *replica) takeStanding(old *replica) {
 
 func (r *replica) publishStanding(waitingFor []ReplicaID) {
 	early := r.inquiry != nil && len(waitingFor) > 0 && r.tooEarlyToTell(waitingFor)
+	behind := r.inquiry != nil && r.inquiry.errand != nil && r.newestOfThoseWhoAnswer().before(r.inquiry.noted.last)
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
+	r.status.BehindNotes = behind && (r.inRecovery() || r.silentTicks >= electionTicks)
 	r.barred.Store(r.inRecovery())
 	r.unsettled.Store(r.inquiry != nil)
 	r.lacksNoted.Store(r.inquiry != nil && r.inquiry.aheadTicks >= silenceTicks)
