@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -24,9 +25,11 @@ def test_a_condition_is_obeyed_or_refused(client: Client, fs: Any, ns: str) -> N
     for data in b"first", b"theirs":
         client.publish(ns, [Put("a", data), Put("b", b"stale")])
     path, work = f"{ns}/a", client.create_branch(ns, "work")
+    cache = fsspec.filesystem("simplecache", fs=fs)
     listed = next(client.ls(work.url("a")))
     for write in (
         lambda: fs.pipe(path, b"stale", if_version=1),
+        lambda: cache.pipe(path, b"stale", if_version=1),
         lambda: fs.put(__file__, path, if_version=1),
         lambda: fs.open(path, "wb", if_version=1).close(),
     ):
@@ -38,12 +41,16 @@ def test_a_condition_is_obeyed_or_refused(client: Client, fs: Any, ns: str) -> N
         lambda: fs.pipe_file(path, b"more", mode="append"),
         lambda: fs.pipe(path, b"stale", if_head=1),
         lambda: fs.open(path, "wb", IfNoneMatch="*"),
+        lambda: fsspec.open(f"varve://{path}", "wb", if_version=1),
+        lambda: fsspec.open(f"varve://{path}", "wb", autocommit=False),
         lambda: fs.open(path, "ab", if_version=1),
         lambda: fs.cp(f"{ns}/b", path, if_version=1),
         lambda: fs.mv(f"{ns}/b", path, if_version=1),
     ):
         with pytest.raises(varve.Invalid):
             write()
+    with pytest.raises(varve.Invalid), cache.transaction:
+        cache.pipe(path, b"stale", if_version=1)
     assert client.read(path) == work.read("a") == b"theirs"
     fs.pipe(path, b"ours", if_version=2)
 
@@ -143,3 +150,28 @@ def test_a_stream_that_a_failed_write_has_used_up_is_refused(client: Client, ns:
         with pytest.raises(varve.Invalid, match="used up"):
             client.put(f"{ns}/a", child.stdout)
     assert client.read(f"{ns}/a", 1, 1 << 70) == b"ood"
+
+
+@pytest.mark.parametrize("inner", ["", "/a"])
+def test_a_removal_that_finds_nothing_deletes_nothing(
+    client: Client, fs: Any, ns: str, monkeypatch: pytest.MonkeyPatch, inner: str
+) -> None:
+    def overtaken(to: varve.Address, changes: list[Delete], **options: Any) -> Any:
+        if changes[0].missing_ok and not arrived:
+            arrived.append(client.put(work.url("d" + inner), b"theirs"))
+        return publish(to, changes, **options)
+
+    work, publish, arrived = client.create_branch(ns, "work"), fs.client.publish, []
+    monkeypatch.setattr(fs.client, "publish", overtaken)
+    with pytest.raises(FileNotFoundError):
+        fs.rm(work.url("d"), recursive=bool(inner))
+    assert work.read("d" + inner) == b"theirs"
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_a_download_to_a_descriptor_goes_where_that_is(client: Client, ns: str, tmp_path: Path, mode: str) -> None:
+    client.put(f"{ns}/a", b"file\n")
+    job = f"import varve; print('before', flush=True); varve.Client().download('{ns}/a', '/dev/fd/1'); print('after')"
+    with open(tmp_path / "log", mode) as log:
+        subprocess.run([sys.executable, "-c", job], stdout=log, check=True)
+    assert (tmp_path / "log").read_text().split() == ["before", "file", "after"]

@@ -186,7 +186,8 @@ func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
 	added := p.newChange()
 	added.Change, added.IfEtag = change, change.GetIfEtag()
 	if added.IfEtag != "" || change.GetIfSeen() != nil {
-		ofOneFile := change.GetPut() != nil || change.GetDelete() != nil && !change.GetDelete().MissingOk && !change.Recursive
+		seenAbsent := added.IfEtag == "" && change.IfSeen.Version == 0 && change.IfSeen.Written == 0
+		ofOneFile := change.GetPut() != nil || change.GetDelete() != nil && (seenAbsent || !change.GetDelete().MissingOk) && !change.Recursive
 		if !ofOneFile || p.to.Transaction == "" {
 			return errs.New(errs.Invalid, "if_etag and if_seen are for a put or delete of one file in a transaction or a branch; give %q an if_version", change.Path)
 		}

@@ -24,6 +24,7 @@ from fsspec.implementations.cached import (
 
 from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath, written_in_transaction
 from ._file_to_write import adapt_compressors
+from ._options import condition_of, refuse_conditions
 from ._writers import Writer
 from .errors import Invalid
 
@@ -72,6 +73,8 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
     if not options.get("autocommit", True):
         if fs._intrans and getattr(fs.transaction, "_varve_pid", os.getpid()) != os.getpid():
             raise Invalid("the cache's transaction would never commit a forked child's file; give the child a txn.url(…)")
+        if fs._intrans:  # It uploads its files without their options.
+            refuse_conditions(options)
         notes.follows = written_in_transaction(fs, path)
     try:
         if "a" in mode or "r" in mode:
@@ -255,12 +258,12 @@ def _complete(transaction: Any, commit: bool = True) -> None:
 
 
 def _creating(pipe_file: Callable[..., Any]) -> Callable[..., Any]:
-    """In the mode `create` one cache just overwrites, and the other looks first and then does."""
+    """In the mode `create` one cache just overwrites, and the other looks first and then does. One drops all options."""
 
     def pipe_or_create(cache: Any, path: str, value: Any = None, mode: str = "overwrite", **options: Any) -> Any:
-        if mode != "create" or not varve_beneath(cache):
+        if mode == "overwrite" and not options or not varve_beneath(cache):
             return pipe_file(cache, path, value, mode=mode, **options)
-        with cache.open(path, "xb", **options) as file:
+        with cache.open(path, "xb" if condition_of(mode) else "wb", **options) as file:
             file.write(value)
 
     return pipe_or_create

@@ -93,8 +93,22 @@ def download(session: Session, files: Sequence[Wanted], progress: Progress | Non
 
 def _is_stream(file: Wanted) -> bool:
     with suppress(OSError):
-        return file.named and _is_special(os.stat(file.folder / file.name))
+        return file.named and (_is_descriptor(file) or _is_special(os.stat(file.folder / file.name)))
     return False
+
+
+def _is_descriptor(file: Wanted) -> bool:
+    """Whether it names a file that a process has open, and whose holder would not see a new one."""
+    return os.path.abspath(file.folder / file.name).startswith(("/dev/std", "/dev/fd/", "/proc/"))
+
+
+def _open_stream(path: Path) -> int:
+    """Standard output is written at its own position, so that what is printed later comes after."""
+    for fd in 1, 2:
+        with suppress(OSError):
+            if os.path.samestat(os.fstat(fd), os.stat(path)):
+                return os.dup(fd)
+    return os.open(path, os.O_WRONLY | (os.O_APPEND if path.is_file() else 0))
 
 
 def _is_special(status: os.stat_result) -> bool:
@@ -205,7 +219,7 @@ class _Saver:
     def pour(self, file: Wanted) -> None:
         """Writes into a pipe or a device, which a rename would destroy."""
         found = self._look_up(file)[1]
-        with open(os.open(file.folder / file.name, os.O_WRONLY), "wb") as out:
+        with open(_open_stream(file.folder / file.name), "wb") as out:
             for start, end, sha256 in _spans(found.blocks):
                 block = b"".join(Download(self.session, found, start, end).chunks())
                 if hashlib.sha256(block).hexdigest() != sha256:

@@ -18,6 +18,13 @@ def refuse_conditions(options: dict[str, Any]) -> None:
             raise Invalid(f"this call cannot obey {name}; use Client.publish or a transaction. Nothing was applied")
 
 
+def refuse_those_of_a_file(options: dict[str, Any]) -> None:
+    """`fsspec.open` gives its options to the file system, and none to the file."""
+    for name, value in options.items():
+        if name.startswith("if_") and value is not None or name == "autocommit" and not value:
+            raise Invalid(f"{name} is for one file, so give it to fs.open, and not to fsspec.open or the file system")
+
+
 def condition_of(mode: str) -> dict[str, Any]:
     if mode not in ("create", "overwrite"):
         raise Invalid(f"the mode is 'create' or 'overwrite', and not {mode!r}; to append, open the file with 'ab'")

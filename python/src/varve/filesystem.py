@@ -30,7 +30,7 @@ from ._file_to_write import FileToWrite, adapt_compressors
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
 from ._local import LocalSource, publishable
 from ._looks import Looks
-from ._options import condition_of, kept_from, put_of, refuse_conditions, unchanged
+from ._options import condition_of, kept_from, put_of, refuse_conditions, refuse_those_of_a_file, unchanged
 from ._pairs import pair, place_of
 from ._patterns import check_unambiguous, expand, is_one, may_be_pattern, names_in, nothing_at, pattern_of
 from ._trees import check_folder, entered
@@ -48,6 +48,8 @@ from .transfers import Progress
 _READS = 4
 #: What a file that no listing has shown is taken to hold, until it is read.
 _GUESSED_BYTES = 16 << 10
+#: How a path that is absent has been seen.
+_NO_FILE = File("", 0, 0, "", None, {}, "")
 
 
 class _Exists(Conflict, FileExistsError):
@@ -97,6 +99,7 @@ class VarveFileSystem(AbstractFileSystem):
     transaction_type = FileSystemTransaction
 
     def __init__(self, config: str | None = None, workers: int = 4, **options: Any) -> None:
+        refuse_those_of_a_file(options)
         super().__init__(**options)
         given = {field.name: options[field.name] for field in fields(Config) if field.name in options}
         self.client, self._workers = Client(replace(Config.load(config, given.get("endpoints", ())), **given)), workers
@@ -386,9 +389,6 @@ class VarveFileSystem(AbstractFileSystem):
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
                     return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
-                if self._may_change(call, at := self._locate(path).as_folder()) and at.path and not self.isfile(path):
-                    claim = Delete(at.path, recursive=True, missing_ok=True)  # As in _claim_absent.
-                    self.client.publish(self._locate(path, write=True).with_path(""), [claim])
             names, given = dict.fromkeys(self.expand_path(named, recursive, maxdepth) if named else ()), set(named)
             for name in names:
                 # A folder that a pattern has matched is passed over. One that is named and would stay is an absent file.
@@ -416,8 +416,10 @@ class VarveFileSystem(AbstractFileSystem):
         for name in names:
             if may_be_pattern(name) or not (at := self._locate(name)).path or not (at.named or at.in_transaction):
                 continue
-            if self.client._may_change(at) and not self.isfile(name):
-                self.client.publish(self._locate(name, write=True).with_path(""), [Delete(at.path, missing_ok=True)])
+            to = self._locate(name, write=True).with_path("")
+            # A file that is there must stay, since the call has failed. A gateway of an earlier release takes no such claim.
+            with suppress(Conflict, Invalid):
+                self.client.publish(to, [Delete(at.path, missing_ok=True, if_seen=_NO_FILE)])
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
         """Makes a namespace. A folder comes with its first file."""
