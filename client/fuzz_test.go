@@ -39,7 +39,10 @@ func FuzzAddresses(f *testing.F) {
 		if again, err := ParseAddress(a.String()); err != nil || again != a || !strings.HasPrefix(a.String(), text) {
 			t.Fatalf("%+v reads back as %+v, %v", a, again, err)
 		}
-		ref, _ := names.ParseRef(a.Ref)
+		ref, err := names.ParseRef(a.Ref)
+		if err != nil && names.IsDayName(a.Ref) {
+			ref.Snapshot = a.Ref
+		}
 		if again, err := names.ParseRef(VersionRef(ref.Version)); ref.Numbered && (err != nil || again != ref) || ref.IsHead() != (a.Ref == "") {
 			t.Fatalf("%q is read as %+v", a.Ref, ref)
 		}

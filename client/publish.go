@@ -90,9 +90,15 @@ func (c *Client) Publish(ctx context.Context, namespace string, changes []Change
 		return Outcome{}, err
 	}
 	to := Address{Namespace: namespace}
-	return c.publishResumably(ctx, to, changes, options, func(changes []Change, options PublishOptions) (Outcome, error) {
+	outcome, err := c.publishResumably(ctx, to, changes, options, func(changes []Change, options PublishOptions) (Outcome, error) {
 		return c.publish(ctx, to, changes, options)
 	})
+	if Code(err) == Full && options.Key != "" {
+		if earlier := c.askKey(ctx, to, changes, options); earlier.Replayed {
+			return earlier, nil
+		}
+	}
+	return outcome, err
 }
 
 // Commit makes one version out of deletes, copies, moves and restores.

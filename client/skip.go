@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +80,33 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 		}
 	}
 	return known, recheckSkipped(ctx, changes, known)
+}
+
+// askKey follows a publish that found no room for its bytes, which a first run may have taken. It names all the blocks and sends none,
+// on a condition that cannot hold. The log looks at the key before that.
+func (c *Client) askKey(ctx context.Context, to Address, changes []Change, options PublishOptions) Outcome {
+	fileBytes, _, once := measure(changes)
+	if once || fileBytes <= 0 {
+		return Outcome{}
+	}
+	ns, err := c.GetNamespace(ctx, to.Namespace)
+	if err != nil {
+		return Outcome{}
+	}
+	hashed, err := hashSources(ctx, changes, int64(ns.Settings.BlockSize), func(s *Source) bool { return s.size > 0 })
+	if err != nil {
+		return Outcome{}
+	}
+	known := skips{}
+	for i, blocks := range hashed {
+		if len(blocks) > 0 {
+			known[i] = blocks
+		}
+	}
+	options.IfHead, options.Progress = new(uint64(math.MaxUint64)), nil
+	u := &upload{client: c, to: to, changes: changes, options: options, fileBytes: fileBytes, known: known}
+	outcome, _ := u.run(ctx) // Then the first refusal stands.
+	return outcome
 }
 
 // hashSources returns each change's blocks, or none where skipping is not worth it.

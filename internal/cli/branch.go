@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -59,7 +60,7 @@ type branchJSON struct {
 
 func (a *app) removeBranch(ctx context.Context, t *client.Transaction) error {
 	said := "deleted the branch %s of %s"
-	if err := t.Abort(ctx); errs.Is(err, errs.Conflict) {
+	if err := t.Abort(ctx); errs.Is(err, errs.Conflict) && strings.Contains(messageOf(err), "has already committed") {
 		said = "the branch %s of %s has been merged, and is gone already"
 	} else if err != nil {
 		return err

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -71,6 +73,12 @@ Within a namespace no bytes move. Between two, or out of a branch or a transacti
 }
 
 func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Address, f *commitFlags) error {
+	earlier, digest, err := f.askCopyKey(ctx, c, from, to)
+	if err != nil {
+		return err
+	} else if earlier.Replayed {
+		return a.printOutcome(earlier, to.Namespace, earlier, "")
+	}
 	changing, err := c.MayChange(ctx, from)
 	if err != nil {
 		return a.withoutSource(ctx, c, from, to, f, err)
@@ -83,7 +91,7 @@ func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Addres
 			return a.withoutSource(ctx, c, from, to, f, err)
 		}
 		// A transaction's file may change between two readings, whose blocks must not be mixed.
-		f.sendAll = f.sendAll || changing
+		f.sendAll, f.options.KeyDigest = f.sendAll || changing, digest
 		return a.commit(ctx, c, to, b, f)
 	}
 	if f.options.Protection != "" {
@@ -104,6 +112,21 @@ func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Addres
 		change = change.FromRef(from.Ref)
 	}
 	return a.commit(ctx, c, to, f.single(change), f)
+}
+
+// askCopyKey is for a copy whose bytes are published anew. Its key compares the addresses, as that of a copy within a namespace does,
+// since a repeat may find other files there. The digest is nil if the key has been used with the changes themselves. Its encoding must not change.
+func (f *commitFlags) askCopyKey(ctx context.Context, c *client.Client, from, to client.Address) (_ client.Outcome, digest []byte, _ error) {
+	if f.options.Key == "" {
+		return client.Outcome{}, nil, nil
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "cp %x %x %x %x", from.Namespace, from.Ref, from.Path, to.Path))
+	asked := commitFlags{options: client.PublishOptions{Key: f.options.Key, KeyDigest: sum[:]}}
+	earlier, err := asked.askKey(ctx, c, to)
+	if errs.Is(err, errs.Invalid) {
+		return client.Outcome{}, nil, nil
+	}
+	return earlier, sum[:], err
 }
 
 // withoutSource answers a copy whose source cannot be read. If its key has made a version, this may be a repeat of that.

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -42,10 +43,18 @@ func exportManifest(ctx context.Context, c *client.Client, snapshot client.Addre
 	// The list of snapshots needs a majority, and a rescue from the last replica has none.
 	if changing, err := c.MayChange(ctx, snapshot); err != nil {
 		return "", err
-	} else if changing || !names.MayTakeWrites(snapshot.Ref) {
+	} else if changing || !names.MayTakeWrites(snapshot.Ref) && !names.IsDayName(snapshot.Ref) {
 		return "", errs.New(errs.NotFound, "%s has no snapshot %.80q", snapshot.Namespace, snapshot.Ref)
 	}
 	cited := &cite.Citation{Namespace: snapshot.Namespace, Snapshot: snapshot.Ref}
+	if names.IsDayName(snapshot.Ref) { // Only the list tells it from a date.
+		all, err := c.ListSnapshots(ctx, snapshot.Namespace)
+		i := slices.IndexFunc(all, func(s client.Snapshot) bool { return s.Name == snapshot.Ref })
+		if i < 0 {
+			return "", cmp.Or(err, error(errs.New(errs.NotFound, "%s has no snapshot %.80q", snapshot.Namespace, snapshot.Ref)))
+		}
+		cited.Version = all[i].Version
+	}
 	if err := writeWhole(ctx, file, func(w io.Writer) error { return cited.WriteManifest(w, citedFiles(ctx, c, cited)) }); err != nil {
 		return "", localError(err)
 	}

@@ -71,18 +71,18 @@ func TestACopyWhoseSourceHasGoneOwnsUpToItsKey(t *testing.T) {
 	} {
 		command := []string{"cp", "varve://" + source + "/a", "varve://tiles/from-" + source, "--key", source}
 		first := result[client.Outcome](s, command...)
-		if source != "tiles@staged" {
-			s.want(0, "put", folderOf(t, map[string]string{"a": "2"})+"/a", "varve://"+source+"/a")
-			s.want(2, command...)
-		}
-		s.want(0, removal...)
-		if source == "tiles@staged" {
+		wantFirst := func() {
 			if again := result[client.Outcome](s, command...); !again.Replayed || again.Version != first.Version {
 				t.Errorf("from %s it made version %d, and then said %+v", source, first.Version, again)
 			}
-		} else if message := errorIn(t, s.want(6, append(command, "--json")...)).Message; !strings.Contains(message, fmt.Sprint("made version ", first.Version)) {
-			t.Errorf("from %s it made version %d, and then said %q", source, first.Version, message)
 		}
+		s.want(2, "cp", command[1], "varve://tiles/elsewhere", "--key", source)
+		if source != "tiles@staged" {
+			s.want(0, "put", folderOf(t, map[string]string{"a": "2"})+"/a", "varve://"+source+"/a")
+			wantFirst()
+		}
+		s.want(0, removal...)
+		wantFirst()
 		command[4] += "-unused"
 		s.want(4, command...)
 	}

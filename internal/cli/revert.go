@@ -24,11 +24,6 @@ func (a *app) revertCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if changing, err := c.MayChange(ctx, commit); err != nil {
-				return err
-			} else if changing || commit.Ref == "" {
-				return invalid("say which commit to undo, as in %s%s@v42, or @~0 for the last", client.Scheme, commit.Namespace)
-			}
 			return a.revert(ctx, c, commit, &f)
 		}))
 	command.Long = `Make a new version that undoes one commit, or its part under a path, and leaves later commits alone.
@@ -55,6 +50,11 @@ func (a *app) revert(ctx context.Context, c *client.Client, commit client.Addres
 		return err
 	} else if earlier.Replayed {
 		return a.printOutcome(earlier, head.Namespace, earlier, "")
+	}
+	if changing, err := c.MayChange(ctx, commit); err != nil {
+		return err
+	} else if changing || commit.Ref == "" {
+		return invalid("say which commit to undo, as in %s%s@v42, or @~0 for the last", client.Scheme, commit.Namespace)
 	}
 	page, err := c.List(ctx, commit, client.ListOptions{Limit: 1})
 	if err != nil {

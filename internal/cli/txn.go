@@ -79,6 +79,9 @@ func (a *app) committing(use, short string, parse func(*client.Client, string) (
 				if slices.ContainsFunc(errs.From(err, "").Paths, func(p *varvepb.PathVersion) bool { return names.IsZarrMetadata(p.Path) }) {
 					a.onContest = "Run the job again. Or, if the chunks of both fit one side's metadata, write that again at " + t.Address("PATH").String() + " and repeat this command."
 				}
+				if strings.Contains(messageOf(err), "may have come and gone") {
+					a.onContest = "To go on, write or delete each path at " + t.Address("PATH").String() + " and repeat this command, or do as the message says."
+				}
 				return err
 			}
 			return a.printOutcome(outcome, t.Namespace, outcome, "")

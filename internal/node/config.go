@@ -136,6 +136,8 @@ func (c Config) withDefaults() (Config, error) {
 	case min(c.ReserveBytes, c.GatewayMemoryBytes, c.TableMemoryBytes, c.MaxLogBytes, c.RepairBytesPerSecond, int64(c.SmallCluster)) < 0,
 		min(c.Tick, c.Beat, c.QueueDelay, c.LeaseLife, c.TransactionLife, c.TrashFor, c.NameRest, c.RepairAfter, c.ReplaceAfter, c.RecodeAfter, c.ScrubEvery, c.CompareEvery, c.HungAfter, c.ReadPatience) < 0:
 		return c, errs.New(errs.Invalid, "a node's sizes and times cannot be negative")
+	case c.TableMemoryBytes != 0 && c.TableMemoryBytes < leastTableMemoryBytes:
+		return c, errs.New(errs.Invalid, "--table-memory is %d bytes, and must be at least %dKiB; give it a unit, such as MiB", c.TableMemoryBytes, leastTableMemoryBytes>>10)
 	case c.TrustFor < time.Second:
 		return c, errs.New(errs.Invalid, "a node must trust what it knows for at least a second")
 	case c.DownAfter < minDownAfter:
@@ -223,3 +225,6 @@ func roles(node *clusterpb.Node) string {
 	}
 	return strings.Join(names, ",")
 }
+
+// leastTableMemoryBytes is above any number that is meant as MiB or GiB, and lacks its unit.
+const leastTableMemoryBytes = 128 << 10

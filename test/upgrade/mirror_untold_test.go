@@ -33,6 +33,7 @@ func TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell(t *testing.
 	if !bytes.Contains(advice, []byte("may have come and gone")) {
 		t.Fatalf("the merge is in no doubt:\n%s", advice)
 	}
-	knownbug.Expect(t, "doubt-hint", bytes.Contains(advice, []byte("ours or theirs")) && s.commandLine(append(merge, "--on-conflict", "theirs")).Run() != nil,
-		"the command line advises a side that is refused again")
+	if bytes.Contains(advice, []byte("ours or theirs")) {
+		t.Errorf("the command line advises a side that would be refused again:\n%s", advice)
+	}
 }

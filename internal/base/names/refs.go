@@ -141,6 +141,9 @@ func Unbind(ref string) (_ string, namespaceID uint64) {
 
 // CheckRef reports why a client's ref, which may be bound, is none.
 func CheckRef(ref string) error {
+	if IsDayName(ref) {
+		return nil // Only the namespace knows whether a day that does not exist is a snapshot's name.
+	}
 	ref, _ = Unbind(ref)
 	_, err := ParseRef(ref)
 	return err

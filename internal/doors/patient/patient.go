@@ -134,7 +134,7 @@ func ReadFailure(err error) error {
 	case errs.Code(err) != "":
 		return err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return errs.New(errs.Invalid, "the body stopped coming for %v; nothing was applied", clientPatience)
+		return errs.New(errs.Unavailable, "the body stopped coming for %v; nothing was applied", clientPatience)
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return errs.New(errs.Invalid, "the body was cut short; nothing was applied")
 	}

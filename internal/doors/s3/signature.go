@@ -98,7 +98,22 @@ func (r *request) checkHeaderSignature(header string) (accessKey string, err err
 	}
 	s.key = r.signingKey(s.AuthData)
 	s.canonical, err = utils.CheckValidSignature(r.view, s.AuthData, s.key, payload, s.at.UTC(), r.ContentLength)
+	if err != nil && r.viewTabsAsSpaces() {
+		s.canonical, err = utils.CheckValidSignature(r.view, s.AuthData, s.key, payload, s.at.UTC(), r.ContentLength)
+	}
 	return s.Access, cmp.Or(err, checkTime(s.at), r.checkAge(s.at))
+}
+
+// viewTabsAsSpaces reports whether any header has a tab. Some SDKs sign that as it is, and others, such as botocore, as a space.
+func (r *request) viewTabsAsSpaces() (found bool) {
+	for name, values := range r.Header {
+		if joined := strings.Join(values, ","); strings.Contains(joined, "\t") {
+			r.view.Request().Header.Del(name)
+			r.view.Request().Header.Set(name, strings.ReplaceAll(joined, "\t", " "))
+			found = true
+		}
+	}
+	return found
 }
 
 // checkTime keeps a request from being replayed much later. S3 would blame the client, but here the clock that is wrong may be

@@ -100,7 +100,20 @@ func (p *Publish) sendPacksAhead(piece *pb.Commit) error {
 }
 
 // sendOwn sends a piece under a request of the gateway's own, whose fate is nothing that the client can see.
-func (p *Publish) sendOwn(piece *pb.Commit) (err error) {
+func (p *Publish) sendOwn(piece *pb.Commit) error {
+	err := p.sendOnClock(piece)
+	if isEarly(err) { // Logged time has left out an outage since the clock was read.
+		p.clock = nil
+		p.pl.clocks.Delete(p.ns.Id)
+		err = p.sendOnClock(piece)
+	}
+	return OwnFailure(err)
+}
+
+// isEarly reports whether a request was refused for an ID from the future.
+func isEarly(err error) bool { return errs.Is(err, errs.Invalid) && errs.From(err, "").StaleRequest }
+
+func (p *Publish) sendOnClock(piece *pb.Commit) (err error) {
 	if p.clock == nil {
 		if p.clock, err = p.pl.readClock(p.ctx, p.ns); err != nil {
 			return err
@@ -110,7 +123,7 @@ func (p *Publish) sendOwn(piece *pb.Commit) (err error) {
 	if err == nil && result.Error != nil {
 		err = result.Error
 	}
-	return OwnFailure(err)
+	return err
 }
 
 // OwnFailure turns the failure of a gateway's own request into one of the client's attempt, which it

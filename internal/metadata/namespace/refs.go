@@ -18,6 +18,9 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	if ref.Dated && h.Level >= level.One {
 		ref.Snapshot = snapshotOfDay(rows, text)
 	}
+	if err != nil && h.Level >= level.Two && names.IsDayName(text) && snapshotOfDay(rows, text) != "" {
+		ref.Snapshot, err = text, nil
+	}
 	version := h.Head
 	switch {
 	case err != nil || ref.IsHead():

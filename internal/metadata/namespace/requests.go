@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -20,6 +21,8 @@ const (
 	floorStepMs = 30_000
 	// A birth further ahead than this would keep its outcome beyond the bound.
 	farFutureMs = 60_000
+	// Logged time stands still in an outage, and a client's reckoning of it does not. So Settle cancels an ID up to a week ahead.
+	settledFutureMs = 7 * 24 * 3600_000
 )
 
 // passTime moves logged time, which never goes back (rule 7), and the floor behind it.
@@ -132,6 +135,8 @@ func (s step) checkRequest(command *pb.Command) error {
 		return errSealed()
 	case id.BirthMs < s.header.FloorMs:
 		err = errs.New(errs.Unknown, "the request ID is so old that its outcome, if it had one, is forgotten")
+	case command.GetSettle() != nil && s.header.Level >= level.Two && id.BirthMs <= s.header.LoggedMs+settledFutureMs:
+		return nil
 	case id.BirthMs > s.header.LoggedMs+farFutureMs:
 		err = errs.New(errs.Invalid, "the request ID is from the future: the namespace's logged time is %d ms", s.header.LoggedMs)
 	default:
