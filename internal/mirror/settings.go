@@ -52,15 +52,17 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 	return j.To.CreateMirror(ctx, j.Name, id, source, options)
 }
 
-// drawID has the source choose the mirror's place among its others. An earlier release cannot, nor will one that is full, or any for a caller without an access key.
+// drawID has the source choose the mirror's place among its others. An earlier release cannot, nor will any for a caller without an access key.
 func (j *job) drawID(ctx context.Context) (_ uint64, err error) {
 	id := rand.Uint64()>>1 | 1<<33
 	var place *uint32
 	if !j.old {
 		place, err = j.From.TakeMirrorPlace(j.source.bind(ctx), j.Source)
 	}
-	if err != nil && !errs.Is(err, errs.Denied) && !errs.Is(err, errs.Full) {
+	if err != nil && !errs.Is(err, errs.Denied) {
 		return 0, j.source.blamed(err)
+	} else if err == nil && place == nil && !j.old {
+		return 0, j.source.blamed(errs.New(errs.Full, "no more version numbers are set aside for this access key's mirrors; use another key, or mirror one of the mirrors"))
 	}
 	if j.byChance = place == nil; j.byChance {
 		return id, nil

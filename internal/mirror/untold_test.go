@@ -4,29 +4,28 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/doors/api"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 )
 
 // The source answers as one does whose disks are full.
 func TestAMirrorThatGetsNoPlaceFromItsSourceIsRefused(t *testing.T) {
 	from, to := newPair(t)
 	from.commit(put("a", "1"))
-	var refused atomic.Bool
 	_, err := once(t.Context(), from.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
-		if method != "BeginTransaction" || refused.Swap(true) {
+		if method != "BeginTransaction" {
 			return send()
 		}
 		reply := httptest.NewRecorder()
-		api.WriteError(reply, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/"+method, nil), namespace.ErrShortOfRoom())
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/"+method, nil)
+		request.Header.Set("Accept", "application/protobuf")
+		api.WriteError(reply, request, &client.Error{Code: client.Full, Message: "no room"})
 		return reply.Result(), nil
 	}), to)
-	knownbug.Expect(t, "mirror-numbers-meet", refused.Load() && err == nil, "it is finished, and only chance keeps its version numbers from another mirror's")
+	wantError(t, err, client.Full, "at the source")
 }
 
 func TestAMirrorsLogHasADeletionThatItsSourceExpiresBeforeTheEnd(t *testing.T) {

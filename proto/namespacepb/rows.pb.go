@@ -2173,8 +2173,10 @@ func (x *Forgotten) GetVersion() uint64 {
 
 // Places are those that a namespace has given to its mirrors, for their version numbers.
 type Places struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Given         []uint32               `protobuf:"varint,1,rep,packed,name=given,proto3" json:"given,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Given []uint32               `protobuf:"varint,1,rep,packed,name=given,proto3" json:"given,omitempty"`
+	// For each that was given from level 2 on, a digest of the access key's name.
+	Takers        []uint64 `protobuf:"fixed64,2,rep,packed,name=takers,proto3" json:"takers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2212,6 +2214,13 @@ func (*Places) Descriptor() ([]byte, []int) {
 func (x *Places) GetGiven() []uint32 {
 	if x != nil {
 		return x.Given
+	}
+	return nil
+}
+
+func (x *Places) GetTakers() []uint64 {
+	if x != nil {
+		return x.Takers
 	}
 	return nil
 }
@@ -4041,9 +4050,10 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\fR\x02to\"%\n" +
 	"\tForgotten\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x1e\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"6\n" +
 	"\x06Places\x12\x14\n" +
-	"\x05given\x18\x01 \x03(\rR\x05given\"!\n" +
+	"\x05given\x18\x01 \x03(\rR\x05given\x12\x16\n" +
+	"\x06takers\x18\x02 \x03(\x06R\x06takers\"!\n" +
 	"\x05Claim\x12\x18\n" +
 	"\ashallow\x18\x01 \x01(\bR\ashallow\"\x06\n" +
 	"\x04Mark\"\x80\x03\n" +

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -128,13 +129,18 @@ func (p *Reader) stall() {
 	}
 }
 
+const stalled = "the body stopped coming"
+
+// IsStall reports whether a request was given up because its client sent nothing for too long.
+func IsStall(e *errs.Error) bool { return strings.HasPrefix(e.Message, stalled) }
+
 // ReadFailure gives a code to whatever kept a body from being read.
 func ReadFailure(err error) error {
 	switch {
 	case errs.Code(err) != "":
 		return err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return errs.New(errs.Unavailable, "the body stopped coming for %v; nothing was applied", clientPatience)
+		return errs.New(errs.Unavailable, stalled+" for %v; nothing was applied", clientPatience)
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		return errs.New(errs.Invalid, "the body was cut short; nothing was applied")
 	}

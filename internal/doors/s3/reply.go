@@ -68,6 +68,9 @@ func translate(err error) s3err.S3Error {
 	case errs.Denied:
 		return as(http.StatusForbidden, "AccessDenied")
 	case errs.Unavailable:
+		if patient.IsStall(e) {
+			return as(http.StatusBadRequest, "RequestTimeout") // The SDKs try that again.
+		}
 		return as(http.StatusServiceUnavailable, "ServiceUnavailable")
 	case errs.Overloaded:
 		return as(http.StatusServiceUnavailable, "SlowDown")

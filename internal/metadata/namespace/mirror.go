@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ const (
 	// importLifeMs is how long blocks and parts wait for an import that has stopped. It is a week.
 	importLifeMs   = 7 * 24 * 3600_000
 	maxSourceBytes = 1024
+	// maxPlacesOfKey keeps a reader from using up the places of all later mirrors.
+	maxPlacesOfKey = 100
 )
 
 // mirrorTakes reports whether a command leaves a mirror's versions, snapshots and branches as its source has them.
@@ -182,10 +185,17 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 	return withAwaited(succeeded(h.Head), &pb.Awaited{Made: s.index})
 }
 
-// givePlace is the one thing that a source does for a mirror. It is nil if none is left.
-func (s step) givePlace(own uint32, random uint64) *uint32 {
+// givePlace is the one thing that a source does for a mirror. It is nil if none is left for that access key.
+func (s step) givePlace(own uint32, random uint64, holder string) *uint32 {
 	places := &pb.Places{}
 	s.rows.Get(tableKey(tablePlaces), places)
+	if s.header.Level >= level.Two && holder != "" {
+		taker := binary.BigEndian.Uint64(digestOf([]byte(holder)))
+		if taken := slices.DeleteFunc(slices.Clone(places.Takers), func(t uint64) bool { return t != taker }); len(taken) >= maxPlacesOfKey {
+			return nil
+		}
+		places.Takers = append(places.Takers, taker)
+	}
 	place, found := era.FreePlace(append(slices.Clone(places.Given), own), random)
 	if !found {
 		return nil

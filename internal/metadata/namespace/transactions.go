@@ -103,7 +103,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	}
 	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped, ForTransaction: s.reserverFor(t.Upload)}, base)
 	if begin.OwnPlace != nil && s.header.Level >= level.One {
-		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt)
+		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt, begin.Holder)
 	}
 	return result
 }
