@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -14,7 +17,7 @@ import (
 const linkAdvice = "Give --follow-links to publish the files that links point to, or --keep-links to publish the links themselves."
 
 // checkLinkedFolder is for a link that is not chosen by its own name. If it leads to a folder, files in that may be.
-func (s *selection) checkLinkedFolder(dir, within string) error {
+func (s *selection) checkLinkedFolder(ctx context.Context, dir, within string) error {
 	name := inFolder(dir, within)
 	if info, err := os.Stat(name); err != nil || !info.IsDir() {
 		return nil //nolint:nilerr // Nothing is known to lie behind it. A sync asks again before it deletes there.
@@ -23,19 +26,28 @@ func (s *selection) checkLinkedFolder(dir, within string) error {
 	if err != nil {
 		return err
 	}
-	return s.checkLink(dir, within, target)
+	refusal := s.checkLink(dir, within, target)
+	if refusal == nil {
+		return nil
+	}
+	return walkFolder(dir, within+"/", func(behind string, entry fs.DirEntry, err error) error {
+		if ctx.Err() != nil || err == nil && !entry.IsDir() && s.takes(behind) {
+			return refusal
+		}
+		return nil
+	})
 }
 
-// isAbsent is for a path that walkLocal has not visited. That passes over partial files, and does not look behind links.
+// isAbsent is for a path that walkLocal has not visited. That passes over what downloads have left, and does not look behind links.
 func (s *selection) isAbsent(dir, within string) (bool, error) {
-	if isPartial(path.Base(within)) {
+	if isPartial(path.Base(within)) || slices.ContainsFunc(strings.Split(within, "/"), isAside) {
 		_, err := os.Lstat(inFolder(dir, within))
 		return err != nil, nil
 	}
 	for folder := path.Dir(within); folder != "." && !s.keepLinks && len(s.include) > 0; folder = path.Dir(folder) {
 		name := inFolder(dir, folder)
 		if target, notLink := os.Readlink(name); notLink == nil && !s.takes(folder) {
-			if _, err := os.Stat(name); err != nil || s.followLinks {
+			if _, err := os.Stat(name); err != nil || s.followLinks || s.checkLink(dir, folder, target) != nil {
 				return false, invalid("%s is a link to %q, which cannot be followed, so it is not known whether %q is gone; remove the link, or leave it out with --exclude",
 					name, target, within)
 			}

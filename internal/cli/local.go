@@ -115,7 +115,7 @@ func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit fun
 		case within == "":
 			return err
 		case err != nil:
-		case entry.IsDir() && matchesAny(s.exclude, within):
+		case entry.IsDir() && matchesAny(s.exclude, within), isAside(entry.Name()):
 			return filepath.SkipDir
 		case !entry.IsDir() && s.takes(within) && !isPartial(entry.Name()):
 			var file localFile
@@ -128,7 +128,7 @@ func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit fun
 				visit(file)
 			}
 		case entry.Type() == fs.ModeSymlink && !s.keepLinks && s.mayTakeIn(within):
-			err = s.checkLinkedFolder(dir, within)
+			err = s.checkLinkedFolder(ctx, dir, within)
 		}
 		if err != nil {
 			unusable = append(unusable, fmt.Sprintf("\n  %q: %s", name, messageOf(err)))

@@ -32,6 +32,9 @@ type syncer struct {
 	// lacks has the last word before a path is deleted.
 	lacks func(path string) (bool, error)
 
+	// fetched has the local paths that a sync downwards has counted.
+	fetched sync.Map
+
 	mu sync.Mutex
 	batch
 	report syncReport

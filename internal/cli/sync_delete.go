@@ -3,8 +3,11 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -33,6 +36,8 @@ type unwanted struct {
 	inTheWay, aside []string
 	// leftAside is what earlier runs have set aside.
 	leftAside []string
+	// begun is set once some have been deleted for their room.
+	begun bool
 }
 
 // places knows the paths of a download, also as a file system that ignores case sees them.
@@ -113,10 +118,46 @@ func (u *unwanted) makeRoom() error {
 	return nil
 }
 
+// deleteUnlike is for a disk that is full. It deletes the files that cannot be a copy of a wanted one, and reports whether there were any.
+func (u *unwanted) deleteUnlike(wanted []*seenFile) bool {
+	firstSizes, firstHashes := map[int64][]int64{}, map[string]bool{}
+	for _, file := range wanted {
+		if blocks, size := file.stat.Blocks, file.stat.Size; len(blocks) > 0 {
+			if firstHashes[blocks[0].SHA256] = true; !slices.Contains(firstSizes[size], blocks[0].Size) {
+				firstSizes[size] = append(firstSizes[size], blocks[0].Size)
+			}
+		}
+	}
+	for _, name := range u.files {
+		mayBeWanted := func(bytes int64) bool {
+			hash, err := u.hashStart(name, bytes)
+			return err != nil || firstHashes[hash]
+		}
+		info, err := u.root.Lstat(name)
+		if err == nil && info.Mode().IsRegular() && !slices.ContainsFunc(firstSizes[info.Size()], mayBeWanted) && u.root.Remove(name) == nil {
+			u.begun = true
+		}
+	}
+	return u.begun
+}
+
+func (u *unwanted) hashStart(name string, bytes int64) (string, error) {
+	file, err := u.root.Open(name)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	_, err = io.CopyN(sum, file, bytes)
+	return hex.EncodeToString(sum.Sum(nil)), err
+}
+
 // putBack follows a download that has failed, and adds to its error what could not have its name again.
 func (u *unwanted) putBack(cause error) error {
 	failure := errs.From(localError(cause), errs.Invalid).CloneVT()
-	failure.Message += "; nothing was deleted"
+	if !u.begun {
+		failure.Message += "; nothing was deleted"
+	}
 	for i, aside := range u.aside {
 		name := u.inTheWay[i]
 		removeEmptyFolders(u.root, name)

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
 )
 
 func TestASyncDownwardsThatFailsDeletesNothing(t *testing.T) {
@@ -47,4 +49,22 @@ func TestASyncUpwardsDeletesNoFileThatItHasOnlyPassedOver(t *testing.T) {
 	s.put(partialName("b"), "gone")
 	s.want(0, "sync", "--delete", folderOf(t, map[string]string{partialName("a"): "kept", "c": "new"}), "varve://tiles/")
 	s.holds("varve://tiles/", partialName("a")+"=kept c=new")
+}
+
+func TestWhatASyncHasSetAsideIsNotPublished(t *testing.T) {
+	s, aside := newShell(t), partialPrefix+"A"+asideSuffix
+	s.want(0, "put", "-r", folderOf(t, map[string]string{"a": "1", aside: "2", "d/" + aside + "/b": "3"}), "varve://tiles/")
+	s.holds("varve://tiles/", "a=1")
+}
+
+func TestAFullDiskLosesOnlyFilesThatAreNoCopyOfAWantedOne(t *testing.T) {
+	s := newShell(t)
+	s.put("final", "scan")
+	stat, err := s.client.Stat(t.Context(), client.Address{Namespace: "tiles", Path: "final"})
+	must(t, err)
+	root, err := os.OpenRoot(folderOf(t, map[string]string{"draft": "scan", "as-long": "else", "longer": "scans"}))
+	must(t, err)
+	defer root.Close()
+	(&unwanted{root: root, files: []string{"draft", "as-long", "longer"}}).deleteUnlike([]*seenFile{{stat: stat}})
+	wantContents(t, root.Name(), "draft=scan")
 }

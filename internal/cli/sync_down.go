@@ -80,6 +80,9 @@ func (s *syncer) pull(ctx context.Context, f fetcher, from client.Address, dir s
 	if err = extra.makeRoom(); err == nil {
 		err = s.fetchAll(ctx, f, wanted, t)
 	}
+	if client.Code(localError(err)) == client.Full && extra.deleteUnlike(wanted) {
+		err = s.fetchAll(ctx, f, wanted, t)
+	}
 	if err != nil {
 		return extra.putBack(err)
 	}
@@ -91,7 +94,9 @@ func (s *syncer) fetchAll(ctx context.Context, f fetcher, wanted []*seenFile, t 
 	var used usedFolders
 	done := func(file seenFile, d client.Difference, err error) error {
 		if err == nil {
-			s.count(d)
+			if _, again := s.fetched.LoadOrStore(file.local, nil); !again {
+				s.count(d)
+			}
 			used.add(file.local)
 		}
 		return lost.absorb(file.Address, err)

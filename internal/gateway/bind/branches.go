@@ -9,18 +9,15 @@ import (
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// briefWriteBytes arrive about as soon as a branch's ID could be looked up.
-const briefWriteBytes = 1 << 20
-
 // BranchMeant returns the ID of the branch that a write of so many bytes is for, or 0 to let the name decide. It is the one that the
-// caller has named. Else an upload that may take long keeps to the branch that has the name now.
+// caller has named. Else an upload, which may take long, keeps to the branch that has the name now.
 func (n *Namespaces) BranchMeant(ctx context.Context, ns *clusterpb.Namespace, ref string, bytes int64) (uint64, error) {
 	if !names.IsName(ref) || n.maps.Map().ClusterLevel() < level.Two {
 		return 0, nil
 	}
 	if same := sameOf(ctx); same != nil && same.IDs[ns.Name+"@"+ref] != 0 {
 		return same.IDs[ns.Name+"@"+ref], nil
-	} else if 0 <= bytes && bytes <= briefWriteBytes {
+	} else if bytes == 0 {
 		return 0, nil
 	}
 	lease, err := n.Renew(ctx, ns, ref)
