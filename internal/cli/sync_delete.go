@@ -197,7 +197,10 @@ func (u *unwanted) delete(ctx context.Context) error {
 		} else if err := remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		for folder := path.Dir(name); folder != "." && u.root.Remove(folder) == nil; folder = path.Dir(folder) {
+		for folder := path.Dir(name); folder != "."; folder = path.Dir(folder) {
+			if err := u.root.Remove(folder); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				break
+			}
 			used.names.Delete(folder)
 			name = folder
 		}

@@ -62,9 +62,11 @@ func TestAFullDiskLosesOnlyFilesThatAreNoCopyOfAWantedOne(t *testing.T) {
 	s.put("final", "scan")
 	stat, err := s.client.Stat(t.Context(), client.Address{Namespace: "tiles", Path: "final"})
 	must(t, err)
-	root, err := os.OpenRoot(folderOf(t, map[string]string{"draft": "scan", "as-long": "else", "longer": "scans"}))
+	root, err := os.OpenRoot(folderOf(t, map[string]string{"draft": "scan", "old/as-long": "else", "old/longer": "scans"}))
 	must(t, err)
 	defer root.Close()
-	(&unwanted{root: root, files: []string{"draft", "as-long", "longer"}}).deleteUnlike([]*seenFile{{stat: stat}})
+	extra := &unwanted{root: root, files: []string{"draft", "old/as-long", "old/longer"}}
+	extra.deleteUnlike([]*seenFile{{stat: stat}})
 	wantContents(t, root.Name(), "draft=scan")
+	must(t, extra.delete(t.Context()))
 }
