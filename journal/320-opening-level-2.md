@@ -42,4 +42,4 @@ syncs the new map before the finish is acknowledged, and a repeat does so again.
 
 `TestARollingUpgradeFromTheLastRelease…` replaces the test with a made-up build. It has the same steps, and adds writes that the log refuses, a namespace with one of
 everything, and mirrors by both builds' commands, in the mixed cluster and after the finish. The old test saw a namespace's level in a made-up rule for snapshots.
-`TestALeadersEntriesAskForTheClustersLevel` and the recordings take that part.
+The new one sees it in a true rule: whether deleting an absent path can conflict. Its first draft had no such probe, which an independent reader of the tests (a model) found.

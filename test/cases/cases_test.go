@@ -25,6 +25,9 @@ const (
 	patience                 = 10 * time.Minute
 )
 
+// scriptsFault matches the errors that no timing explains.
+var scriptsFault = regexp.MustCompile(`(?m)^(Import|ModuleNotFound|Syntax|Name)Error`)
+
 func TestMain(m *testing.M) {
 	harness.LimitParallel(coresPerCase, mostAtOnce)
 	os.Exit(harness.Main(m))
@@ -58,11 +61,13 @@ func TestEachOpenBugStillShows(t *testing.T) {
 			output := run(t, script)
 			t.Log(output)
 			verdict := regexp.MustCompile(`(?m)^(RIGHT|WRONG): .*`).FindString(output)
-			switch seen := strings.HasPrefix(verdict, "WRONG"); {
-			case bytes.Contains(source, []byte(raceMark)):
-				knownbug.ExpectSometimes(t, bug, seen, verdict)
-			case verdict == "":
+			switch seen, races := strings.HasPrefix(verdict, "WRONG"), bytes.Contains(source, []byte(raceMark)); {
+			case verdict == "" && (!races || scriptsFault.MatchString(output)):
 				t.Error("the script came to no verdict")
+			case verdict == "":
+				t.Skip("the script could not set its race up this time")
+			case races:
+				knownbug.ExpectSometimes(t, bug, seen, verdict)
 			default:
 				knownbug.Expect(t, bug, seen, verdict)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,7 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	_, err := c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 3}})
 	must(t, err)
 	idle := s.stock("idle", striped())
+	probed, untouched := s.create("probed", striped()), s.create("untouched", striped())
 	source := s.stockToMirror("source")
 	roll := func(binary, want string, nodes ...string) {
 		t.Helper()
@@ -41,9 +43,13 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	defer stop()
 
 	roll(next, "level 2 waits for n", "n1", "n2")
+	if upgrade, err := c.GetUpgrade(t.Context()); err != nil || !slices.Equal(slices.Sorted(slices.Values(upgrade.WaitingFor)), []string{"n3", "n4", "n5"}) {
+		t.Fatalf("the upgrade waits for %v (%v)", upgrade.WaitingFor, err)
+	}
 	s.wantFacts()
 	source.wantMirroredByBothBuilds("mixed")
 	roll(next, "`varve upgrade finish` takes it to level 2", "n3", "n4", "n5")
+	probed.wantRules(1)
 	ns, err := c.GetNamespace(t.Context(), "tiles")
 	must(t, err)
 	back := ns.Replicas[0]
@@ -53,6 +59,8 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	if output := s.drill("Finishing an upgrade"); !strings.Contains(output, "the cluster is at level 2") {
 		t.Fatal(output)
 	}
+	probed.wantRules(2)
+	untouched.wantRules(2)
 	s.wantFacts()
 	source.wantMirroredByBothBuilds("finished")
 	idle.finish()
@@ -108,6 +116,15 @@ func cite(ctx context.Context, c *client.Client, name string) error {
 		return fmt.Errorf("%s reads as %q", name, got)
 	}
 	return errors.Join(err, refuse(ctx, c, name))
+}
+
+// wantRules sees by which level's rules the namespace goes: from level 2 on, to delete an absent path is a write that can conflict.
+func (n namespace) wantRules(level int) {
+	n.t.Helper()
+	path := fmt.Sprint("at-level-", level)
+	ref := n.begin("", put("beside-"+path, "x"), object{"path": path, "delete": object{"missing_ok": true}})
+	n.commit(put(path, "came first"))
+	n.want(map[int]string{1: "", 2: errs.Conflict}[level], "CommitTransaction", object{"transaction": ref})
 }
 
 // refuse makes writes that the log refuses. It records their errors, which both builds must word alike.
