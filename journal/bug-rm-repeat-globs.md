@@ -16,7 +16,7 @@ Found by: a reading (by a model) of the journal and the limits.
 | `?` and `[` are names in every call | fsspec's abstract suite wants `fil?1` and `file[1-2]` to match in `cp`, `get` and `put`. So just those two forms still do there, and are refused if they would replace a file. |
 | Refuse an absent name that matches others | The first write of `bands[1,2].zarr` would fail, where `FileNotFoundError` lets it succeed. |
 
-A first try left `mv` with the looser rule, since it is built on `cp`. The new test caught that.
+A first try left `mv` with the looser rule, since it is built on `cp`. The new test caught that. It also took what `glob.escape` makes for a name, which a tester found.
 
 **Cost.** `rm`, `mv` and `cat` of `x[12]` or `x?` need `fs.glob`, as their error says. `cp`, `get` and `put` of an absent name with `?` or a range can still copy a neighbour to a new place.
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from glob import escape
 from pathlib import Path
 from typing import Any
 
@@ -71,3 +72,11 @@ def test_a_new_store_neither_deletes_nor_reads_its_neighbours(client: Client, fs
     mapping.clear()
     zarr.open_group(f"varve://{ns}/{name}", mode="w")
     assert set(contents(client, ns)) == {"scan1/a", f"{name}/zarr.json"}
+
+
+def test_a_name_may_be_escaped_and_a_pattern_in_a_list_may_match_nothing(client: Client, fs: Any, ns: str) -> None:
+    client.publish(ns, [Put(path, b"") for path in ("r[1]/a", "r[1]/b", "r[1]/c.tif", "r1/a")])
+    fs.rm(escape(f"{ns}/r[1]/a"))
+    fs.mv(escape(f"{ns}/r[1]/b"), f"{ns}/moved")
+    fs.rm([f"{ns}/r[1]/*.tif", f"{ns}/r[1]/*.png"])
+    assert list(contents(client, ns)) == ["moved", "r1/a"]

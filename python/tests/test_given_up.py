@@ -70,6 +70,16 @@ def test_a_pool_s_writes_end_as_the_transaction_does(client: Client, ns: str, la
     assert (list(contents(client, ns)), client.namespace(ns).head) == ((["a", "b"], 1) if commits else ([], 0))
 
 
+def test_a_cache_does_not_serve_what_a_worker_wrote_before_an_abort(client: Client, ns: str, tmp_path: Path) -> None:
+    client.put(f"{ns}/a", b"good")
+    cache = fsspec.filesystem("simplecache", target_protocol="varve", cache_storage=str(tmp_path))
+    with suppress(ZeroDivisionError), cache.fs.transaction:
+        cache.pipe(f"{ns}/first", b"")
+        write(pickle.loads(pickle.dumps(cache)), f"{ns}/a")
+        raise ZeroDivisionError
+    assert cache.cat(f"{ns}/a") == b"good"
+
+
 def write(fs: Any, path: str) -> None:
     fs.pipe(path, b"")
 

@@ -90,9 +90,10 @@ def test_a_folder_moves_to_where_fsspec_copies_it(client: Client, fs: Any, ns: s
 def test_a_late_write_reaches_no_other_branch_of_its_name(client: Client, fs: Any, ns: str) -> None:
     first = client.create_branch(ns, "nightly")
     file = fs.open(first.url("a"), "wb")
+    cached = fsspec.open("simplecache::" + first.url("a"), "wb").open()
     first.abort()
     client.create_branch(ns, "nightly")
-    for write in file.close, lambda: first.put("a", b""), lambda: first.upload(__file__):
+    for write in file.close, cached.close, lambda: first.put("a", b""), lambda: first.upload(__file__):
         with pytest.raises(varve.NotFound):
             write()
     assert contents(client, f"{ns}@nightly") == {}

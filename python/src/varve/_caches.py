@@ -21,11 +21,13 @@ from fsspec.implementations.cached import (
     WholeFileCacheFileSystem,
     WriteCachedTransaction,
 )
+from fsspec.implementations.dirfs import DirFileSystem
 
 from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath, written_in_transaction
 from ._file_to_write import adapt_compressors
 from ._options import condition_of, refuse_conditions
 from ._writers import Writer
+from .address import Address
 from .errors import Invalid
 
 
@@ -39,6 +41,8 @@ class _Notes:
     new: bool = False
     #: How many writes of the path the cache had seen when it was opened.
     writes: int = 0
+    #: The branch that had its ref's name when it was opened.
+    branch: Address | None = None
     #: What has cut it short.
     exception: BaseException | None = None
     #: Whether it is never to be published.
@@ -52,7 +56,7 @@ class _Notes:
     follows: Any = None
 
     def __reduce__(self) -> Any:
-        return _Notes, (self.copy, self.base, self.new, self.writes)
+        return _Notes, (self.copy, self.base, self.new, self.writes, self.branch)
 
 
 _files: "weakref.WeakValueDictionary[str, Any]" = weakref.WeakValueDictionary()
@@ -69,7 +73,7 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
         _open_plainly(file, fs, path, *arguments, **options)
         return
     notes, mode = _Notes(options["fn"], writes=count_writes(options["fn"]), owned=True), options.get("mode", "wb")
-    local = name_beside(notes.copy)
+    local, notes.branch = name_beside(notes.copy), _branch_at(fs, path)
     if not options.get("autocommit", True):
         if fs._intrans and getattr(fs.transaction, "_varve_pid", os.getpid()) != os.getpid():
             raise Invalid("the cache's transaction would never commit a forked child's file; give the child a txn.url(…)")
@@ -91,6 +95,13 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
         fs.transaction.files.append(file)
     if (beneath := varve_beneath(fs))._intrans and file.autocommit and (transaction := beneath._transaction) is not None:
         transaction.files.append(_Within(file))
+
+
+def _branch_at(fs: Any, path: str) -> Address | None:
+    while fs is not varve_beneath(fs):
+        fs, path = fs.fs, fs._join(path) if isinstance(fs, DirFileSystem) else path
+    at = Address.parse(fs._strip_protocol(path))
+    return fs.client._bound(at) if at.named else None
 
 
 class _Within:
@@ -293,6 +304,10 @@ LocalTempFile.__del__, LocalTempFile.discard = _finalize, _discard
 
 def is_cache_s_file(local: object) -> bool:
     return local in _files
+
+
+def branch_meant_by(local: str) -> Address | None:
+    return None if (file := _files.get(local)) is None else file._varve.branch
 
 
 def digest(file: Any) -> bytes:

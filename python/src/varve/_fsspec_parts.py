@@ -142,7 +142,11 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         (self._open, self._written), self._pid = shared, 0
 
     def at_end(self, callback: Callable[[], None]) -> None:
-        self._renewals.callback(callback)
+        """A guest will not see the end, and so does not wait for it."""
+        if self._pid == os.getpid():
+            self._renewals.callback(callback)
+        else:
+            callback()
 
     def locate(self, address: Address, write: bool) -> Address:
         if address.ref:

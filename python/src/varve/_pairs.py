@@ -2,13 +2,12 @@
 
 import os
 from collections.abc import Collection, Iterator
-from glob import has_magic
 from typing import Any
 
 from fsspec.implementations.local import trailing_sep
 from fsspec.utils import other_paths
 
-from ._patterns import expand, is_one, names_in, pattern_of
+from ._patterns import expand, is_one, names_in, pattern_of, unescaped
 from .errors import Invalid, NoSuchFile
 
 
@@ -43,9 +42,9 @@ def _places(fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to
         return [top + path[len(_outermost(path, folders)) :] for path in sources]
     base = fs._strip_protocol(source)
     if pattern_of(fs, base, loose=True) is not None:
-        if has_magic(base.replace("[*]", "")):
+        if (name := unescaped(base)) is None:
             return other_paths(sources, top, exists=len(sources) == 1) if sources else []
-        base = base.replace("[*]", "*")
+        base = name
     if sources == [base] and trailing_sep(source) and fs.isfile(base):
         raise NoSuchFile(f"{source} is no folder, but a file")
     top = place_of(fs, source, to_fs, to)
@@ -58,7 +57,7 @@ def place_of(fs: Any, source: Any, to_fs: Any, to: Any) -> str:
     if os.path.basename(source) in ("", ".", "..") or not (trailing_sep(os.fspath(to)) or to_fs.isdir(to)):
         return top
     name = fs._strip_protocol(source)
-    return f"{top}/{os.path.basename(name if pattern_of(fs, name) is None else name.replace('[*]', '*'))}"
+    return f"{top}/{os.path.basename(name if pattern_of(fs, name) is None else unescaped(name) or name)}"
 
 
 def _folders_above(path: str) -> Iterator[str]:

@@ -16,6 +16,8 @@ from .errors import Invalid, NoSuchFile
 
 #: fsspec's own tests of `cp`, `get` and `put` want these to match too. There they are "loose" patterns.
 _LOOSE = re.compile(r"\?|\[!?(?:\w-\w)+\]")
+#: What `glob.escape` makes of a name, and which matches no other.
+_ESCAPED = re.compile(r"\[([*?[])\]")
 
 _only_names = ContextVar("only_names", default=False)
 
@@ -38,12 +40,17 @@ def names_in(fs: Any, paths: Any) -> list[str]:
     return [fs._strip_protocol(path) for path in ([paths] if is_one(paths) else paths)]
 
 
+def unescaped(path: str) -> str | None:
+    """The one name that a pattern can match, if it can match no other."""
+    return None if has_magic(_ESCAPED.sub("", path)) else _ESCAPED.sub(r"\1", path)
+
+
 def may_be_pattern(path: str) -> bool:
-    return ("*" in path or has_magic(path.partition("/")[0])) and not _only_names.get()
+    return ("*" in path or bool(_ESCAPED.search(path)) or has_magic(path.partition("/")[0])) and not _only_names.get()
 
 
 def _is_wild(part: str, loose: bool) -> bool:
-    return "*" in part or loose and bool(_LOOSE.search(part))
+    return "*" in part or unescaped(part) not in (None, part) or loose and bool(_LOOSE.search(part))
 
 
 def _as_pattern(parts: list[str], loose: bool = False) -> str:
@@ -94,7 +101,7 @@ def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, loose: bo
         names = [path] if pattern is None else fs.glob(pattern, maxdepth=maxdepth)
         depth = maxdepth if pattern is None or maxdepth is None else maxdepth - 1
         found.update(names)
-        if not names and (pattern != path or "*" not in path):  # It may be a name, or have been meant to match more.
+        if not names and ("*" not in path or pattern != path and fs.glob(path)):  # It may be a name, or be meant to match more.
             found.add(path)
             absent.add(path)
         for name in names if recursive and depth != 0 else ():

@@ -23,7 +23,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from . import _archives, _blocks, _layers, _stores  # noqa: F401 (they adapt fsspec's own)
 from ._batches import ReadAhead, Refetched
-from ._caches import appended_to, check_whole, digest
+from ._caches import appended_to, branch_meant_by, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
 from ._file_to_write import FileToWrite, adapt_compressors
@@ -269,11 +269,13 @@ class VarveFileSystem(AbstractFileSystem):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        with self._bulk(callback):
+        with self._bulk(callback) as call:
             local, lpath = LocalSource(), lpath if is_one(lpath) else list(lpath)
             sources, targets = pair(local, lpath, self, rpath, recursive, maxdepth)
             pairs = list(zip(names_in(local, sources), targets, strict=True))
             for source, target in publishable(pairs, set(names_in(local, lpath)), recursive):
+                if branch := branch_meant_by(source):
+                    call.branches.setdefault(branch.host, branch)
                 self.put_file(source, target, **options)
 
     def put_file(self, lpath: str, rpath: str, callback: Any = DEFAULT_CALLBACK, mode: str = "overwrite", **options: Any) -> None:
