@@ -8,6 +8,8 @@ Found by: an independent tester (a model) of the operator's tools.
 
 **Fix.** Where there is a choice, each survivor reads its rows for up to half a survey's time. Past that it goes by whether its tables are known to be damaged. A rotten one counts as lost, unless nothing else is left. An heir whose damage shows later ends the command as unfinished.
 
+**What the fix brought out.** A tester saw the new test fail: the heir took the rotten node for its second voter, just before that gave up its tables, and so lost its majority. A node that knows its tables to be damaged now joins no group of under three voters, which costs the recovery about 5 s if it is chosen. The test checks that. A first try had it wait until the tables were given up, which the root may rightly put off for a minute.
+
 **Cost.** Up to some seconds for each recovery.
 
 **Test.** `TestARecoveryTakesTheBackupInPlaceOfASurvivorThatHasRottedUnseen`. No test has a survivor too large to read in time.

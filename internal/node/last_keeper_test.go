@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,6 +73,9 @@ func TestARecoveryTakesTheBackupInPlaceOfASurvivorThatHasRottedUnseen(t *testing
 	s.rotLargestTable(survivor)
 	s.strike(via, replicas[1:]...)
 	s.recoverAt(via)
+	if slices.Contains(namesOfAll(s.replicasAt(via)), survivor.Name) && s.hasProblem(s.client(via), "META_DAMAGED", survivor.Name) {
+		t.Error("the new group has a voter on tables that are about to be given up")
+	}
 	s.expectSnapshots(via, "paper")
 }
 

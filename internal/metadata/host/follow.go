@@ -86,6 +86,10 @@ func (s *Server) followReplicas(ctx context.Context, m *cluster.Map, group uint6
 	}
 	for _, replica := range m.ReplicaSet(group).GetReplicas() {
 		if id := consensus.ReplicaID(replica.Id); id.Peer() == s.net.Self() && replica.Stage == cluster.Learner && !replica.Lost && !s.maps.Retired(group, id) {
+			// As one of two voters it would take the group's majority with it when its tables are given up.
+			if damage := s.host.Soundness().Damage; damage != nil && len(m.Leaders(group)) < wholeVoters {
+				return fmt.Errorf("group %x gets no replica on tables that are damaged: %w", group, damage)
+			}
 			return s.host.Join(group, id)
 		}
 	}
