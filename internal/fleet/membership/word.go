@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -43,7 +42,7 @@ func LoadWord(c Config) time.Time {
 func ServeWord(net *transport.Net, maps *cluster.Cache, last func() time.Time) {
 	net.Handle(kindWord, func(_ transport.Peer, _ []byte, reply transport.Reply) {
 		if at := last(); reply != nil && at.IsZero() {
-			reply(nil, errs.New(errs.Unavailable, "this node has had no word from the root since its start"))
+			reply(&membershippb.Word{}, nil) // No epoch means no word.
 		} else if reply != nil {
 			ageMs := max(time.Since(at).Milliseconds(), time.Now().UnixMilli()-at.UnixMilli())
 			reply(&membershippb.Word{Epoch: maps.Map().Epoch(), AgeMs: ageMs}, nil)
@@ -69,7 +68,7 @@ func AskGateways(ctx context.Context, net *transport.Net, maps *cluster.Cache) (
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if answered = true; err != nil || word.UnmarshalVT(response) != nil || maps.Map().Epoch() < word.Epoch {
+			if answered = true; err != nil || word.UnmarshalVT(response) != nil || word.Epoch == 0 || maps.Map().Epoch() < word.Epoch {
 				return
 			}
 			if at := asked.Add(-time.Duration(max(word.AgeMs, 0)) * time.Millisecond); at.After(lastWord) {
