@@ -187,6 +187,8 @@ func TestAnOperatorSeesANodeDieAndRepairFinish(t *testing.T) {
 		t.Errorf("the page says that repair is done, but the shards are on %v", stat.Blocks[0].Nodes)
 	}
 
+	// Only a root that outlasts the next loss can mark that node down.
+	b.await(`$$(".figures .card").find(c => c.innerText.startsWith("Weakest group")).querySelector("b").innerText`, "1 more")
 	c.Kill(c.Names()[0])
 	b.await(`$("#stale").hidden`, "false")
 	b.want(`[...new Set($$("#health, .node .chip").map(c => c.innerText))] + $$(".ok, .up").length`, "unknown0")
