@@ -57,20 +57,30 @@ func TestABranchThatWasWrittenAfterItHadComeIsBroughtAgain(t *testing.T) {
 }
 
 func TestABranchThatIsWrittenAllTheTimeComesAsItWasAtOneMoment(t *testing.T) {
+	t.Parallel()
+	t.Run("the same files", func(t *testing.T) { wantOneMoment(t, func(int64) (string, string) { return "a", "z" }) })
+	t.Run("new files", func(t *testing.T) {
+		wantOneMoment(t, func(n int64) (string, string) { return fmt.Sprint("a", 9999-n), fmt.Sprint("z", 1000+n) })
+	})
+}
+
+// wantOneMoment writes a branch's first and last files together, before each page that is read of it.
+func wantOneMoment(t *testing.T, pathsOf func(write int64) (first, last string)) {
 	from, to := newPair(t)
 	from.branch("draft", folder("m", 1100)...)
 	var writes atomic.Int64
 	report := to.bring(from.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
 		if method == "Feed" {
-			n := fmt.Sprint(writes.Add(1))
-			from.write("draft", put("a", n), put("z", n))
+			n := writes.Add(1)
+			first, last := pathsOf(n)
+			from.write("draft", put(first, fmt.Sprint(n)), put(last, fmt.Sprint(n)))
 		}
 		return send()
 	}))
 	if notes := fmt.Sprint(report.Notes); !strings.Contains(notes, "still being written") || !strings.Contains(notes, "(draft)") {
 		t.Errorf("the notes are %s", notes)
 	}
-	if files := to.files("draft"); len(files) != 1102 || files[0].Blocks[0].SHA256 != files[1101].Blocks[0].SHA256 {
+	if files := to.files("draft"); len(files) < 1102 || files[0].Blocks[0].SHA256 != files[len(files)-1].Blocks[0].SHA256 {
 		t.Errorf("of %d files, the first is %v and the last %v", len(files), files[0], files[len(files)-1])
 	}
 	to.wantClean()
