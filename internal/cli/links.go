@@ -26,16 +26,31 @@ func (s *selection) checkLinkedFolder(ctx context.Context, dir, within string) e
 	if err != nil {
 		return err
 	}
-	refusal := s.checkLink(dir, within, target)
-	if refusal == nil {
-		return nil
+	if refusal := s.checkLink(dir, within, target); refusal != nil && s.takesBehind(ctx, dir, within, map[string]bool{}) {
+		return refusal
 	}
-	return walkFolder(dir, within+"/", func(behind string, entry fs.DirEntry, err error) error {
-		if ctx.Err() != nil || err == nil && !entry.IsDir() && s.takes(behind) {
-			return refusal
+	return nil
+}
+
+// takesBehind reports whether a linked folder has a chosen file, also behind further links, or cannot be listed.
+// `above` has the folders that links have led to on the way there.
+func (s *selection) takesBehind(ctx context.Context, dir, link string, above map[string]bool) bool {
+	folder, _ := filepath.EvalSymlinks(inFolder(dir, link))
+	if info, err := os.Stat(folder); err != nil || !info.IsDir() || above[folder] || !s.mayTakeIn(link) {
+		return false
+	}
+	above[folder] = true
+	defer delete(above, folder)
+	return walkFolder(dir, link+"/", func(within string, entry fs.DirEntry, err error) error {
+		switch {
+		case ctx.Err() != nil, err != nil && within == link:
+			return fs.SkipAll
+		case err != nil || entry.IsDir():
+		case s.takes(within), entry.Type() == fs.ModeSymlink && s.takesBehind(ctx, dir, within, above):
+			return fs.SkipAll
 		}
 		return nil
-	})
+	}) != nil
 }
 
 // isAbsent is for a path that walkLocal has not visited. That passes over what downloads have left, and does not look behind links.

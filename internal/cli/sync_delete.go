@@ -25,7 +25,10 @@ import (
 const asideSuffix = ".replaced"
 
 func isAside(base string) bool {
-	return strings.HasPrefix(base, partialPrefix) && strings.HasSuffix(base, asideSuffix)
+	const randomLetters, alphabet = 26, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567" // Those of rand.Text.
+	rest, begins := strings.CutPrefix(base, partialPrefix)
+	random, ends := strings.CutSuffix(rest, asideSuffix)
+	return begins && ends && len(random) >= randomLetters && strings.Trim(random, alphabet) == ""
 }
 
 // unwanted is what a sync is to delete in its folder.

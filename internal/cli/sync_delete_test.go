@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,7 +18,7 @@ func TestASyncDownwardsThatFailsDeletesNothing(t *testing.T) {
 	dir := folderOf(t, map[string]string{"draft/scan": "1", "was-file": "2", "was-folder/deep/scan": "3", "case": "4"})
 	s.refusing(func(route string) bool { return route == "ReadFiles" }).want(5, "sync", "--delete", "varve://tiles/", dir, "--retry-for", "1ms")
 	wantContents(t, dir, "case=4 draft/scan=1 was-file=2 was-folder/deep/scan=3")
-	must(t, os.WriteFile(filepath.Join(dir, partialPrefix+"killed"+asideSuffix), nil, 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, partialPrefix+rand.Text()+asideSuffix), nil, 0o600))
 	if report := result[syncReport](s, "sync", "--delete", "varve://tiles/", dir); report.Deleted != 4 || report.Added != 4 {
 		t.Errorf("the report is %+v", report)
 	}
@@ -52,9 +53,9 @@ func TestASyncUpwardsDeletesNoFileThatItHasOnlyPassedOver(t *testing.T) {
 }
 
 func TestWhatASyncHasSetAsideIsNotPublished(t *testing.T) {
-	s, aside := newShell(t), partialPrefix+"A"+asideSuffix
-	s.want(0, "put", "-r", folderOf(t, map[string]string{"a": "1", aside: "2", "d/" + aside + "/b": "3"}), "varve://tiles/")
-	s.holds("varve://tiles/", "a=1")
+	s, aside := newShell(t), partialPrefix+rand.Text()+asideSuffix
+	s.want(0, "put", "-r", folderOf(t, map[string]string{".varve-mine.replaced": "0", "a": "1", aside: "2", "d/" + aside + "/b": "3"}), "varve://tiles/")
+	s.holds("varve://tiles/", ".varve-mine.replaced=0 a=1")
 }
 
 func TestAFullDiskLosesOnlyFilesThatAreNoCopyOfAWantedOne(t *testing.T) {
@@ -69,4 +70,13 @@ func TestAFullDiskLosesOnlyFilesThatAreNoCopyOfAWantedOne(t *testing.T) {
 	extra.deleteUnlike([]*seenFile{{stat: stat}})
 	wantContents(t, root.Name(), "draft=scan")
 	must(t, extra.delete(t.Context()))
+}
+
+func TestAFilterDoesNotHideAFolderBehindTwoLinks(t *testing.T) {
+	s, dir, mount := newShell(t), folderOf(t, map[string]string{"a.tif": "1"}), t.TempDir()
+	must(t, os.Symlink(mount, filepath.Join(dir, "data")))
+	must(t, os.Symlink(".", filepath.Join(mount, "circle")))
+	s.want(0, "put", "-r", dir, "varve://tiles/", "--include", "*.tif")
+	must(t, os.Symlink(folderOf(t, map[string]string{"b.tif": "2"}), filepath.Join(mount, "june")))
+	s.want(2, "put", "-r", dir, "varve://tiles/", "--include", "*.tif")
 }
