@@ -20,7 +20,8 @@ type totals struct {
 	holds, writers, branches uint64
 	jobs, upkeep, uncapped   staging
 	// uploading is what uploads have staged for each transaction. It may outlast that.
-	uploading map[uint64]uint64
+	// parts is what of it has arrived, and lies in multipart uploads.
+	uploading, parts map[uint64]uint64
 	// These have the transactions that have written bytes, and those that have written or reserved any.
 	written, writtenOrReserved ordered
 	byHolder                   map[string]*holderTotals
@@ -33,8 +34,10 @@ type counted struct {
 	dueMs uint64
 	// unused is what a transaction has reserved, and neither written nor begun to upload.
 	staged, unused uint64
-	uncapped       bool
-	// usedMs is when a transaction was last used, or never while an upload into it is under way.
+	// parts is what its open multipart uploads hold.
+	parts    uint64
+	uncapped bool
+	// usedMs is when a transaction was last used, or never while bytes for it are arriving.
 	usedMs uint64
 }
 
@@ -43,14 +46,17 @@ type holderTotals struct {
 	leases, transactions uint64
 	// bytes are staged or reserved, and transactionBytes are the part of them that only the end of a transaction will free.
 	bytes, transactionBytes uint64
-	// jobBytes, and their part in transactions, leave out the spills. byJob splits them up.
+	// jobBytes, and their part in transactions, leave out the spills. The maps split them up.
 	jobBytes, transactionJobBytes uint64
-	byJob                         map[uint64]uint64
+	byJob, transactionsByJob      map[uint64]uint64
 	written                       ordered
 }
 
 func totalsOf(open []*pb.Lease) *totals {
-	t := &totals{counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, byHolder: map[string]*holderTotals{}, activity: activities{}}
+	t := &totals{
+		counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, parts: map[uint64]uint64{},
+		byHolder: map[string]*holderTotals{}, activity: activities{},
+	}
 	for _, lease := range open {
 		t.recount(lease.Id, lease)
 	}
@@ -78,7 +84,7 @@ func (t *totals) recount(id uint64, lease *pb.Lease) {
 		delete(t.counted, id)
 	} else {
 		now = counted{lease: lease, dueMs: later(lease.RenewedMs, lease.LifeMs), staged: stagedBytes(lease), uncapped: lease.Uncapped, usedMs: lease.RenewedMs}
-		if lease.Transaction != nil && t.uploading[id] > 0 {
+		if now.parts = t.parts[id]; lease.Transaction != nil && t.uploading[id] > now.parts {
 			now.usedMs = never
 		}
 		now.unused = less(lease.Transaction.GetReservedBytes(), now.staged+t.uploading[id])
@@ -90,13 +96,16 @@ func (t *totals) recount(id uint64, lease *pb.Lease) {
 	}
 	t.activity.add(was, false)
 	t.activity.add(now, true)
-	if was.lease == now.lease && was.staged == now.staged && was.unused == now.unused && was.uncapped == now.uncapped {
+	if was.lease == now.lease && was.staged == now.staged && was.unused == now.unused && was.parts == now.parts && was.uncapped == now.uncapped {
 		return
 	}
 	t.add(was, false)
 	t.add(now, true)
 	if into := cmp.Or(now.lease, was.lease).ForTransaction; into != 0 {
 		addTo(t.uploading, into, now.staged-was.staged)
+		if cmp.Or(now.lease, was.lease).Transaction != nil {
+			addTo(t.parts, into, now.staged-was.staged)
+		}
 		t.recount(into, t.counted[into].lease)
 	}
 }
@@ -119,9 +128,9 @@ func (t *totals) add(c counted, in bool) {
 	}
 	if txn != nil {
 		room.storedBytes += one * c.staged
-		room.transactionBytes += one * max(c.staged, txn.ReservedBytes)
-		t.written.set(rank{value: lease.Id}, in && !c.uncapped && c.staged > 0)
-		t.writtenOrReserved.set(rank{value: lease.Id}, in && !c.uncapped && max(c.staged, txn.ReservedBytes) > 0)
+		room.transactionBytes += one * c.heldBytes()
+		t.written.set(rank{value: lease.Id}, in && !c.uncapped && c.hasWritten())
+		t.writtenOrReserved.set(rank{value: lease.Id}, in && !c.uncapped && (c.hasWritten() || txn.ReservedBytes > 0))
 		if txn.Kind == pb.Transaction_KIND_READ_ONLY {
 			t.holds += one
 		} else if txn.Upload == nil {
@@ -134,7 +143,7 @@ func (t *totals) add(c counted, in bool) {
 	if name := holderOf(lease); name != "" {
 		holder := t.byHolder[name]
 		if holder == nil {
-			holder = &holderTotals{byJob: map[uint64]uint64{}}
+			holder = &holderTotals{byJob: map[uint64]uint64{}, transactionsByJob: map[uint64]uint64{}}
 			t.byHolder[name] = holder
 		}
 		if holder.add(c, in); holder.leases == 0 {
@@ -155,10 +164,19 @@ func (h *holderTotals) add(c counted, in bool) {
 	h.jobBytes += one * c.jobBytes()
 	addTo(h.byJob, jobOf(c.lease), one*c.jobBytes())
 	if txn != nil {
-		h.transactionBytes += one * max(c.staged, txn.ReservedBytes)
+		h.transactionBytes += one * c.heldBytes()
 		h.transactionJobBytes += one * c.jobBytes()
-		h.written.set(rank{value: c.lease.Id}, in && c.staged > 0)
+		addTo(h.transactionsByJob, jobOf(c.lease), one*c.jobBytes())
+		h.written.set(rank{value: c.lease.Id}, in && c.hasWritten())
 	}
+}
+
+// hasWritten is false for a multipart upload into a transaction. It is that one which has written the parts, and whose age counts.
+func (c counted) hasWritten() bool { return c.lease.ForTransaction == 0 && c.staged+c.parts > 0 }
+
+// heldBytes is what a transaction has written or reserved, but for what its multipart uploads have taken of that.
+func (c counted) heldBytes() uint64 {
+	return max(c.staged, less(c.lease.Transaction.ReservedBytes, c.parts))
 }
 
 // jobBytes is 0 for a spill, which may be the very upload's that asks. If it is not, its own upload has a lease too, or it is being committed.

@@ -12,9 +12,21 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
+// walkParts sums up the multipart uploads into each transaction.
+func walkParts(open map[uint64]*pb.Lease) map[uint64]uint64 {
+	parts := map[uint64]uint64{}
+	for _, lease := range open {
+		if lease.Transaction != nil && lease.ForTransaction != 0 {
+			parts[lease.ForTransaction] += stagedBytes(lease)
+		}
+	}
+	return parts
+}
+
 // walkStaging goes through the leases of jobs, as entries did before there were totals, which must give just the same.
 func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64) {
 	unused = map[uint64]uint64{}
+	parts := walkParts(open)
 	for _, id := range slices.Sorted(maps.Keys(open)) {
 		lease := open[id]
 		staged := stagedBytes(lease)
@@ -27,15 +39,19 @@ func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64
 		switch t := lease.Transaction; {
 		case lease.ForTransaction != 0:
 			unused[lease.ForTransaction] = less(unused[lease.ForTransaction], staged)
+			if t != nil && !lease.Uncapped {
+				s.transactionBytes += staged
+				s.storedBytes += staged
+			}
 		case lease.Uncapped:
 			unused[id] = less(t.GetReservedBytes(), staged)
 		case t != nil:
-			s.transactionBytes += max(staged, t.ReservedBytes)
+			s.transactionBytes += max(staged, less(t.ReservedBytes, parts[id]))
 			s.storedBytes += stagedBytes(lease)
-			if unused[id] = less(t.ReservedBytes, staged); max(staged, t.ReservedBytes) > 0 {
+			if unused[id] = less(t.ReservedBytes, staged); max(staged, parts[id], t.ReservedBytes) > 0 {
 				s.youngestHolder = id
 			}
-			if staged > 0 {
+			if staged+parts[id] > 0 {
 				s.youngest = id
 			}
 		case !lease.Own:
@@ -52,6 +68,7 @@ func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64
 
 func walkHoldings(open map[uint64]*pb.Lease, unused map[uint64]uint64, asking *pb.Lease) (all, inTransactions holding, youngest bool) {
 	var last uint64
+	parts := walkParts(open)
 	for _, lease := range open {
 		t := lease.Transaction
 		if holderOf(lease) != asking.Holder || lease.Uncapped {
@@ -63,8 +80,8 @@ func walkHoldings(open map[uint64]*pb.Lease, unused map[uint64]uint64, asking *p
 		}
 		all = holding{all.bytes + bytes, all.otherJobsBytes + other}
 		if t != nil {
-			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), t.ReservedBytes), inTransactions.otherJobsBytes + other}
-			if stagedBytes(lease) > 0 {
+			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), less(t.ReservedBytes, parts[lease.Id])), inTransactions.otherJobsBytes + other}
+			if lease.ForTransaction == 0 && stagedBytes(lease)+parts[lease.Id] > 0 {
 				last = max(last, lease.Id)
 			}
 		}

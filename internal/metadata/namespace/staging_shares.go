@@ -46,9 +46,6 @@ func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) erro
 func (t *totals) holdings(asking *pb.Lease) (all, inTransactions holding, youngest bool) {
 	h, job := t.ofHolder(asking.Holder), jobOf(asking)
 	all = holding{h.bytes, h.jobBytes - h.byJob[job]}
-	inTransactions = holding{h.transactionBytes, h.transactionJobBytes}
-	if own := t.counted[job]; own.lease.GetTransaction() != nil && holderOf(own.lease) == asking.Holder {
-		inTransactions.otherJobsBytes -= own.jobBytes()
-	}
+	inTransactions = holding{h.transactionBytes, h.transactionJobBytes - h.transactionsByJob[job]}
 	return all, inTransactions, asking.ForTransaction != 0 && asking.ForTransaction == h.written.last()
 }

@@ -98,10 +98,11 @@ func (s step) idleBytes(holder string, asking uint64) uint64 {
 		if len(active) > maxActive || ^r.value < less(s.header.LoggedMs, IdleAfterMs) {
 			break
 		}
-		active[r.id] = true
+		active[jobOf(s.leases.counted[r.id].lease)] = true
 	}
 	idle := a.bytes
 	for id := range active {
+		idle -= a.parts[id]
 		if c := s.leases.counted[id]; c.lease != nil && holderOf(c.lease) == holder {
 			idle -= c.transactionBytes()
 		}
@@ -122,7 +123,9 @@ func explainIdle(refusal *errs.Error, idle uint64) error {
 
 // activity is the transactions of one access key that hold bytes. A cluster without keys has them all under "".
 type activity struct {
-	bytes uint64
+	leases, bytes uint64
+	// parts has those of the bytes that are in multipart uploads, by the transaction that they are for.
+	parts map[uint64]uint64
 	// latestFirst ranks them by the complement of their last use.
 	latestFirst ordered
 }
@@ -132,16 +135,20 @@ type activities map[string]*activity
 // add counts a lease in, or out again.
 func (all activities) add(c counted, in bool) {
 	bytes := c.transactionBytes()
-	if bytes == 0 {
+	if bytes == 0 && c.parts == 0 {
 		return
 	}
 	holder := holderOf(c.lease)
 	if all[holder] == nil {
-		all[holder] = &activity{}
+		all[holder] = &activity{parts: map[uint64]uint64{}}
 	}
 	a := all[holder]
 	a.latestFirst.set(rank{^c.usedMs, c.lease.Id}, in)
-	if a.bytes += signOf(in) * bytes; a.bytes == 0 {
+	a.bytes += signOf(in) * bytes
+	if into := c.lease.ForTransaction; into != 0 {
+		addTo(a.parts, into, signOf(in)*bytes)
+	}
+	if a.leases += signOf(in); a.leases == 0 {
 		delete(all, holder)
 	}
 }

@@ -101,7 +101,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	} else {
 		s.pin(base, !readOnly)
 	}
-	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped, ForTransaction: s.reserverFor(t.Upload)}, base)
+	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped, ForTransaction: s.jobFor(t.Upload)}, base)
 	if begin.OwnPlace != nil && s.header.Level >= level.One {
 		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt, begin.Holder)
 	}

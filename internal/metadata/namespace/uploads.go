@@ -60,18 +60,18 @@ func (s step) complete(o *pb.Object, version uint64) {
 	})
 }
 
-// reserverFor returns the lease of the transaction that has set room aside for an upload, which may be nil; or else 0.
-func (s step) reserverFor(u *pb.Upload) uint64 {
+// jobFor returns the lease of the transaction that an upload, which may be nil, is a part of; or else 0. One into a branch is a job of its own.
+func (s step) jobFor(u *pb.Upload) uint64 {
 	if s.header.Level < level.Two {
 		return 0
 	}
-	if into := s.leases.open[s.leaseOf(u.GetTransaction())]; into.GetTransaction().GetReservedBytes() > 0 {
+	if into := s.leases.open[s.leaseOf(u.GetTransaction())]; into != nil && !into.Transaction.Branch {
 		return into.Id
 	}
 	return 0
 }
 
-// payerFor returns the lease whose reserved room a write to a transaction draws on, or 0.
+// payerFor returns the lease of the job that a write to a transaction or a multipart upload counts for, or 0.
 func (s step) payerFor(ref string) uint64 {
 	id := s.leaseOf(ref)
 	return cmp.Or(s.leases.open[id].GetForTransaction(), id)
