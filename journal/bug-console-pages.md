@@ -13,3 +13,5 @@ Found by: a reading (by a model) of the console's pages.
 **Cost.** One more question for the page of a file at a named ref.
 
 **Test.** `test/console/branch_pages_test.go`, and `TestAnEndedSessionIsNotShownAsAFailedNode`. An older test had asserted that *From* is dropped; it now names the base.
+
+**What a later tester (a model) found.** From a branch to a version was then `not_found`, since every comparison asked what is contested. Only a review does now.

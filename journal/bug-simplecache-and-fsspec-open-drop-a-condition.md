@@ -11,3 +11,5 @@ Found by: an independent tester (a model) of the fixes to the clients.
 **Cost.** None.
 
 **Test.** `test_a_condition_is_obeyed_or_refused`.
+
+**What a later tester (a model) found.** In a chained URL the options go to the cache, so that refuses them too.

@@ -43,6 +43,7 @@ def test_a_condition_is_obeyed_or_refused(client: Client, fs: Any, ns: str) -> N
         lambda: fs.open(path, "wb", IfNoneMatch="*"),
         lambda: fsspec.open(f"varve://{path}", "wb", if_version=1),
         lambda: fsspec.open(f"varve://{path}", "wb", autocommit=False),
+        lambda: fsspec.open(f"simplecache::varve://{path}", "wb", if_version=1),
         lambda: fs.open(path, "ab", if_version=1),
         lambda: fs.cp(f"{ns}/b", path, if_version=1),
         lambda: fs.mv(f"{ns}/b", path, if_version=1),
@@ -176,3 +177,21 @@ def test_a_download_to_a_descriptor_goes_where_that_is(client: Client, ns: str, 
     with open(tmp_path / "log", mode) as log:
         subprocess.run([sys.executable, "-c", job], stdout=log, check=True)
     assert (tmp_path / "log").read_text().split() == ["before", "file", "after"]
+
+
+@pytest.mark.parametrize("form", ["/proc/self/root{path}", "/dev/fd/{fd}"])
+def test_a_download_leaves_no_old_bytes_in_an_open_file(client: Client, ns: str, tmp_path: Path, form: str) -> None:
+    client.put(f"{ns}/a", b"new")
+    with open(path := tmp_path / "a", "wb", buffering=0) as file:
+        file.write(b"older")
+        client.download(f"{ns}/a", form.format(path=path, fd=file.fileno()))
+    assert path.read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("by_path", [False, True])
+def test_a_pipe_that_a_transaction_has_used_up_is_refused(client: Client, ns: str, by_path: bool) -> None:
+    with subprocess.Popen(["echo", "new"], stdout=subprocess.PIPE) as child:
+        source = Path(f"/dev/fd/{child.stdout.fileno()}") if by_path else child.stdout
+        client.transaction(ns).put("a", source)
+        with pytest.raises(varve.Invalid, match="used up"):
+            client.transaction(ns).put("a", source)

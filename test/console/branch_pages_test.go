@@ -27,6 +27,8 @@ func TestCompareKeepsFromWhenToIsABranch(t *testing.T) {
 	b.submit("from", "v1", "at", "fix")
 	b.want(`$("h2").innerText`, "From v1 to fix")
 	b.want(`$$("td.main a").map(e => e.innerText).join()`, "new,second")
+	b.submit("from", "fix", "at", "v1")
+	b.want(`$("h2").innerText`, "From fix to v1")
 }
 
 func TestADownloadFromABranchIsOfTheBytesThatItsPageShows(t *testing.T) {

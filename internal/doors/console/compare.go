@@ -39,7 +39,7 @@ func (v *visit) diff() error {
 	if from == "" {
 		return v.show("diff", nil)
 	}
-	page, err := v.compare(from)
+	page, err := v.compare(from, false)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (v *visit) commit() error {
 	if _, err := v.firstFile(before, "/"); errs.Is(err, errs.NotFound) {
 		return v.show("oldest-commit", nil)
 	}
-	page, err := v.compare(before)
+	page, err := v.compare(before, false)
 	if err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func (v *visit) commit() error {
 }
 
 func (v *visit) diffBranch(base uint64) error {
-	page, err := v.compare(names.VersionRef(base))
+	page, err := v.compare(names.VersionRef(base), true)
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (v *visit) firstFile(ref, prefix string) (*varvepb.ListResponse, error) {
 }
 
 // compare takes the visit's path as `varve diff` does: for the folder of that name, and the file if there is one.
-func (v *visit) compare(fromRef string) (*comparison, error) {
+func (v *visit) compare(fromRef string, review bool) (*comparison, error) {
 	cursor, err := v.cursor()
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (v *visit) compare(fromRef string) (*comparison, error) {
 	v.Path = strings.TrimLeft(v.Path, "/")
 	folder := asFolder(v.Path)
 	diff, err := call[varvepb.DiffResponse](v, "Diff", &varvepb.DiffRequest{
-		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: folder, From: cursor, Limit: pageRows, Contested: true,
+		Namespace: v.Namespace, FromRef: fromRef, ToRef: v.Ref, Prefix: folder, From: cursor, Limit: pageRows, Contested: review,
 	})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import stat
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -99,16 +100,18 @@ def _is_stream(file: Wanted) -> bool:
 
 def _is_descriptor(file: Wanted) -> bool:
     """Whether it names a file that a process has open, and whose holder would not see a new one."""
-    return os.path.abspath(file.folder / file.name).startswith(("/dev/std", "/dev/fd/", "/proc/"))
+    return bool(re.fullmatch(r"/dev/std(in|out|err)|/(dev|proc/[^/]+)/fd/\d+", os.path.abspath(file.folder / file.name)))
 
 
 def _open_stream(path: Path) -> int:
-    """Standard output is written at its own position, so that what is printed later comes after."""
-    for fd in 1, 2:
-        with suppress(OSError):
-            if os.path.samestat(os.fstat(fd), os.stat(path)):
+    """Standard output, and a file that is open for appending, keep what they have. Any other file loses it."""
+    import fcntl
+
+    for fd in (1, 2, int(path.name)) if path.name.isdecimal() else (1, 2):
+        with suppress(OSError, OverflowError):
+            if os.path.samestat(os.fstat(fd), os.stat(path)) and (fd in (1, 2) or fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND):
                 return os.dup(fd)
-    return os.open(path, os.O_WRONLY | (os.O_APPEND if path.is_file() else 0))
+    return os.open(path, os.O_WRONLY | (os.O_TRUNC if path.is_file() else 0))
 
 
 def _is_special(status: os.stat_result) -> bool:

@@ -4,7 +4,7 @@ So theirs is made that of the file system beneath. Only `simplecache::` keeps it
 """
 
 from collections.abc import Callable
-from functools import partial
+from functools import partial, wraps
 from typing import Any
 
 from fsspec import AbstractFileSystem
@@ -13,6 +13,7 @@ from fsspec.implementations.dirfs import DirFileSystem
 
 from ._caches import is_cache_s_file
 from ._copies import varve_beneath
+from ._options import refuse_those_of_a_file
 from .errors import Invalid
 
 #: A cache hands these to the file system beneath. fsspec can make the first of `open` alone.
@@ -72,7 +73,18 @@ def _over(fs: Any, kind: Any, arguments: Any, options: Any) -> Any:
     return layer
 
 
+def _checking_options(make: Callable[..., None]) -> Callable[..., None]:
+    @wraps(make)
+    def make_and_check(layer: Any, *arguments: Any, **options: Any) -> None:
+        make(layer, *arguments, **options)
+        if varve_beneath(layer):
+            refuse_those_of_a_file(options)
+
+    return make_and_check
+
+
 for _layer in (CachingFileSystem, DirFileSystem):
+    _layer.__init__ = _checking_options(_layer.__init__)
     _layer.__reduce__ = _reduce
     _layer.transaction = property(_transaction)
     _layer.start_transaction, _layer.end_transaction = _deferring("start_transaction"), _deferring("end_transaction")

@@ -9,6 +9,7 @@ import tempfile
 import threading
 import weakref
 from array import array
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
@@ -28,6 +29,9 @@ _RESIZED, _CHANGED = "its size changed while it was being read", "it changed whi
 
 #: The streams that failed writes have read, by their ids, for as long as they live.
 _spent: dict[int, object] = {}
+#: Those that any write has taken bytes from, since its transaction may fail later. A pipe can also be opened anew.
+_drained: "weakref.WeakSet[Any]" = weakref.WeakSet()
+_drained_pipes: deque[tuple[int, int]] = deque(maxlen=4096)
 
 
 @dataclass
@@ -111,7 +115,7 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
         # A pipe can be read only once, and a retry needs it again.
         spool = spools.enter_context(tempfile.SpooledTemporaryFile(SPOOL_BYTES))  # noqa: SIM115
         shutil.copyfileobj(content, spool)
-        if opened.files.pop(given, None) and not spool.tell():
+        if (_note_drained(content, spool.tell()) | bool(opened.files.pop(given, None))) and not spool.tell():
             raise Invalid(f"the stream of {put.path!r} was given before, and is used up; give its bytes, or b'' if it is empty")
         spool.seek(0)
         content = spool
@@ -153,6 +157,21 @@ def _spent_on_failure(put: Put, stream: Any) -> Iterator[None]:
         except TypeError:
             _spent[key] = stream
         raise
+
+
+def _note_drained(stream: Any, size: int) -> bool:
+    """Returns whether a write has taken bytes from it before."""
+    before = False
+    with suppress(TypeError):
+        before = stream in _drained
+        if size:
+            _drained.add(stream)
+    with suppress(AttributeError, OSError, ValueError):
+        if stat.S_ISFIFO((status := os.fstat(stream.fileno())).st_mode):
+            before |= (status.st_dev, status.st_ino) in _drained_pipes
+            if size:
+                _drained_pipes.append((status.st_dev, status.st_ino))
+    return before
 
 
 def _held(item: Item) -> Item:
