@@ -1,5 +1,5 @@
 // Package knownbug marks a test's finding as a failure that is expected, because its bug is still open.
-// Each such bug has a row in docs/known-issues.md.
+// Each such bug has a line in the README's known issues.
 package knownbug
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func Expect(t testing.TB, bug string, seen bool, symptom string) {
 	t.Helper()
 	if !seen {
-		t.Errorf("known bug %s did not show (%s): if it is fixed, assert that here and take it out of docs/known-issues.md", bug, symptom)
+		t.Errorf("known bug %s did not show (%s): if it is fixed, assert that here and take it out of the README", bug, symptom)
 		return
 	}
 	t.Logf("expected failure, known bug %s: %s", bug, symptom)

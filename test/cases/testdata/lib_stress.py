@@ -3,13 +3,11 @@
 import json
 import os
 import random
-import socket
 import subprocess
 import tempfile
-import threading
 import time
 
-from lib import LAB, VARVE, Cluster, basic, say
+from lib import LAB, VARVE, Cluster, say
 
 
 def workload(c, name="slice", **changes):
@@ -37,10 +35,6 @@ class Load:
         return json.load(open(self.out))
 
 
-def rss(c):
-    return {n: c.proc(n, "status", "VmRSS") >> 10 for n in c.alive()}
-
-
 def split(meta, gateways, stores, flags=(), extra=lambda n: [], **more):
     """A cluster whose nodes have one role each, and whose config lists just the gateways."""
 
@@ -59,34 +53,7 @@ def split(meta, gateways, stores, flags=(), extra=lambda n: [], **more):
     return c
 
 
-def call(c, n, method, timeout=80, auth=None, **body):
-    status, reply = c.http(n, "POST", "/v1/" + method, json.dumps(body), timeout, {"Authorization": auth} if auth else {})
-    return status, json.loads(reply)
-
-
-MiB = 1 << 20
 SMALL = ["--table-memory", "128MiB", "--processors", "2"]
-
-
-def s3_client(c, n="n1"):
-    import boto3
-    import botocore.config
-
-    key = json.load(open(c.cfg))
-    return boto3.client(
-        "s3",
-        endpoint_url="http://" + c.addr(n),
-        aws_access_key_id=key["access_key"],
-        aws_secret_access_key=key["secret_key"],
-        region_name="us-east-1",
-        config=botocore.config.Config(retries={"max_attempts": 2}, s3={"addressing_style": "path"}),
-    )
-
-
-def usage(c, ns):
-    """What `ns show` counts, in MiB."""
-    shown = c.js("ns", "show", ns)
-    return {k: round(shown[k + "_bytes"] / MiB, 1) for k in ("live", "stored", "staged", "uncapped", "raw")}
 
 
 def with_slow_syncs(ms):
@@ -153,34 +120,3 @@ def watch(c, seconds, step=5):
             f"{rise('varve_refusals_total'):.0f} refusals a second; {rise('process_cpu_seconds_total'):.1f} cores"
         )
         before, then = after, now
-
-
-def lab(c, ns):
-    """Makes a namespace with a key of its own, and a config NS.json for that."""
-    c.must("ns", "create", ns)
-    status, key = call(c, c.gateways[0], "CreateKey", name=ns, grants=[{"namespace": ns, "right": "WRITE"}])
-    assert status == 200, key
-    key = {k: key[k] for k in ("access_key", "secret_key")}
-    json.dump(json.load(open(c.cfg)) | key, open(f"{c.dir}/{ns}.json", "w"))
-    return key
-
-
-def steady_upload(c, key, path, size, per_second):
-    """Begins a PUT through the first gateway that sends so many bytes a second, and returns its socket."""
-
-    s = socket.create_connection(("127.0.0.1", c.number(c.gateways[0])), 120)
-    s.sendall(
-        f"PUT /v1/files/{path} HTTP/1.1\r\nHost: 127.0.0.1\r\n"
-        f"Authorization: {basic(key)}\r\nContent-Length: {size}\r\n\r\n".encode()
-    )
-
-    def send():
-        try:
-            for _ in range(size // (per_second // 4)):
-                time.sleep(0.25)
-                s.sendall(os.urandom(per_second // 4))
-        except OSError:
-            pass
-
-    threading.Thread(target=send, daemon=True).start()
-    return s

@@ -134,13 +134,3 @@ def judge(c, via, ns, path, version, limit=45):
     health, codes = brief(c, "--endpoint", c.addr(via))
     says_so = any(word in code for code in codes for word in ("WAITING", "NO_MAJORITY", "UNAVAILABLE"))
     verdict(not CONTROL and says_so, f"the namespace refused for {limit} s; status: {health, codes}")
-
-
-def fill(c, via, ns, commits):
-    """Each commit has 1,000 empty files, with 2 MB of names and metadata."""
-    for _ in range(commits):
-        changes = [
-            {"path": os.urandom(40).hex(), "put": {"content": "", "metadata": {"note": os.urandom(900).hex()}}}
-            for _ in range(1000)
-        ]
-        assert until(lambda: call(c, via, "Commit", 30, namespace=ns, changes=changes)[0] == 200, 60) is not None
