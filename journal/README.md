@@ -255,6 +255,9 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [316](316-trials-on-garbage-collection.md) Two trials on garbage collection, without results
 - [318](318-a-flaky-test-that-hid-a-stall.md) A flaky test that hid a stall
 - [319](319-a-stopped-voter-lends.md) A stopped voter lends its entries
+- [320](320-opening-level-2.md) Opening level 2
+- [321](321-three-guards.md) Three guards, and the scripts of open bugs
+- [322](322-checking-the-fixes-of-level-2.md) Checking the fixes of level 2
 
 ## Bugs
 
@@ -476,3 +479,144 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Bug new. A leader piled up 40 s of work for its followers before it held anything back](bug-new-work-piled-up.md)
 - [Bug. One root replica's word erased a namespace](bug-new-wrong-root.md)
 - [Bug. Transactions that filled the cap with small files waited for each other for ever](bug-new-youngest-never-told.md)
+- [A batch gave all its members one member's error](bug-a-batch-shares-one-members-error.md)
+- [A large put stalled behind nginx](bug-a-large-put-stalls-behind-nginx.md)
+- [A request on a parked connection was never read](bug-a-request-on-a-parked-connection-is-never-read.md)
+- [A cluster that lost all its meta nodes could not be recovered](bug-all-meta-nodes-lost.md)
+- [An answered conflict on an array covered later chunks too](bug-answered-zarr-conflict-covers-later-chunks.md)
+- [Status called a backup current once its leader was gone](bug-backup-current-while-far-behind.md)
+- [`blockcache::` blended a file with its successor](bug-blockcache-mixes-a-file-with-its-own-rewrite.md)
+- [Blocks stayed below their protection, with health `ok`](bug-blocks-below-their-protection.md)
+- [Bug. A refused removal said that the branch was merged](bug-branch-rm-in-a-mirror-says-it-was-merged.md)
+- [A cache served a worker's aborted write](bug-cache-serves-a-workers-aborted-write.md)
+- [A cache's file landed in another job's branch](bug-cached-file-lands-in-anothers-branch.md)
+- [A voter never caught up while the notaries were away](bug-catch-up-never-ends.md)
+- [The checker took a right conflict for a breach](bug-checker-and-a-removed-array.md)
+- [A conflict listed too few paths](bug-conflict-lists-too-few-paths.md)
+- [The console's review did not mark what the merge would list](bug-console-compare-marks.md)
+- [Four pages of the console said what was not so](bug-console-pages.md)
+- [A test of the console at times took the root's majority](bug-console-test-killed-the-root.md)
+- [A copy kept a connection for each file](bug-copy-between-namespaces-keeps-a-connection-for-each-file.md)
+- [A node and the copy of its disk both founded one replica](bug-copy-founds-a-second-history.md)
+- [A large copy was acknowledged on bytes that had rotted](bug-copy-names-rot.md)
+- [Bug. The date of a lost version read an older one](bug-date-of-a-lost-version-reads-older-bytes.md)
+- [Bug. After a gap and a step of the clock, no older date read](bug-dates-never-read-after-a-recovery.md)
+- [A job that died in a multipart upload never fell idle](bug-dead-jobs-with-an-open-part-pile-past-the-cap.md)
+- [A delete marker was dated after the put that followed it](bug-delete-marker-is-dated-after-the-put-that-follows.md)
+- [Two Zarr jobs both committed over empty chunks](bug-deleting-an-absent-path.md)
+- [A discarded file overwrote a branch's](bug-discarded-file-overwrites-a-branch.md)
+- [Bug. A merge in doubt advised a side that is refused](bug-doubt-hint.md)
+- [Bug. A download was not on the disk when it succeeded](bug-download-not-synced.md)
+- [Downloads to a new folder overwrote each other](bug-downloads-to-a-new-folder-overwrite-each-other.md)
+- [Stores were removed while a stalled backup still named their shards](bug-drain-ignores-a-stalled-backup.md)
+- [The only voter that could win did not stand](bug-election-without-notaries.md)
+- [An emptied voter beside an old one lost a commit that the notaries had noted](bug-emptied-beside-old.md)
+- [`filecache::` with `compression` crashed](bug-filecache-with-compression-crashes.md)
+- [A pool's writes outlived the abort](bug-forked-pool-writes-outlive-the-abort.md)
+- [A wiped first node that had stalled founded a second cluster](bug-founder-stalled-before-init.md)
+- [fsspec's `mv` moved half of a commit](bug-fsspec-mv-of-a-folder-splits-a-commit.md)
+- [Bug. A filter hid a folder that had become a link](bug-include-passes-over-a-linked-folder.md)
+- [Status hid an unfinished recovery, and advised an empty disk](bug-interrupted-recovery-status.md)
+- [A restarted keeper confirmed a record whose write had failed](bug-keeper-trusts-a-write-that-failed.md)
+- [Bug. The repeat of a keyed put was full](bug-keyed-put-of-small-files-is-full-when-repeated.md)
+- [Bug. The repeat of a keyed copy or revert said that nothing was applied](bug-keyed-repeat-says-nothing-was-applied.md)
+- [One lab's listings starved another's reads](bug-listings-starve-other-namespaces.md)
+- [Lists of paths held every read worker](bug-lists-of-paths-hold-every-read-worker.md)
+- [Lists of unequal length left files out](bug-lists-of-unequal-length-leave-files-out.md)
+- [Pages of the log took a gateway's memory](bug-log-pages-take-a-gateways-memory.md)
+- [`ls` of an absent name listed those that begin with it](bug-ls-of-an-absent-name-lists-its-neighbours.md)
+- [The members of an archive could not be published](bug-members-of-an-archive-cannot-be-published.md)
+- [Bug. A mirror broke on a newer build's field](bug-mirror-breaks-on-a-newer-field.md)
+- [Bug. A branch that was merged during a mirror was nowhere in it](bug-mirror-drops-a-branch-that-is-merged-meanwhile.md)
+- [Bug. A recovered mirror was finished with part of a branch](bug-mirror-finishes-with-part-of-a-branch-after-a-recovery.md)
+- [Bug. A recovered mirror was finished without its snapshots](bug-mirror-finishes-without-snapshots-after-a-recovery.md)
+- [Bug. A recovered mirror was finished without its last versions](bug-mirror-finishes-without-versions-after-a-recovery.md)
+- [Bug. A mirror forgot that a branch had ended](bug-mirror-forgets-that-a-branch-has-ended.md)
+- [Bug. A mirror did not say that a branch had gone on](bug-mirror-is-silent-about-a-branch-that-went-on.md)
+- [A mirror lowered a file's protection](bug-mirror-lowers-a-files-protection.md)
+- [Bug. A mirror never ended beside a branch that was being written](bug-mirror-never-ends-beside-a-written-branch.md)
+- [Bug. A branch of an earlier release lost its rewrites](bug-mirror-of-an-old-release-drops-a-branchs-rewrites.md)
+- [Bug. A repeat ignored the names of removed snapshots](bug-mirror-repeat-ignores-removed-snapshots.md)
+- [Bug. A repeat left a file lost that its source had again](bug-mirror-repeat-leaves-a-file-lost-that-its-source-has.md)
+- [Bug. A repeat succeeded though the mirror lacked history](bug-mirror-repeat-succeeds-though-history-is-lacking.md)
+- [Bug. A mirrored snapshot that is named like a day was not exported](bug-mirrored-snapshot-named-like-a-day-is-not-exported.md)
+- [Bug. A version that was replaced across a gap expired at once](bug-mirrored-version-expires-at-once.md)
+- [A leader handed over to a voter that was just as slow](bug-needless-hand-over.md)
+- [A new Zarr store deleted its neighbours](bug-new-zarr-with-brackets-deletes-neighbours.md)
+- [The newer disk that a waiting group needed was set aside](bug-newer-disk-put-back-is-set-aside.md)
+- [A notary confirmed a note that was not on its disk](bug-notary-trusts-a-write-that-failed.md)
+- [`ns rm` erased a namespace that had snapshots and a current backup](bug-ns-rm-erases-snapshots-and-their-backup.md)
+- [`ok-to-stop` let a leader go whose followers could not reach each other](bug-ok-to-stop-beside-a-broken-link.md)
+- [`ok-to-stop` let the last copy stop](bug-ok-to-stop-false-yes.md)
+- [An old build opened a directory whose record of formats had rotted](bug-old-build-opens-a-folder-whose-format-has-rotted.md)
+- [Commits were proposed on receipts that were seconds old](bug-old-receipts.md)
+- [The replicas of an ended era served again](bug-old-replicas-boot-first.md)
+- [A notary with damaged notes answered as if it had noted nothing](bug-old-voter-damaged-notes.md)
+- [With an older fsspec, no append through a cache succeeded](bug-older-fsspec-never-appends-through-a-cache.md)
+- [With an older fsspec, a cache published after an abort](bug-older-fsspec-publishes-after-an-abort.md)
+- [One rotten inode stopped a whole store](bug-one-rotten-inode.md)
+- [An open file gave bytes of two versions](bug-open-file-mixes-two-versions.md)
+- [Bug. A download could rename another's partial file](bug-partial-file-race.md)
+- [Bug. The parts of a write landed in another job's branch](bug-parts-land-in-anothers-branch.md)
+- [A pickled file was not found though it had not changed](bug-pickled-file-is-not-found-though-unchanged.md)
+- [`pinned` of a branch pinned nothing](bug-pinned-branch-is-not-pinned.md)
+- [A pinned version expired](bug-pinned-version-expires.md)
+- [Bug. A publish that outlasted an outage was invalid](bug-publish-that-outlasts-an-outage-is-invalid.md)
+- [fsspec's `put` left out a folder that it could not read](bug-put-leaves-out-an-unreadable-folder.md)
+- [A source that was a `Path` went elsewhere](bug-put-of-a-path-object-goes-astray.md)
+- [pyarrow's destructor published half a file](bug-pyarrow-half.md)
+- [A download replaced a pipe, a device or a link](bug-python-download-replaces-a-pipe-or-device.md)
+- [A download to `/dev/fd/1` replaced the job's log](bug-python-download-to-stdout-replaces-the-log.md)
+- [Python dropped a write's condition](bug-python-drops-a-writes-condition.md)
+- [A transaction dropped its address's folder](bug-python-transaction-drops-its-folder.md)
+- [A read after a failed one skipped bytes](bug-read-after-a-failed-read-skips-bytes.md)
+- [A reader could end another's hold](bug-reader-ends-anothers-hold.md)
+- [Bug. A reader could take all the places for mirrors](bug-reader-takes-all-mirror-places.md)
+- [A snapshot that came from the backup waited for a backup](bug-recovered-snapshot-waits-for-a-backup.md)
+- [A namespace that never had a backup was recovered without --force](bug-recovery-after-upgrade-loses-snapshots.md)
+- [Every recovery took a survivor that had rotted](bug-recovery-always-takes-a-rotten-survivor.md)
+- [A recovery erased the last replica before it had read the backup](bug-recovery-erases-the-last-replica.md)
+- [A snapshot rested on one keeper while the other was away](bug-recovery-loses-snapshots.md)
+- [A recovery dropped a commit that every survivor had](bug-recovery-takes-the-survivor-that-keeps-less.md)
+- [A recovery published a merge that had been refused](bug-refused-merge-is-published-by-a-recovery.md)
+- [A repeated put of a stream published an empty file](bug-repeated-put-of-a-stream-publishes-nothing-but-succeeds.md)
+- [A repeated recovery hid what the first had lost](bug-repeated-recovery-hides-the-first-ones-loss.md)
+- [A reply that was cut in its headers was believed](bug-reply-cut-in-its-headers-is-believed.md)
+- [The first admin key worked for ever behind a cut](bug-revoked-first-key-works-for-ever.md)
+- [A revoked key removed a node](bug-revoked-key-removes-a-node.md)
+- [A gateway on an old disk took the revoked first key](bug-revoked-key-works-on-an-old-disk.md)
+- [A repeated removal took its name for a pattern](bug-rm-repeat-globs.md)
+- [A removal that found nothing deleted another's file](bug-rm-that-raises-not-found-deletes-anothers-file.md)
+- [A recovered root forgot that a backup was given up](bug-root-recovery-forgets-that-a-backup-was-given-up.md)
+- [Rot in a backup passed for its end](bug-rot-in-a-keepers-run-passes-for-its-end.md)
+- [At the cap, a part was judged by its upload's age](bug-s3-parts-at-the-cap-fail-the-older-transaction.md)
+- [A range through S3 got the whole object](bug-s3-range-read-gets-the-whole-object.md)
+- [A kept version did not read in a busy bucket](bug-s3-version-id-fails-in-a-busy-bucket.md)
+- [Bug. Settle could not cancel after an outage](bug-settle-cannot-cancel-after-an-outage.md)
+- [Signing out left sessions working, and did not say so](bug-sign-out-succeeds-unheard.md)
+- [`simplecache::` and `fsspec.open` dropped a condition](bug-simplecache-and-fsspec-open-drop-a-condition.md)
+- [A few slow uploads shut others out of an idle gateway](bug-slow-uploads-shut-a-gateway.md)
+- [A small cluster could lose an acknowledged change of keys with its root](bug-small-root-no-deposit.md)
+- [Staged bytes were counted twice, or not at all](bug-staged-bytes-miscounted.md)
+- [A standby's mark was dialled as part of its name](bug-standby-mark-is-dialled-as-a-host-name.md)
+- [One read error stopped a replica until its node restarted](bug-stopped-replica-stays-stopped.md)
+- [Bug. A sync deleted the last copy of a lost file](bug-sync-down-deletes-the-last-copy-of-a-lost-file.md)
+- [A sync without room stopped a store for good](bug-sync-without-room-stops-a-store-for-good.md)
+- [Bug. A tab in metadata failed the signature](bug-tab-in-metadata-fails-the-signature.md)
+- [Bug. A table memory without its unit hung the cluster](bug-table-memory-without-a-unit-hangs.md)
+- [`theirs` deleted the other side's file](bug-theirs-deletes-the-other-sides-file.md)
+- [Times before 1970 differed from rclone's](bug-times-before-1970-differ-from-rclones.md)
+- [A transaction expired while its voters were paused](bug-transaction-expires-while-its-voters-are-paused.md)
+- [Two old voters went on without a commit that the notaries had noted](bug-two-old-voters.md)
+- [A job ended well although its worker had lost a file](bug-unclosed-file-exit-0.md)
+- [A mistyped bucket in a host's name sent a write elsewhere](bug-unknown-host-bucket.md)
+- [A node with a full disk exited at an upgrade](bug-upgrade-with-one-full-disk.md)
+- [An upgraded notary without its notes stopped voters of the last release](bug-upgraded-notary-without-notes-stops-old-voters.md)
+- [Bug. An upload that stalled was invalid](bug-upload-that-stalls-is-invalid.md)
+- [`verify` met rot and reported nothing](bug-verify-meets-rot-and-reports-nothing.md)
+- [`verify` passed a lost file of zeros](bug-verify-passes-a-lost-file-of-zeros.md)
+- [The missing voter returned, and nobody stood](bug-voter-returns-and-nobody-stands.md)
+- [`walk` and `du` saw part of a commit](bug-walk-and-du-see-part-of-a-commit.md)
+- [Zarr 2 read zeros once its key was revoked](bug-zarr-2-reads-zeros-when-it-is-denied.md)
+- [A new grid was committed over other jobs' chunks](bug-zarr-grid-overwrite.md)
+- [A notary whose files read as zeros answered as if it had noted nothing](bug-zeroed-notes-pass-for-none.md)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -28,6 +29,19 @@ func TestAGroupWithAnEmptiedDiskBesideAnImageFromBeforeAMoveWaits(t *testing.T) 
 	s.verify(1, 1, 2, 5)
 	s.stop(5)
 	s.expectWaitBesideAnEmptiedDisk(image)
+}
+
+func TestAGroupWithNoNotariesLosesNoCommitToAnEmptiedDiskBesideAnUnseenRollback(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.stop(3)
+	image, imaged := s.image(2), s.applied(2)
+	s.commit(1, 5, 0)
+	s.verify(1, 1, 2)
+	s.stop(1)
+	s.lose(1)
+	s.rollBack(2, image, true)
+	s.restart(3, true)
+	knownbug.Expect(t, "two-faulty-disks-of-three-machines", s.applied(s.leader(1)) == imaged, "the group goes on without five acknowledged commands")
 }
 
 // Node 2 has forgotten nothing, but would hold the same if it had gone back to an image, and node 3 alone had later commits.

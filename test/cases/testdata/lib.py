@@ -5,6 +5,7 @@ import base64
 import http.client
 import json
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -288,6 +289,18 @@ def nft(rules):
 
 def basic(c):
     return "Basic " + base64.b64encode(f"{c['access_key']}:{c['secret_key']}".encode()).decode()
+
+
+def tree(folder, files, size, seed=0):
+    os.makedirs(folder, exist_ok=True)
+    rng = random.Random(seed)
+    for i in range(files):
+        open(f"{folder}/f{i:04}", "wb").write(rng.randbytes(size))
+    return folder
+
+
+def same(a, b):
+    return subprocess.run(["diff", "-rq", a, b], capture_output=True).returncode == 0
 
 
 def groups(c):

@@ -2,6 +2,8 @@
 
 import json
 import os
+import shutil
+import subprocess
 import sys
 
 from lib import Cluster
@@ -32,6 +34,26 @@ def start(*ns_flags, flags=()):
     )
     open(c.dir + "/rclone.conf", "w").close()
     return c
+
+
+def boto(c, node="n1", **config):
+    import boto3
+    import botocore.config
+
+    return boto3.client(
+        "s3",
+        endpoint_url="http://" + c.addr(node),
+        region_name="us-east-1",
+        aws_access_key_id=c.key,
+        aws_secret_access_key=c.secret,
+        config=botocore.config.Config(
+            s3={"addressing_style": "path"}, **{"signature_version": "s3v4", "retries": {"total_max_attempts": 1}} | config
+        ),
+    )
+
+
+def rclone(*a, **k):
+    return subprocess.run([shutil.which("rclone") or ".tools/rclone", *a], capture_output=True, text=True, timeout=200, **k)
 
 
 def attempt(f):

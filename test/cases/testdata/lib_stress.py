@@ -53,7 +53,19 @@ def split(meta, gateways, stores, flags=(), extra=lambda n: [], **more):
     return c
 
 
+def call(c, n, method, timeout=80, auth=None, **body):
+    status, reply = c.http(n, "POST", "/v1/" + method, json.dumps(body), timeout, {"Authorization": auth} if auth else {})
+    return status, json.loads(reply)
+
+
+MiB = 1 << 20
 SMALL = ["--table-memory", "128MiB", "--processors", "2"]
+
+
+def usage(c, ns):
+    """What `ns show` counts, in MiB."""
+    shown = c.js("ns", "show", ns)
+    return {k: round(shown[k + "_bytes"] / MiB, 1) for k in ("live", "stored", "staged", "uncapped", "raw")}
 
 
 def with_slow_syncs(ms):
