@@ -54,3 +54,6 @@ Four tests with unexplained failures were repeated, twelve processes on four cor
 | `ATransactionOutlastsACut…` | 53 | A stall now takes no logged time, which may have been its cause. |
 | `UploadsDoNotTakeTheRoom…` | 118 | Nothing. The cause is still unknown. |
 | `WithoutNotariesAClusterThatStopped…` | 21 | The same. |
+
+`TheNewerDiskOfOneOfTwoOldVoters…` failed once under the race detector, with EOF. It polled `/readyz` of a node that was passing from one life to the next,
+which drops its connections by design. It now polls by `tryRequest`, as the other tests of such nodes do, and waits for the same words.

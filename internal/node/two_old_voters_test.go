@@ -41,8 +41,8 @@ func TestTheNewerDiskOfOneOfTwoOldVotersIsNotSetAsideThoughItSeemsOld(t *testing
 		if o.mapAt(o.nodes[o.voters[2]]).NodeNamed(newer.Name).GetIncarnation() > 1 {
 			t.Fatal("the only disk with the last commit has been replaced")
 		}
-		_, said := o.request("GET", o.nodes[newer.Name], "/readyz")
-		return strings.Contains(said, "delete the file `ledger`")
+		_, said, err := o.tryRequest("GET", o.nodes[newer.Name], "/readyz")
+		return err == nil && strings.Contains(said, "delete the file `ledger`")
 	})
 	o.stopSeen(newer.Name)
 	must(t, newer.FS.Remove("/node/ledger"))
