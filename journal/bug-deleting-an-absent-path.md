@@ -1,6 +1,6 @@
 # Two Zarr jobs both committed over empty chunks
 
-Found at de1d3e55 by an independent tester (a model) of Python and fsspec.
+Found at de1d3e55 by an independent tester (a model) of Python and fsspec, as `zarr-jobs-both-commit-over-empty-chunks`.
 
 **How it showed.** Two transactions each assigned the whole of a sparse array. Both committed, and it read as a blend.
 

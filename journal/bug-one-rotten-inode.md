@@ -1,6 +1,7 @@
 # One rotten inode stopped a whole store
 
 Found at de1d3e55 by independent testers (models) of suspected losses, and of blocks and upkeep.
+The cases are `one-rotten-inode-keeps-a-node-from-starting`, `one-rotten-inode-stops-a-stores-collection` and `one-rotten-inode-hides-a-stores-lost-shards`, which have one cause.
 
 **How it showed.** ext4 answered "Bad message" for one name. If that was a segment, the node exited at every start. If it was a large shard, the store never emptied its trash again, and could not say which other shards it lacked.
 
