@@ -1147,9 +1147,11 @@ type Begin struct {
 	// For an upload: it shuts out the earlier attempts at its call, and any copy of this one.
 	Turn *Turn `protobuf:"bytes,18,opt,name=turn,proto3" json:"turn,omitempty"`
 	// For a read-only one that is to give a mirror its place: the namespace's own.
-	OwnPlace      *uint32 `protobuf:"varint,19,opt,name=own_place,json=ownPlace,proto3,oneof" json:"own_place,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OwnPlace *uint32 `protobuf:"varint,19,opt,name=own_place,json=ownPlace,proto3,oneof" json:"own_place,omitempty"`
+	// From level 2 on: the key that it will commit with.
+	IdempotencyKey string `protobuf:"bytes,20,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Begin) Reset() {
@@ -1278,6 +1280,13 @@ func (x *Begin) GetOwnPlace() uint32 {
 		return *x.OwnPlace
 	}
 	return 0
+}
+
+func (x *Begin) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type CommitTransaction struct {
@@ -6588,7 +6597,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x121\n" +
 	"\vunconfirmed\x18\x04 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12!\n" +
-	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\xf6\x03\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\x9f\x04\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -6603,7 +6612,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
 	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x12)\n" +
 	"\x04turn\x18\x12 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12 \n" +
-	"\town_place\x18\x13 \x01(\rH\x00R\bownPlace\x88\x01\x01B\f\n" +
+	"\town_place\x18\x13 \x01(\rH\x00R\bownPlace\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x14 \x01(\tR\x0eidempotencyKeyB\f\n" +
 	"\n" +
 	"_own_place\"\xce\x02\n" +
 	"\x11CommitTransaction\x12 \n" +

@@ -516,6 +516,7 @@ func (m *Begin) CloneVT() *Begin {
 	r.WatchesSources = m.WatchesSources
 	r.WaitsForTwins = m.WaitsForTwins
 	r.Turn = m.Turn.CloneVT()
+	r.IdempotencyKey = m.IdempotencyKey
 	if rhs := m.OwnPlace; rhs != nil {
 		tmpVal := *rhs
 		r.OwnPlace = &tmpVal
@@ -3979,6 +3980,15 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xc
 		i--
 		dAtA[i] = 0xa8
+	}
+	if len(m.IdempotencyKey) > 0 {
+		i -= len(m.IdempotencyKey)
+		copy(dAtA[i:], m.IdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.OwnPlace != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OwnPlace))
@@ -10608,6 +10618,10 @@ func (m *Begin) SizeVT() (n int) {
 	if m.OwnPlace != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OwnPlace))
 	}
+	l = len(m.IdempotencyKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ExactConditions {
 		n += 3
 	}
@@ -15857,6 +15871,38 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OwnPlace = &v
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IdempotencyKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 197:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExactConditions", wireType)

@@ -2459,6 +2459,8 @@ type Transaction struct {
 	// came by them, and `removals` its deletions and restores.
 	Fingerprint []byte `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Removals    []byte `protobuf:"bytes,13,opt,name=removals,proto3" json:"removals,omitempty"`
+	// From level 2 on: the part of `removals` that only claims paths which were absent.
+	Absences []byte `protobuf:"bytes,740,opt,name=absences,proto3" json:"absences,omitempty"`
 	// For a long one: sums up the headers of the files that came through the S3 door, which the fingerprint leaves out.
 	// It is empty if the first file was written at level 0.
 	DoorHeaders []byte `protobuf:"bytes,699,opt,name=door_headers,json=doorHeaders,proto3" json:"door_headers,omitempty"`
@@ -2582,6 +2584,13 @@ func (x *Transaction) GetFingerprint() []byte {
 func (x *Transaction) GetRemovals() []byte {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+func (x *Transaction) GetAbsences() []byte {
+	if x != nil {
+		return x.Absences
 	}
 	return nil
 }
@@ -4071,7 +4080,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xbb\t\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xd8\t\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -4079,7 +4088,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06pinned\x18\x04 \x03(\x04R\x06pinned\x12\x18\n" +
 	"\aintents\x18\x05 \x01(\x04R\aintents\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\fR\vfingerprint\x12\x1a\n" +
-	"\bremovals\x18\r \x01(\fR\bremovals\x12\"\n" +
+	"\bremovals\x18\r \x01(\fR\bremovals\x12\x1b\n" +
+	"\babsences\x18\xe4\x05 \x01(\fR\babsences\x12\"\n" +
 	"\fdoor_headers\x18\xbb\x05 \x01(\fR\vdoorHeaders\x12(\n" +
 	"\x04jobs\x18\a \x03(\v2\x14.varve.namespace.JobR\x04jobs\x12)\n" +
 	"\afailure\x18\b \x01(\v2\x0f.varve.v1.ErrorR\afailure\x12/\n" +

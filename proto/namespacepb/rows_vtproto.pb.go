@@ -796,6 +796,11 @@ func (m *Transaction) CloneVT() *Transaction {
 		copy(tmpBytes, rhs)
 		r.Removals = tmpBytes
 	}
+	if rhs := m.Absences; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Absences = tmpBytes
+	}
 	if rhs := m.DoorHeaders; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3431,6 +3436,15 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Absences) > 0 {
+		i -= len(m.Absences)
+		copy(dAtA[i:], m.Absences)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Absences)))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.DoorHeaders) > 0 {
 		i -= len(m.DoorHeaders)
 		copy(dAtA[i:], m.DoorHeaders)
@@ -5841,6 +5855,10 @@ func (m *Transaction) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.DoorHeaders)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Absences)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -12815,6 +12833,40 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 			m.DoorHeaders = append(m.DoorHeaders[:0], dAtA[iNdEx:postIndex]...)
 			if m.DoorHeaders == nil {
 				m.DoorHeaders = []byte{}
+			}
+			iNdEx = postIndex
+		case 740:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Absences", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Absences = append(m.Absences[:0], dAtA[iNdEx:postIndex]...)
+			if m.Absences == nil {
+				m.Absences = []byte{}
 			}
 			iNdEx = postIndex
 		default:

@@ -4086,6 +4086,7 @@ type Change struct {
 	IfEtag string `protobuf:"bytes,205,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
 	// For a put or delete of one file in a transaction or a branch: it is a conflict if the path has been written there since it
 	// was seen like this. Unlike a condition, this asks nothing of the later commit, so "ours" still overrides other commits.
+	// From level 2 on a move of one file takes it too, for its source.
 	IfSeen        *Seen `protobuf:"bytes,108,opt,name=if_seen,json=ifSeen,proto3" json:"if_seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6599,9 +6600,12 @@ type BeginTransactionRequest struct {
 	// Makes it a branch of this name, at any retained `ref`. It takes neither `ttl_ms` nor `bytes`.
 	Branch string `protobuf:"bytes,8,opt,name=branch,proto3" json:"branch,omitempty"`
 	// Has a read-only one also set a place aside for a new mirror, far from this namespace's own and from those of its other mirrors.
-	ForMirror     bool `protobuf:"varint,290,opt,name=for_mirror,json=forMirror,proto3" json:"for_mirror,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForMirror bool `protobuf:"varint,290,opt,name=for_mirror,json=forMirror,proto3" json:"for_mirror,omitempty"`
+	// The key that it will commit with. If that has made a version, it begins at the one before, while that is retained. So a job
+	// that runs again finds what its first run did, and asks for the same changes. It has no effect below level 2.
+	IdempotencyKey string `protobuf:"bytes,9,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BeginTransactionRequest) Reset() {
@@ -6695,6 +6699,13 @@ func (x *BeginTransactionRequest) GetForMirror() bool {
 		return x.ForMirror
 	}
 	return false
+}
+
+func (x *BeginTransactionRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type CommitTransactionRequest struct {
@@ -9467,7 +9478,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"protection\x12'\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"*\n" +
 	"\x12FindBlocksResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x03(\bR\x05found\"\x97\x02\n" +
+	"\x05found\x18\x01 \x03(\bR\x05found\"\xc0\x02\n" +
 	"\x17BeginTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x122\n" +
@@ -9479,7 +9490,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06branch\x18\b \x01(\tR\x06branch\x12\x1e\n" +
 	"\n" +
-	"for_mirror\x18\xa2\x02 \x01(\bR\tforMirror\"\xcc\x01\n" +
+	"for_mirror\x18\xa2\x02 \x01(\bR\tforMirror\x12'\n" +
+	"\x0fidempotency_key\x18\t \x01(\tR\x0eidempotencyKey\"\xcc\x01\n" +
 	"\x18CommitTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +

@@ -15,11 +15,11 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 		return func(u user, _ *harness.Cluster) {
 			path, id := "/"+agent+"/status", "B1F25393-0000-4000-9148-770C00000000"
 			userAgent := "aws-sdk-" + agent + "/1.11.920 ua/2.1 api/S3 os/Linux"
-			// A sibling's request without a body is in the same second the very same as libcurl's resending. Only then may it be
+			// A sibling's request is in the same second the very same as libcurl's or a proxy's resending. Only then may it be
 			// told "perhaps", and it is sent again in the next.
 			dates := map[string]string{}
-			bodiless := func(line string, headers []string) answer {
-				request := u.signed(line, nil, headers...)
+			sibling := func(line string, body []byte, headers []string) answer {
+				request := u.signed(line, body, headers...)
 				a, date, earlier := send(request), request.Header.Get("X-Amz-Date"), dates[line]
 				if dates[line] = date; date != earlier {
 					return a
@@ -27,15 +27,17 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 					u.t.Errorf("%s got %v in the second of its like", line, a)
 				}
 				awaitNextSecond()
-				return u.do(line, nil, headers...)
+				return u.do(line, body, headers...)
 			}
 			for child := range 2 {
-				u.ok("PUT "+path, []byte("running"), asAttempt(id, 1, "User-Agent", userAgent)...)
+				if a := sibling("PUT "+path, []byte("running"), asAttempt(id, 1, "User-Agent", userAgent)); a.status != http.StatusOK {
+					u.t.Errorf("the PUT of child %d got %v", child, a)
+				}
 				if got := u.do("GET "+path, nil); string(got.body) != "running" {
 					u.t.Errorf("the PUT of child %d left %v", child, got)
 				}
 				u.ok("PUT "+path, []byte("done"))
-				if a := bodiless("DELETE "+path, asAttempt(id, 1, "User-Agent", userAgent)); a.status != http.StatusNoContent {
+				if a := sibling("DELETE "+path, nil, asAttempt(id, 1, "User-Agent", userAgent)); a.status != http.StatusNoContent {
 					u.t.Errorf("the DELETE of child %d got %v", child, a)
 				}
 				if got := u.do("GET "+path, nil); got.status != http.StatusNotFound {
@@ -46,12 +48,13 @@ func TestTheWritesOfForkedProcessesAreNotTakenForRetries(t *testing.T) {
 				return asAttempt(id, attempt, "User-Agent", userAgent, "If-None-Match", "*")
 			}
 			for _, want := range []int{http.StatusOK, http.StatusPreconditionFailed} {
-				if a := bodiless("PUT "+path+"-empty-lock", lock(1)); a.status != want {
+				if a := sibling("PUT "+path+"-empty-lock", nil, lock(1)); a.status != want {
 					u.t.Errorf("an empty lock got %v, want %d", a, want)
 				}
+				if a := sibling("PUT "+path+"-lock", []byte("held"), lock(1)); a.status != want {
+					u.t.Errorf("a lock got %v, want %d", a, want)
+				}
 			}
-			u.ok("PUT "+path+"-lock", []byte("held"), lock(1)...)
-			u.want("PreconditionFailed", "PUT "+path+"-lock", []byte("held"), lock(1)...)
 			// This may be the winner's retry or a loser's, so neither 200 nor 412 is sure to be true.
 			u.want("InternalError", "PUT "+path+"-lock", []byte("held"), lock(2)...)
 		}

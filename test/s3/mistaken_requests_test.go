@@ -1,13 +1,11 @@
 package s3
 
 import (
-	"bytes"
 	"net/http"
 	"testing"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -23,9 +21,9 @@ func aProxysCopyOfAPutUndoesNoWrite(u user, _ *harness.Cluster) {
 		u.t.Fatal(a)
 	}
 	u.ok("PUT /resent/a", []byte("another's"))
-	send(withBody(request, body))
-	knownbug.Expect(u.t, "s3-resend-applies-twice", bytes.Equal(u.ok("GET /resent/a", nil).body, body),
-		"the very same request of the SDK for C++ is applied again, over a later write")
+	if a, got := send(withBody(request, body)), u.ok("GET /resent/a", nil); a.code() != "InternalError" || string(got.body) != "another's" {
+		u.t.Errorf("the copy got %v, and left %v", a, got)
+	}
 }
 
 func aBucketInAnUnknownHostsNameIsRefused(u user, c *harness.Cluster) {

@@ -47,8 +47,8 @@ func (r *request) attempt() *pb.Attempt {
 		return nil
 	}
 	attempt := &pb.Attempt{First: first}
-	if first && r.ContentLength == 0 {
-		// If a connection that it had used before ends without a byte, libcurl sends such a request again, unknown to the SDK.
+	if first {
+		// If a connection that it had used before ends without a byte, libcurl or a proxy sends the request again, unknown to the SDK.
 		attempt.ResentAs = r.Header.Get("X-Amz-Date")
 	}
 	return attempt

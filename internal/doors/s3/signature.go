@@ -160,7 +160,11 @@ func (r *request) checkPresignature() (accessKey string, err error) {
 	if time.Until(at) > 0 {
 		err = checkTime(at)
 	}
-	if err = cmp.Or(utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth)), err); err != nil {
+	wrong := utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth))
+	if wrong != nil && r.viewTabsAsSpaces() {
+		wrong = utils.CheckPresignedSignature(r.view, auth, r.signingKey(auth))
+	}
+	if err = cmp.Or(wrong, err); err != nil {
 		return "", err
 	}
 	life, _ := strconv.ParseInt(r.view.Query("X-Amz-Expires"), 10, 64) // The library has checked it.

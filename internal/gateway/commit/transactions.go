@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -25,6 +26,15 @@ func (pl *Pipeline) BeginTransaction(ctx context.Context, r *varvepb.BeginTransa
 	}
 	if r.ReadOnly {
 		begin.Kind = pb.Transaction_KIND_READ_ONLY
+	}
+	switch err := namespace.CheckOptions(&varvepb.CommitOptions{IdempotencyKey: r.IdempotencyKey}); {
+	case err != nil:
+		return nil, err
+	case r.IdempotencyKey == "":
+	case r.ReadOnly || r.Branch != "":
+		return nil, errs.New(errs.Invalid, "a branch or a read-only transaction begins without an idempotency key")
+	case pl.namespaces.CheckLevel(level.Two, "") == nil:
+		begin.IdempotencyKey = r.IdempotencyKey
 	}
 	command := &pb.Command{Request: r.RequestId, Op: &pb.Command_Begin{Begin: begin}}
 	if r.ForMirror {

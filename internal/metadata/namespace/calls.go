@@ -44,15 +44,17 @@ func (c call) find(rows *tables.Reader, h *pb.Header) *pb.Key {
 	now := h.LoggedMs / callSpanMs
 	for span := max(now, 1) - 1; span <= now; span++ {
 		done := &pb.Key{}
-		if rows.Get(callKey(span, c.name, c.fingerprint), done) && mayRepeat(c.attempt, done.Attempt) {
+		if rows.Get(callKey(span, c.name, c.fingerprint), done) && mayRepeat(c.attempt, done.Attempt, h.Level) {
 			return done
 		}
 	}
 	return nil
 }
 
-func mayRepeat(attempt, earlier *pb.Attempt) bool {
-	return !attempt.GetFirst() || !earlier.GetFirst() || attempt.ResentAs != "" && attempt.ResentAs == earlier.ResentAs
+// mayRepeat takes an earlier date too, since a sibling's later attempt may have replaced the row that had it.
+func mayRepeat(attempt, earlier *pb.Attempt, atLevel uint32) bool {
+	return !attempt.GetFirst() || !earlier.GetFirst() ||
+		attempt.ResentAs != "" && (attempt.ResentAs == earlier.ResentAs || atLevel >= level.Two && attempt.ResentAs < earlier.ResentAs)
 }
 
 // replayCall answers a write whose call has already succeeded, or that has been fenced. It is nil for any other.

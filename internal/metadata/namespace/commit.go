@@ -25,7 +25,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	}
 	var published contents
 	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {
-		published = contents{addChanges(nil, commit.Changes), s.doorHeadersOf(nil)}
+		published = contents{fingerprint: addChanges(nil, commit.Changes), doorHeaders: s.doorHeadersOf(nil)}
 	}
 	call := newCall(commit.Call, published.fingerprint, commit.Attempt)
 	if decided := cmp.Or(s.replayCall(call), s.prejudge(commit.Options, published)); decided != nil {

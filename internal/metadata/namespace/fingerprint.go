@@ -55,7 +55,7 @@ func (s step) addFile(t *pb.Transaction, sign int, path string, file *pb.File) {
 
 // addRemovals counts a long transaction's deletions and restores as they were asked for, since what they
 // find differs when a job runs again. A restore undoes what came before it, so its place in the order counts.
-func addRemovals(t *pb.Transaction, changes []*pb.Change) {
+func (s step) addRemovals(t *pb.Transaction, changes []*pb.Change) {
 	for _, c := range changes {
 		switch {
 		case restores(c):
@@ -63,7 +63,15 @@ func addRemovals(t *pb.Transaction, changes []*pb.Change) {
 		case c.Change.GetDelete() != nil || c.Change.GetCopy().GetMove():
 			t.Removals = addChanges(t.Removals, []*pb.Change{c})
 		}
+		if s.header.Level >= level.Two && ClaimsAbsence(c.Change) {
+			t.Absences = addChanges(t.Absences, []*pb.Change{c})
+		}
 	}
+}
+
+// ClaimsAbsence reports whether a change deletes a path only if that is absent. It changes nothing, but can conflict.
+func ClaimsAbsence(c *varvepb.Change) bool {
+	return c.GetDelete().GetMissingOk() && c.IfSeen != nil && c.IfSeen.Version == 0 && c.IfSeen.Written == 0
 }
 
 func fingerprintOf(t *pb.Transaction) []byte { return addDigest(t.Fingerprint, 1, t.Removals) }
@@ -81,10 +89,10 @@ func (s step) doorHeadersOf(t *pb.Transaction) []byte {
 }
 
 // contents is what an idempotency key compares.
-type contents struct{ fingerprint, doorHeaders []byte }
+type contents struct{ fingerprint, doorHeaders, absences []byte }
 
 func (s step) contentsOf(t *pb.Transaction) contents {
-	return contents{fingerprintOf(t), s.doorHeadersOf(t)}
+	return contents{fingerprintOf(t), s.doorHeadersOf(t), t.Absences}
 }
 
 // compared returns the contents, unless the caller has given a digest of its own.
@@ -99,11 +107,12 @@ func (c contents) key(version uint64) *pb.Key {
 	return &pb.Key{Fingerprint: c.fingerprint, DoorHeaders: c.doorHeaders, Version: version}
 }
 
-// match passes over headers that either side has not summed up, so that a true repeat is never refused.
+// match passes over headers that either side has not summed up, so that a true repeat is never refused. So it does over claims of
+// absent paths if the first run made none, as none did below level 2, or with an earlier library.
 func (c contents) match(used *pb.Key) bool {
 	unknown := len(c.doorHeaders) == 0 || len(used.DoorHeaders) == 0
-	return bytes.Equal(c.fingerprint, used.Fingerprint) &&
-		(unknown || bytes.Equal(bytes.TrimRight(c.doorHeaders, "\x00"), bytes.TrimRight(used.DoorHeaders, "\x00")))
+	same := bytes.Equal(c.fingerprint, used.Fingerprint) || len(c.absences) > 0 && bytes.Equal(addDigest(c.fingerprint, -1, c.absences), used.Fingerprint)
+	return same && (unknown || bytes.Equal(bytes.TrimRight(c.doorHeaders, "\x00"), bytes.TrimRight(used.DoorHeaders, "\x00")))
 }
 
 func appendFields(out []byte, fields ...string) []byte {

@@ -131,7 +131,7 @@ func (p *plan) add(c *pb.Change, from string) error {
 	change := c.Change
 	p.changeID = c.Id
 	p.checkEtag(change.Path, c.IfEtag)
-	p.checkSeen(change.Path, change.IfSeen)
+	p.checkSeen(sourcePath(change), change.IfSeen)
 	if put := change.GetPut(); put != nil {
 		file := p.arena.Files.New()
 		file.Blocks, file.ContentType, file.Object = c.Blocks, put.ContentType, c.Object

@@ -109,7 +109,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		s.recordCall(call, 0)
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
-		addRemovals(t, commit.Changes)
+		s.addRemovals(t, commit.Changes)
 	} else {
 		t.Fingerprint = addChanges(t.Fingerprint, commit.Changes)
 		for _, change := range commit.Changes {

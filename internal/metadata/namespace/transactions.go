@@ -69,7 +69,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	case begin.ReserveBytes > 0 && readOnly:
 		return failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
 	}
-	base, err := resolve(s.rows, s.header, begin.Ref)
+	base, err := s.baseOf(begin)
 	uncapped, noRoom := s.mayReserve(begin.Holder, begin.ReserveBytes)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom); err != nil {
 		return failed(err)
@@ -106,6 +106,16 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt, begin.Holder)
 	}
 	return result
+}
+
+// baseOf takes a job that runs again back to before its own commit. At the head it would miss what it has deleted or moved.
+func (s step) baseOf(begin *pb.Begin) (uint64, error) {
+	if used := (&pb.Key{}); s.header.Level >= level.Two && begin.IdempotencyKey != "" && s.rows.Get(textKey(tableKeys, begin.IdempotencyKey), used) {
+		if before := versionsBack(s.header, used.Version, 1); before >= max(s.header.Oldest, s.header.Origin) && before <= s.header.Head {
+			return before, nil
+		}
+	}
+	return resolve(s.rows, s.header, begin.Ref)
 }
 
 func (s step) open(lease *pb.Lease, base uint64) *pb.Result {

@@ -37,7 +37,7 @@ func (s step) endPiece(lease *pb.Lease, job *pb.Job, trial bool, err error) {
 	default:
 		asked := []*pb.Change{{Change: waiter.Change, DatedRef: waiter.DatedRef}}
 		s.claim(lease, asked[0])
-		addRemovals(t, asked)
+		s.addRemovals(t, asked)
 		s.recordCall(newCall(waiter.Call, addChanges(nil, asked), nil), 0)
 		s.recordLate(waiter.Request, succeeded(0))
 	}

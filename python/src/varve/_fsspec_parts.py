@@ -120,7 +120,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._open: dict[str, Transaction | None] = {}
         self._written: Transaction | None = None
         self._renewals, self._started, self._ending = ExitStack(), False, False
-        #: These go into the commit.
+        #: These go into the commit. Set the key before the first call, so that a repeat begins where the first run did.
         self.message = self.key = ""
         self.on_conflict: OnConflict = ""
         #: The version that it made, if it wrote anything.
@@ -178,7 +178,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
     def _begin(self, namespace: str, write: bool) -> Transaction | None:
         # It begins at the first read, or a write that depends on that read could undo somebody else's.
         with suppress(*() if write else (Denied,)):
-            return self._renewals.enter_context(self._client.transaction(namespace))
+            return self._renewals.enter_context(self._client.transaction(namespace, key=self.key))
         return None
 
     def complete(self, commit: bool = True) -> None:

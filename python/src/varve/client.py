@@ -162,9 +162,14 @@ class Client:
         """Begins a transaction. It expires once unused for `ttl` seconds, or with 0 for the gateway's default.
 
         `size` is the most that it will upload. That much room is set aside now, so that a refusal comes before the work.
+        If `key` has made a version, it begins at the one before, so that the job finds what its first run did.
         """
         fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size}
-        return self._begin(_whole(namespace), fields, commit_options(message, author, key, if_head), on_conflict)
+        at, options = _whole(namespace), commit_options(message, author, key, if_head)
+        if key:
+            with suppress(Invalid):  # A gateway of an earlier release takes no key here.
+                return self._begin(at, fields | {"idempotency_key": key}, options, on_conflict)
+        return self._begin(at, fields, options, on_conflict)
 
     def join(self, address: Where, *, message: str = "", author: str = "", key: str = "", branch_id: int = 0) -> Transaction:
         """Returns a handle on a transaction or a branch that any process began. A `with` block around it commits it."""
