@@ -23,6 +23,7 @@
  * check: lossIsTold -DNO_FENCED_RETURN
  * check: lossIsTold -DNO_INVENTORY
  * check: lossIsTold -DNO_LEASES_END
+ * check: lostShardsStay -DNO_WHOLE_QUARANTINE
  * check: oldEraStops -DNO_LEASE_ERA
  * check: oldEraStops -DNO_STORE_FENCE
  * check: oldEraStops -DNO_SYNCED_FENCE
@@ -33,7 +34,7 @@
 #define OLD 2 /* the old log reaches no further */
 #define NEW (OLD + 1)
 
-mtype = { oneMeaning, nothingLost, notedIsKept, lossIsTold, oldEraStops, progress, first, rival, second, fresh }
+mtype = { oneMeaning, nothingLost, notedIsKept, lossIsTold, oldEraStops, lostShardsStay, progress, first, rival, second, fresh }
 
 mtype told[NEW + 1]; /* what clients have been told that each number means */
 byte acknowledged;   /* by the old group */
@@ -211,6 +212,22 @@ active proctype oldWriter() {
 }
 
 active proctype lateWriter() { d_step { resumed && leaseOpen; stagedNamed = true } }
+
+/*
+ * Within the week, the new era lets go of a shard: it discards a transaction, or expires a version. Any entry of the old log may have
+ * named that shard, be its lease one that the survivor has as open, or one that had ended before.
+ */
+active proctype collector() {
+	bool leaseHadEnded, quarantined = true;
+	if :: leaseHadEnded = true :: skip fi;
+	d_step {
+		resumed;
+#ifdef NO_WHOLE_QUARANTINE
+		quarantined = !leaseHadEnded;
+#endif
+		promise(lostShardsStay, acknowledged <= kept || !complete && quarantined)
+	}
+}
 
 active proctype judge() {
 	d_step {

@@ -3,6 +3,7 @@
  *
  * One small block, of commits that each choose a protection and upload or skip it. The owner raises the copies and the stripe,
  * the leader makes its passes and re-codes, and the block's pack may be degraded for a time. A d_step is one entry.
+ * The block may be from before level 2, with a row that does not say all that was asked.
  *
  * check: holds
  * check: weakIsNoticed -DNO_PRESENT_SCHEME
@@ -10,6 +11,7 @@
  * check: weakIsNoticed -DNO_SKIP_NEEDS_QUEUE
  * check: weakIsNoticed -DNO_ASKED_AT_GATE
  * check: weakIsNoticed -DNO_ASKED_IN_PASS
+ * check: weakIsNoticed -DNO_OLD_ROWS
  */
 #include "promise.h"
 
@@ -20,6 +22,8 @@
 
 byte copies = 1, stripe = 1; /* the parities that the settings give */
 byte asked;                  /* the set of protections in the block's row */
+byte forgotten;              /* those that an old row does not tell */
+bool old, copiesRaised, stripeRaised;
 byte parity;                 /* of its pack, or 0 while it has none */
 bool coded, queued, degraded;
 bool raising;                /* the header calls for a pass, and `status` says so */
@@ -32,6 +36,11 @@ mtype = { weakIsNoticed }
 #define owedNow(set) most((has(set, ERASURE) -> stripe : 0), (has(set, AUTO) || has(set, REPLICATED) -> copies : 0))
 #define owedAtLast most(owedNow(asked), (has(asked, AUTO) -> stripe : 0))
 
+#ifdef NO_OLD_ROWS
+#define forOld 0
+#else
+#define forOld most((old && copiesRaised -> copies : 0), (old && stripeRaised -> stripe : 0))
+#endif
 #ifdef NO_PRESENT_SCHEME
 #define present(isCoded, p) true
 #else
@@ -62,13 +71,21 @@ mtype = { weakIsNoticed }
 active proctype gateway() {
 	byte choice, p;
 	bool isCoded;
+	atomic {
+		if
+		:: copies == 1 && stripe == 1 ->
+			old = true; parity = 1; forgotten = 1 << REPLICATED | 1 << ERASURE;
+			if :: coded = true; asked = 1 << ERASURE :: asked = 1 << REPLICATED fi
+		:: skip
+		fi
+	}
 	do
 	:: atomic {
 		select(choice : AUTO .. ERASURE);
 		select(p : 1 .. TOP);
 		if :: isCoded = true :: isCoded = false fi;
 		if
-		:: p >= owedNow(earlier | 1 << choice) && present(isCoded, p) && (degraded || p >= parity) ->
+		:: p >= most(forOld, owedNow(earlier | 1 << choice)) && present(isCoded, p) && (degraded || p >= parity) ->
 			parity = p; coded = isCoded; degraded = false; moved = true;
 			queued = !coded && (choice == AUTO || staysQueued);
 			asked = asked | 1 << choice
@@ -82,19 +99,20 @@ active proctype gateway() {
 
 active proctype others() {
 	do
-	:: d_step { copies < TOP -> copies++; raising = true; surveyed = false }
-	:: d_step { stripe < TOP -> stripe++; raising = true; surveyed = false }
+	:: d_step { copies < TOP -> copies++; copiesRaised = true; raising = true; surveyed = false }
+	:: d_step { stripe < TOP -> stripe++; stripeRaised = true; raising = true; surveyed = false }
 	:: d_step { parity != 0 -> degraded = !degraded }
 	:: d_step { queued && stripe >= parity -> parity = stripe; coded = true; queued = false; surveyed = false }
 	:: d_step { raising && !surveyed -> surveyed = true; moved = false }
 	:: d_step {
 		raising && surveyed;
 		if
-		:: parity != 0 && !moved && target > parity -> parity = target; coded = parity == stripe; queued = queued && !coded
+		:: parity != 0 && !moved && most(forOld, target) > parity -> parity = most(forOld, target); coded = parity == stripe; queued = queued && !coded
 		:: else
 		fi;
 		raising = false; surveyed = false
 	}
 	:: d_step { promise(weakIsNoticed, parity >= owedAtLast || raising || queued && parity >= owedNow(asked)) }
+	:: d_step { promise(weakIsNoticed, parity >= owedNow(forgotten) || raising) }
 	od
 }
