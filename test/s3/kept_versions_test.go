@@ -14,10 +14,10 @@ import (
 
 func TestAnObjectsHistory(t *testing.T) {
 	t.Parallel()
-	inBuckets(t, map[string]func(user, *harness.Cluster){"dated": aMarkerIsNoLaterThanTheNextPut, "expiring": aKeptVersionReadsWhileOthersExpire})
+	inBuckets(t, map[string]func(user, *harness.Cluster){"dated": aMarkerIsEarlierThanTheNextPut, "expiring": aKeptVersionReadsWhileOthersExpire})
 }
 
-func aMarkerIsNoLaterThanTheNextPut(u user, _ *harness.Cluster) {
+func aMarkerIsEarlierThanTheNextPut(u user, _ *harness.Cluster) {
 	u.ok("PUT /dated/a", nil)
 	for range 3 {
 		u.ok("DELETE /dated/a", nil)
@@ -28,9 +28,12 @@ func aMarkerIsNoLaterThanTheNextPut(u user, _ *harness.Cluster) {
 			must(u.t, err)
 			return date
 		}
-		if newest("DeleteMarker").After(newest("Version")) {
+		if !newest("DeleteMarker").Before(newest("Version")) {
 			u.t.Fatalf("%s", listed)
 		}
+	}
+	if got := u.ok("GET /dated?versions", nil).text("VersionId"); got != "v7 v6 v5 v4 v3 v2 v1" {
+		u.t.Errorf("the order is %s", got)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 func TestRcloneSyncByChecksumSeesAChangeThatCameThroughANativeDoor(t *testing.T) {
@@ -23,5 +22,7 @@ func TestRcloneSyncByChecksumSeesAChangeThatCameThroughANativeDoor(t *testing.T)
 	}
 	got, err := os.ReadFile(filepath.Join(l.back, "a"))
 	must(t, err)
-	knownbug.Expect(t, "rclone-checksum", string(got) == "old", "the sync succeeds, and leaves out a change of equal size")
+	if string(got) != "new" {
+		t.Errorf("the sync has left %q", got)
+	}
 }

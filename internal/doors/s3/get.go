@@ -80,6 +80,9 @@ func (r *request) getObject() error {
 		r.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", d.File.Size))
 		return s3err.GetInvalidRangeErr(r.Header.Get("Range"), int64(d.File.Size))
 	}
+	if err := r.addMD5(d); err != nil {
+		return err
+	}
 	return reply.send()
 }
 

@@ -181,7 +181,8 @@ func (r *request) addConditions(change *pb.Change, own bool) error {
 	}
 	if !own {
 		ifUnchanged(change, d.File)
-	} else if file := d.File; file.Version != change.Change.GetIfVersion() || file.Version == 0 && file.Etag != change.IfEtag {
+	} else if file := d.File; file.Version != change.Change.GetIfVersion() || 
+		file.Version == 0 && (file.Etag != change.IfEtag || file.GetWritten() != change.Change.IfSeen.GetWritten()) {
 		return errRace()
 	}
 	return nil
@@ -199,7 +200,8 @@ func matches(condition string, d *read.Download) bool {
 
 func ifUnchanged(change *pb.Change, file *varvepb.File) {
 	if file.Version == 0 {
-		change.IfEtag = file.Etag // It is a transaction's own.
+		// It is a transaction's own. Its etag goes by its blocks alone, and its ETag and headers do not.
+		change.IfEtag, change.Change.IfSeen = file.Etag, &varvepb.Seen{Written: file.GetWritten()}
 	} else {
 		change.Change.IfVersion = &file.Version
 	}

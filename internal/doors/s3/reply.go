@@ -97,6 +97,7 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 		w.Header().Set(headerRequestID, id) // It is the one in the logs.
 	}
 	named := translate(err)
+	keepFromPassingForAbsent(w, r, named)
 	patient.LimitLeftovers(w, r)
 	if r.Method == http.MethodHead || named.StatusCode() == http.StatusNotModified {
 		w.WriteHeader(named.StatusCode())

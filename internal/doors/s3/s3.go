@@ -51,12 +51,13 @@ type door struct {
 	xmlBuffers  *block.Buffers
 	xmlDecoders *semaphore.Weighted
 	replies     *patient.Replies
+	md5s        *md5s
 }
 
 // New returns the handler of S3's requests, which name their bucket in the path. Hosts are the node's own names.
 func New(g *gateway.Gateway, guard *access.Guard, clocks Clocks, hosts []string, log *slog.Logger) http.Handler {
 	d := &door{
-		gateway: g, guard: guard, clocks: clocks, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(),
+		gateway: g, guard: guard, clocks: clocks, log: log, app: fiber.New(), operations: operations(), headers: supportedHeaders(), md5s: newMD5s(),
 		xmlBytes: admission.NewShares("documents", xmlBytesHeld), xmlDecoders: semaphore.NewWeighted(xmlDecodersAtOnce), replies: patient.NewReplies(),
 		// Its sizes are rounded up, and some of it is kept for small buffers. With this much, whoever has a share never waits.
 		xmlBuffers: block.NewBuffers(xmlBytesHeld * 3 / 2),

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
@@ -184,17 +183,5 @@ func (r *request) listVersions() error {
 	if l.last.More {
 		result.NextVersionIdMarker = new(r.versionID(l.last.AfterVersion))
 	}
-	for _, entry := range l.entries {
-		o, id := l.object(entry, r.owner()), r.versionID(entry.File.Version)
-		if entry.Deleted {
-			marker := types.DeleteMarkerEntry{Key: o.Key, VersionId: &id, IsLatest: &entry.Latest, LastModified: o.LastModified, Owner: o.Owner}
-			result.DeleteMarkers = append(result.DeleteMarkers, marker)
-			continue
-		}
-		result.Versions = append(result.Versions, s3response.ObjectVersion{
-			Key: o.Key, VersionId: &id, IsLatest: &entry.Latest, LastModified: o.LastModified, Owner: o.Owner, ETag: o.ETag, Size: o.Size,
-			ChecksumAlgorithm: o.ChecksumAlgorithm, ChecksumType: o.ChecksumType, StorageClass: types.ObjectVersionStorageClassStandard,
-		})
-	}
-	return r.reply(result)
+	return r.reply(history{result, r.eventsOf(l)})
 }

@@ -1,0 +1,119 @@
+package s3
+
+import (
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"math"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tidewater-imaging/varve/internal/base/admission"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/gateway/read"
+)
+
+// The ETag of an object that came in parts, or through another door, is no MD5. rclone then asks for the object's head, to find one
+// in its metadata, and without that takes any two files of one size for equal. So the door works it out for rclone.
+const (
+	md5Metadata = "md5chksum"
+	// A sum that takes longer than md5Patience goes on, and the next attempt waits for the same one.
+	md5Patience = time.Minute
+	md5sAtOnce  = 256
+	// The sums are kept in two generations of this size.
+	md5sKept = 1 << 15
+)
+
+type md5s struct {
+	places  *admission.Shares
+	working singleflight.Group
+
+	mu         sync.Mutex
+	young, old map[string]string
+}
+
+func newMD5s() *md5s {
+	return &md5s{places: admission.NewShares("checksums", md5sAtOnce), young: map[string]string{}}
+}
+
+// known is "" for a sum that is not.
+func (m *md5s) known(contents string) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if sum := m.young[contents]; sum != "" {
+		return sum
+	}
+	return m.old[contents]
+}
+
+func (m *md5s) keep(contents, sum string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.young) == md5sKept {
+		m.young, m.old = map[string]string{}, m.young
+	}
+	m.young[contents] = sum
+}
+
+// await has `work` run once for all who wait, in the share of the first one's key.
+func (m *md5s) await(ctx context.Context, key, contents string, work func(context.Context) (string, error)) (string, error) {
+	done := m.working.DoChan(key+"\x00"+contents, func() (any, error) {
+		if sum := m.known(contents); sum != "" {
+			return sum, nil
+		}
+		ctx := context.WithoutCancel(ctx)
+		if err := m.places.Take(ctx, admission.Flow{Key: key}, 1, md5Patience/2); err != nil {
+			return "", err
+		}
+		defer m.places.Give(admission.Flow{Key: key}, 1)
+		sum, err := work(ctx)
+		if err == nil {
+			m.keep(contents, sum)
+		}
+		return sum, err
+	})
+	select {
+	case result := <-done:
+		sum, _ := result.Val.(string)
+		return sum, result.Err
+	case <-ctx.Done():
+	case <-time.After(md5Patience):
+	}
+	return "", errs.New(errs.Overloaded, "the object's MD5 is still being worked out; ask again")
+}
+
+// addMD5 gives rclone the sum that it would have stored itself.
+func (r *request) addMD5(d *read.Download) error {
+	if !strings.HasPrefix(r.UserAgent(), "rclone/") || !strings.Contains(d.Object().Etag, "-") || d.File.Metadata[md5Metadata] != "" {
+		return nil
+	}
+	// Namespaces share no sum, since a quick answer would tell what another holds.
+	contents, whole, reads := r.namespace+"/"+d.File.Etag, d.Again(read.Range{Length: math.MaxUint64}), r.gateway.Reads
+	sum := r.md5s.known(contents)
+	if sum == "" && r.Method == http.MethodHead {
+		var err error
+		sum, err = r.md5s.await(r.ctx, r.caller.Name(), contents, func(ctx context.Context) (string, error) {
+			download, err := reads.Open(ctx, whole)
+			if err != nil {
+				return "", err
+			}
+			defer download.Close()
+			hash := md5.New()
+			err = download.Send(ctx, hash)
+			return base64.StdEncoding.EncodeToString(hash.Sum(nil)), err
+		})
+		if errs.Is(err, errs.Damaged) {
+			return nil // It must still be possible to list, replace or delete it.
+		} else if err != nil {
+			return overwritten(err)
+		}
+	}
+	if sum != "" {
+		r.w.Header().Set(metadataPrefix+md5Metadata, sum)
+	}
+	return nil
+}
