@@ -10,6 +10,8 @@ Found by: a reading (by a model) of the journal and the limits.
 
 **What else was weighed.** To fail the task would break a worker that closes its file in a later one. A note alone would go unread, since the owner may never import the library.
 
-**Cost.** One small file for each such open file. A worker of dask's `distributed` is not covered: its loss fails only its own next call.
+**Cost.** One small file for each such open file.
 
-**Test.** `test_a_job_fails_if_its_worker_never_closes_a_file` in `python/tests/test_given_up.py`.
+**dask.** In a worker of `distributed` the task succeeded, and the loss failed whichever task called next. Now a file knows the task that opened it, and if it is dropped meanwhile the worker reports that task as failed. The task is running by then, and plugins cannot change a result, so the worker's `handle_stimulus` is adapted. A file that such a worker keeps beyond its task, and never closes, is still only named in the worker's log.
+
+**Test.** `test_a_job_fails_if_its_worker_never_closes_a_file` in `python/tests/test_given_up.py`, and `TestOtherLibrariesHideNoFailure/dask_tasks`.

@@ -80,3 +80,45 @@ def test_a_name_may_be_escaped_and_a_pattern_in_a_list_may_match_nothing(client:
     fs.mv(escape(f"{ns}/r[1]/b"), f"{ns}/moved")
     fs.rm([f"{ns}/r[1]/*.tif", f"{ns}/r[1]/*.png"])
     assert list(contents(client, ns)) == ["moved", "r1/a"]
+
+
+@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("call", ["rm", "mv"])
+def test_a_name_beside_a_star_stands_for_itself(client: Client, fs: Any, ns: str, name: str, call: str) -> None:
+    client.publish(ns, [Put(f"d/{name}.tif", b"meant"), Put("d/scan1.tif", b"kept"), Put("out/scan1.tif", b"kept too")])
+    pattern = f"{ns}/d/{name}*"
+    assert fs.cat(pattern) == {f"{ns}/d/{name}.tif": b"meant"}
+    fs.cp(pattern, f"{ns}/copies/")
+    assert fs.find(f"{ns}/copies") == [f"{ns}/copies/{name}.tif"]
+    remove = (lambda: fs.rm(pattern)) if call == "rm" else (lambda: fs.mv(pattern, f"{ns}/moved/"))
+    remove()
+    for repeat in remove, lambda: fs.cp(pattern, f"{ns}/out/"):
+        with pytest.raises(FileNotFoundError):
+            repeat()
+    assert (fs.find(f"{ns}/d"), client.read(f"{ns}/out/scan1.tif")) == ([f"{ns}/d/scan1.tif"], b"kept too")
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::"])
+def test_open_files_of_a_list_opens_those_very_names(client: Client, ns: str, layer: str) -> None:
+    client.publish(ns, [Put(name, name.encode()) for name in [*NAMES, "scan*", "scan1"]])
+    with fsspec.open_files([f"{layer}varve://{ns}/{name}" for name in [*NAMES, "scan*", "*1"]]) as files:
+        assert [file.read().decode() for file in files] == [*NAMES, "scan*", "scan1"]
+    with pytest.raises(FileNotFoundError), fsspec.open_files([f"{layer}varve://{ns}/scan[12]"]):
+        pass
+
+
+def test_an_escaped_name_is_not_passed_over(client: Client, fs: Any, ns: str, tmp_path: Path) -> None:
+    client.publish(ns, [Put("run[1]/a", b""), Put("x", b"")])
+    client.download(ns, tmp_path)
+    folder, file = escape(f"{ns}/run[1]"), f"{ns}/x"
+    for call in (
+        lambda: fs.rm(folder),
+        lambda: fs.mv(folder, f"{ns}/moved"),
+        lambda: fs.cp([folder, file], f"{ns}/copies/"),
+        lambda: fs.get([folder, file], f"{tmp_path}/got/"),
+        lambda: fs.get([escape(f"{ns}/a*b"), file], f"{tmp_path}/got/"),
+        lambda: fs.put([escape(f"{tmp_path}/run[1]"), f"{tmp_path}/x"], f"{ns}/put/"),
+    ):
+        with pytest.raises(FileNotFoundError):
+            call()
+    assert client.namespace(ns).head == 1

@@ -63,7 +63,13 @@ def test_what_is_of_a_whole_namespace_refuses_a_folder(client: Client, ns: str) 
 
 
 @pytest.mark.parametrize("source", ["in", "in/*"])
-def test_a_move_takes_no_half_of_a_commit(client: Client, fs: Any, ns: str, monkeypatch: pytest.MonkeyPatch, source: str) -> None:
+@pytest.mark.parametrize("ref", ["", "@work"])
+def test_a_move_takes_no_half_of_a_commit(
+    client: Client, fs: Any, ns: str, monkeypatch: pytest.MonkeyPatch, source: str, ref: str
+) -> None:
+    client.create_branch(ns, "work")
+    ns += ref
+
     def commit(part: str) -> None:
         client.publish(ns, [Put(f"in/{part}", b""), Put("in/index", part.encode())])
 
@@ -171,9 +177,11 @@ def test_a_removal_that_finds_nothing_deletes_nothing(
 
 
 @pytest.mark.parametrize("mode", ["w", "a"])
-def test_a_download_to_a_descriptor_goes_where_that_is(client: Client, ns: str, tmp_path: Path, mode: str) -> None:
+@pytest.mark.parametrize("to", ["/dev/fd/1", "link"])
+def test_a_download_to_a_descriptor_goes_where_that_is(client: Client, ns: str, tmp_path: Path, mode: str, to: str) -> None:
+    (tmp_path / "link").symlink_to("/dev/stdout")
     client.put(f"{ns}/a", b"file\n")
-    job = f"import varve; print('before', flush=True); varve.Client().download('{ns}/a', '/dev/fd/1'); print('after')"
+    job = f"import varve; print('before', flush=True); varve.Client().download('{ns}/a', '{tmp_path / to}'); print('after')"
     with open(tmp_path / "log", mode) as log:
         subprocess.run([sys.executable, "-c", job], stdout=log, check=True)
     assert (tmp_path / "log").read_text().split() == ["before", "file", "after"]

@@ -40,7 +40,7 @@ func (p python) command(t *testing.T, args ...string) *exec.Cmd {
 	command.Dir, command.WaitDelay = "../../python", time.Second
 	command.Env = []string{
 		"PATH=" + filepath.Dir(harness.Binary("varve")) + ":" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "TMPDIR=" + t.TempDir(), "LANG=C.UTF-8",
-		"PYTHONPATH=" + p.site, "PYTHONDONTWRITEBYTECODE=1", "VARVE_CONFIG=" + p.config,
+		"PYTHONPATH=" + p.site, "PYTHONDONTWRITEBYTECODE=1", "VARVE_CONFIG=" + p.config, "AWS_EC2_METADATA_DISABLED=true",
 	}
 	for _, variable := range os.Environ() {
 		if strings.HasPrefix(variable, "OPENBLAS_") {

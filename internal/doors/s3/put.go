@@ -181,7 +181,7 @@ func (r *request) addConditions(change *pb.Change, own bool) error {
 	}
 	if !own {
 		ifUnchanged(change, d.File)
-	} else if file := d.File; file.Version != change.Change.GetIfVersion() || 
+	} else if file := d.File; file.Version != change.Change.GetIfVersion() ||
 		file.Version == 0 && (file.Etag != change.IfEtag || file.GetWritten() != change.Change.IfSeen.GetWritten()) {
 		return errRace()
 	}

@@ -150,8 +150,11 @@ def _dealloc_warn(file: Any, wrapper: object) -> None:
 
 
 def _close(file: Any) -> None:
-    if not (notes := vars(file).get("_varve")) or file.closed:
+    if not (notes := vars(file).get("_varve")):
         _close_plainly(file)
+        return
+    if file.closed:
+        file._varve_writer.refuse_repeat()
         return
     if not file._varve_writer.is_closing():
         return
@@ -196,7 +199,8 @@ def _commit(file: Any) -> None:
     notes.refused |= not file.closed
     _files[file.fn] = file
     try:
-        file.fs.put([file.fn], [file.path], **file.kwargs)
+        with file._varve_writer.publishing():
+            file.fs.put([file.fn], [file.path], **file.kwargs)
     except BaseException:
         remove(notes.copy)  # It may be old.
         raise

@@ -19,7 +19,7 @@ from ._lookalikes import check_apart
 from ._processes import Processes
 from ._same import Same, pinning, same_for
 from ._session import Message, Session
-from ._trees import apply_attributes, entered, is_link, is_partial, partial_name, sync, sync_folders
+from ._trees import MOST_LINKS, apply_attributes, entered, is_link, is_partial, partial_name, sync, sync_folders
 from ._turns import Turns
 from ._unnamed import Unnamed, is_empty
 from .address import Address
@@ -94,20 +94,31 @@ def download(session: Session, files: Sequence[Wanted], progress: Progress | Non
 
 def _is_stream(file: Wanted) -> bool:
     with suppress(OSError):
-        return file.named and (_is_descriptor(file) or _is_special(os.stat(file.folder / file.name)))
+        return file.named and (_is_special(os.stat(file.folder / file.name)) or _is_descriptor(file))
     return False
 
 
 def _is_descriptor(file: Wanted) -> bool:
     """Whether it names a file that a process has open, and whose holder would not see a new one."""
-    return bool(re.fullmatch(r"/dev/std(in|out|err)|/(dev|proc/[^/]+)/fd/\d+", os.path.abspath(file.folder / file.name)))
+    return _descriptor_behind(file.folder / file.name) is not None
+
+
+def _descriptor_behind(path: Path) -> int | None:
+    for _ in range(MOST_LINKS):
+        path = path.parent.resolve() / path.name
+        if re.fullmatch(r"/(dev|proc/\d+(/task/\d+)?)/fd/\d+", str(path)):
+            return int(path.name)
+        if not path.is_symlink():
+            break
+        path = path.parent / path.readlink()
+    return None
 
 
 def _open_stream(path: Path) -> int:
     """Standard output, and a file that is open for appending, keep what they have. Any other file loses it."""
     import fcntl
 
-    for fd in (1, 2, int(path.name)) if path.name.isdecimal() else (1, 2):
+    for fd in 1, 2, _descriptor_behind(path) or 1:
         with suppress(OSError, OverflowError):
             if os.path.samestat(os.fstat(fd), os.stat(path)) and (fd in (1, 2) or fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_APPEND):
                 return os.dup(fd)

@@ -69,7 +69,8 @@ class FileToWrite(io.BufferedIOBase):
 
     def __exit__(self, kind: type[BaseException] | None, exception: BaseException | None, _: object) -> None:
         if kind is None:
-            self.close()
+            if not self.closed:
+                self.close()
             return
         try:
             if not self.closed:
@@ -87,7 +88,9 @@ class FileToWrite(io.BufferedIOBase):
         self._varve_writer.note_wrapper_dropped()
 
     def close(self) -> None:
-        if self.closed or not self._varve_writer.is_closing():
+        if self.closed:
+            return self._varve_writer.refuse_repeat()
+        if not self._varve_writer.is_closing():
             return
         if (exception := self._varve_writer.exception()) is not None:
             self.__exit__(type(exception), exception, None)
@@ -102,8 +105,10 @@ class FileToWrite(io.BufferedIOBase):
         try:
             if not self.closed:
                 raise Invalid(f"{self.path} was not published, since it was not closed, and may not be whole")
-            if self._publish is not None:
-                self._spool.seek(0)
+            if self._publish is None:
+                return self._varve_writer.refuse_repeat()
+            self._spool.seek(0)
+            with self._varve_writer.publishing():
                 self._publish(self._spool)
         finally:
             self.discard()

@@ -8,7 +8,7 @@ from typing import Any
 
 from fsspec.implementations.local import LocalFileSystem
 
-from ._trees import is_partial
+from ._trees import is_aside, is_partial
 from .errors import Invalid
 
 
@@ -38,9 +38,10 @@ class LocalSource(LocalFileSystem):
 def publishable(pairs: Collection[tuple[str, str]], named: Collection[str], whole: bool) -> Iterator[tuple[str, str]]:
     """Checks the sources that were found, and not `named` by the caller. With `whole`, all that folders hold is meant."""
     parents = {os.path.dirname(path) for path, _ in pairs}
+    aside = tuple(path + "/" for path, _ in pairs if is_aside(os.path.basename(path)) and path not in named)
     for path, target in pairs:
         if path not in named:
-            if is_partial(os.path.basename(path)) and not os.path.isdir(path):
+            if (path + "/").startswith(aside) or is_partial(os.path.basename(path)) and not os.path.isdir(path):
                 continue
             if stat.S_IFMT(os.stat(path).st_mode) not in (stat.S_IFREG, stat.S_IFDIR):
                 raise Invalid(f"{path} is a socket, pipe or device; nothing was applied")

@@ -12,16 +12,26 @@ _OF_A_PUT = ("content_type", "metadata", "s3_headers", "if_version", "if_etag", 
 _OF_OLD_BYTES = ("mtime", "md5chksum", "s3cmd-attrs")
 
 
+def _is_condition(name: str, value: Any) -> bool:
+    return value is not None and (name == "key" or name.lower().startswith("if"))
+
+
 def refuse_conditions(options: dict[str, Any]) -> None:
     for name, value in options.items():
-        if value is not None and (name == "key" or name.lower().startswith("if")):
+        if _is_condition(name, value):
             raise Invalid(f"this call cannot obey {name}; use Client.publish or a transaction. Nothing was applied")
+
+
+def refuse_those_of_a_copy(options: dict[str, Any]) -> None:
+    refuse_conditions(options)
+    if (mode := options.get("mode", "overwrite")) != "overwrite":
+        raise Invalid(f"a copy or a move cannot obey mode={mode!r}; publish a Copy with if_version=ABSENT. Nothing was applied")
 
 
 def refuse_those_of_a_file(options: dict[str, Any]) -> None:
     """`fsspec.open` gives its options to the file system, and none to the file."""
     for name, value in options.items():
-        if name.startswith("if_") and value is not None or name == "autocommit" and not value:
+        if _is_condition(name, value) or name == "autocommit" and not value:
             raise Invalid(f"{name} is for one file, so give it to fs.open, and not to fsspec.open or the file system")
 
 

@@ -7,12 +7,12 @@ from typing import Any
 from fsspec.implementations.local import trailing_sep
 from fsspec.utils import other_paths
 
-from ._patterns import expand, is_one, names_in, pattern_of, unescaped
+from ._patterns import Reach, expand, is_one, names_among, names_in, pattern_of, unescaped
 from .errors import Invalid, NoSuchFile
 
 
 def pair(
-    fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth: int | None, loose: bool = True
+    fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth: int | None, reach: Reach = Reach.LOOSE
 ) -> tuple[list[Any], list[Any]]:
     """Returns the sources and their targets. Given two lists, it takes no name for a pattern."""
     source, to = (os.fspath(paths) if is_one(paths) else list(paths) for paths in (source, to))
@@ -21,16 +21,16 @@ def pair(
     elif "" in (source, to):
         raise Invalid("an empty path names nothing")
     else:
-        sources = expand(fs, source, recursive, maxdepth, loose)
+        sources = expand(fs, source, recursive, maxdepth, reach)
         if isinstance(source, str) and (not recursive or maxdepth is not None):
             sources = [path for path in sources if not fs.isdir(path)]
         targets = to if isinstance(to, list) else _places(fs, source, sources, to_fs, to)
-        if loose:
+        if reach is Reach.LOOSE:
             _check_no_guess_replaces(fs, source, to_fs, targets)
     if len(sources) != len(targets):
         raise Invalid(f"{len(sources)} sources cannot go to {len(targets)} targets; nothing was applied")
     if isinstance(source, list) and (isinstance(to, list) or not recursive):
-        _check_no_bare_folder(fs, names_in(fs, source), names_in(fs, sources))
+        _check_no_bare_folder(fs, names_among(fs, source), names_in(fs, sources))
     return sources, targets
 
 
@@ -41,7 +41,7 @@ def _places(fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to
         folders = set(sources) & {path.rpartition("/")[0] for path in sources}
         return [top + path[len(_outermost(path, folders)) :] for path in sources]
     base = fs._strip_protocol(source)
-    if pattern_of(fs, base, loose=True) is not None:
+    if pattern_of(fs, base, Reach.LOOSE) is not None:
         if (name := unescaped(base)) is None:
             return other_paths(sources, top, exists=len(sources) == 1) if sources else []
         base = name
@@ -72,7 +72,7 @@ def _outermost(path: str, folders: Collection[str]) -> str:
 
 def _check_no_guess_replaces(fs: Any, source: Any, to_fs: Any, targets: list[Any]) -> None:
     for path in names_in(fs, source):
-        if pattern_of(fs, path, loose=True) != pattern_of(fs, path):
+        if pattern_of(fs, path, Reach.LOOSE) != pattern_of(fs, path):
             if there := next(filter(to_fs.isfile, targets), None):
                 raise NoSuchFile(
                     f"there is nothing at {path}, and what it matches as a pattern would replace {there}; "

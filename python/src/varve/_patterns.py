@@ -1,7 +1,7 @@
 """What the paths of one of fsspec's bulk calls stand for.
 
 fsspec takes any path with *, ? or [ for a pattern, but names hold those too. A name that is absent, as at a first write or
-a repeated removal, must not come to mean its neighbours. So only a part of a path that has a * is a pattern.
+a repeated removal, must not come to mean its neighbours. So to a removal only a * matches other names.
 """
 
 import os
@@ -9,17 +9,30 @@ import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
+from enum import Enum, auto
 from glob import escape, has_magic
 from typing import Any
 
 from .errors import Invalid, NoSuchFile
 
-#: fsspec's own tests of `cp`, `get` and `put` want these to match too. There they are "loose" patterns.
 _LOOSE = re.compile(r"\?|\[!?(?:\w-\w)+\]")
 #: What `glob.escape` makes of a name, and which matches no other.
 _ESCAPED = re.compile(r"\[([*?[])\]")
+#: That, or else a character which is to stand for itself.
+_INERT = re.compile(r"(\[[*?[]\])|[?[]")
 
 _only_names = ContextVar("only_names", default=False)
+
+
+class Reach(Enum):
+    """What else may match, where no name is spelt so."""
+
+    #: For a call that removes.
+    NOTHING = auto()
+    #: For a read, whose answer names what it has found: brackets and ? beside a *.
+    BESIDE_A_STAR = auto()
+    #: fsspec's own tests of `cp`, `get` and `put` want a ? and a range to match by themselves too.
+    LOOSE = auto()
 
 
 @contextmanager
@@ -49,27 +62,41 @@ def may_be_pattern(path: str) -> bool:
     return ("*" in path or bool(_ESCAPED.search(path)) or has_magic(path.partition("/")[0])) and not _only_names.get()
 
 
-def _is_wild(part: str, loose: bool) -> bool:
-    return "*" in part or unescaped(part) not in (None, part) or loose and bool(_LOOSE.search(part))
+def _is_wild(part: str, reach: Reach) -> bool:
+    return "*" in part or unescaped(part) not in (None, part) or reach is Reach.LOOSE and bool(_LOOSE.search(part))
 
 
-def _as_pattern(parts: list[str], loose: bool = False) -> str:
-    return "/".join(part if _is_wild(part, loose) else escape(part) for part in parts)
+def _as_pattern(parts: list[str], reach: Reach = Reach.NOTHING) -> str:
+    def spelt(part: str) -> str:
+        if not _is_wild(part, reach):
+            return escape(part)
+        return _INERT.sub(lambda found: found[1] or escape(found[0]), part) if reach is Reach.NOTHING else part
+
+    return "/".join(map(spelt, parts))
 
 
-def pattern_of(fs: Any, path: str, loose: bool = False) -> str | None:
+def pattern_of(fs: Any, path: str, reach: Reach = Reach.NOTHING) -> str | None:
     """Returns None for a name. What exists under that very spelling stands for itself."""
     if not has_magic(path) or _only_names.get():
         return None
     # A namespace's name cannot hold those characters, and a local path begins with an empty part.
     host, *parts = fs._strip_protocol(path).split("/")
     if has_magic(host):
-        return f"{host}/{_as_pattern(parts, loose)}".rstrip("/")
+        return f"{host}/{_as_pattern(parts, reach)}".rstrip("/")
     for end in range(len(parts), -1, -1):
         name, rest = "/".join([host, *parts[:end]]), parts[end:]
-        if not end or _is_wild(parts[end - 1], loose) and fs.exists(name):
+        if not end or _is_wild(parts[end - 1], reach) and fs.exists(name):
             break
-    return f"{escape(name)}/{_as_pattern(rest, loose)}" if any(_is_wild(part, loose) for part in rest) else None
+    if not any(_is_wild(part, reach) for part in rest):
+        return None
+    strict, pattern = f"{escape(name)}/{_as_pattern(rest)}", f"{escape(name)}/{_as_pattern(rest, reach)}"
+    return strict if strict == pattern or "*" in path and fs.glob(strict) else pattern
+
+
+def names_among(fs: Any, paths: Any) -> list[str]:
+    """Those that mean one name, be it spelt plainly or by `glob.escape`."""
+    patterns = ((path, pattern_of(fs, path)) for path in names_in(fs, paths))
+    return [name for path, pattern in patterns if (name := path if pattern is None else unescaped(pattern)) is not None]
 
 
 def check_unambiguous(fs: Any, paths: Iterable[str]) -> None:
@@ -91,17 +118,18 @@ def nothing_at(paths: Iterable[str]) -> NoSuchFile:
     return NoSuchFile(f"there is nothing at {text}{hint}")
 
 
-def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, loose: bool = False) -> list[str]:
+def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, reach: Reach) -> list[str]:
     if maxdepth is not None and maxdepth < 1:
         raise Invalid("maxdepth must be at least 1")
     found: set[str] = set()
     absent: set[str] = set()
     for path in (paths := names_in(fs, paths)):
-        pattern = pattern_of(fs, path, loose)
+        pattern = pattern_of(fs, path, reach)
         names = [path] if pattern is None else fs.glob(pattern, maxdepth=maxdepth)
         depth = maxdepth if pattern is None or maxdepth is None else maxdepth - 1
         found.update(names)
-        if not names and ("*" not in path or pattern != path and fs.glob(path)):  # It may be a name, or be meant to match more.
+        # It may be a name, or be meant to match more.
+        if not names and ("*" not in path or unescaped(path) or pattern != path and fs.glob(path)):
             found.add(path)
             absent.add(path)
         for name in names if recursive and depth != 0 else ():

@@ -126,6 +126,8 @@ def _item(put: Put, content: Any, spools: ExitStack, opened: _Opened) -> Item:
     content.seek(0, os.SEEK_END)
     seen = os.fstat(content.fileno()) if isinstance(getattr(content, "raw", content), io.FileIO) else None
     item = Item(put, max(content.tell() - start, 0), lambda at: _file_chunks(content, start + at, lock, seen))
+    if content is put.content and _note_drained(content, item.size) and start and not item.size:
+        raise Invalid(f"the file of {put.path!r} was given before, and is at its end; seek to its start, or give b''")
     in_memory = isinstance(getattr(put.content, "raw", put.content), mmap.mmap | io.BytesIO | tempfile.SpooledTemporaryFile)
     item = _held(item) if seen or in_memory else item
     content.seek(start)  # For its next path, unless the caller moves it.

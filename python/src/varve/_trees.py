@@ -15,8 +15,9 @@ from .changes import Put
 from .errors import Invalid
 
 _LINK, _EXECUTABLE = "120777", "100755"
-_MOST_LINKS = 40  # More are a loop, to Linux too.
+MOST_LINKS = 40  # More are a loop, to Linux too.
 _PARTIAL = re.compile(r"\.varve-.*\.partial")
+_ASIDE = re.compile(r"\.varve-[A-Z2-7]{26,}\.replaced")
 _TIME = re.compile(r"(-?\d{1,10})(?:\.(\d*))?")
 
 
@@ -49,7 +50,7 @@ def local_files(local: Path, path: str, follow_links: bool, keep_links: bool) ->
                 raise OSError("it is a link to a folder, and only links to files can be followed")
             else:
                 for name in sorted(os.listdir(entry)):
-                    if not is_partial(name) or (entry / name).is_dir():
+                    if not is_aside(name) and (not is_partial(name) or (entry / name).is_dir()):
                         visit(entry / name, f"{path.rstrip('/')}/{name}" if path else name, follow_links)
         except OSError as error:
             unusable.append(f"\n  {entry}: {error.strerror or error}")
@@ -65,7 +66,7 @@ def local_files(local: Path, path: str, follow_links: bool, keep_links: bool) ->
 def _leads_out(link: Path, top: Path) -> bool:
     """Follows it as the system would. One that comes back in by the folder's name would not do so in a copy."""
     at, rest, links = list(link.parent.relative_to(top).parts), [link.name], 0
-    while rest and links <= _MOST_LINKS:
+    while rest and links <= MOST_LINKS:
         if (step := rest.pop(0)) == "..":
             if not at:
                 return True
@@ -149,6 +150,11 @@ def partial_name(name: str, salt: bytes = b"") -> str:
 
 def is_partial(name: str) -> bool:
     return bool(_PARTIAL.fullmatch(name))
+
+
+def is_aside(name: str) -> bool:
+    """Whether it is what a `varve sync` that failed has set aside."""
+    return bool(_ASIDE.fullmatch(name))
 
 
 def check_folder(folder: Path, top: Path) -> None:

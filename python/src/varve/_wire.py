@@ -31,7 +31,7 @@ def change_part(change: Change, size: int) -> bytes:
         if not change.if_etag:
             raise Invalid(f"if_etag of {change.path!r} is empty, as in a listing; take it from stat, or give if_seen the File")
         fields += _text(205, change.if_etag)
-    if isinstance(change, Put | Delete) and change.if_seen is not None:
+    if change.if_seen is not None:
         version, written = change.if_seen._stamp
         fields += _bytes(108, _number(1, version) + _number(2, written))
     return _part(_bytes(1, fields + _number(6, change.if_version)))

@@ -10,14 +10,16 @@ import threading
 import warnings
 import weakref
 from collections import deque
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from types import FrameType
 from typing import Any
 
+from ._dask import running_task
 from ._destructors import in_arrow_s_destructor
 from ._pools import calling_first, is_sending_result, leave_note, take_note
-from .errors import Invalid
+from .errors import Invalid, Unknown
 
 _open: "weakref.WeakValueDictionary[int, Writer]" = weakref.WeakValueDictionary()
 #: The paths of all the files that this process has dropped, of those for which no call has raised, and of those
@@ -40,6 +42,9 @@ class Writer:
         self._wrapper_dropped = self._dropped = self.ended = False
         #: What tells a pool's owner that the file is open.
         self.note = ""
+        self._task = running_task()
+        #: What its publishing has raised: its id, kind and text. The exception itself would keep its frames' files alive.
+        self._failure: tuple[int, type[Exception], str] | None = None
         _open[id(self)] = self
         _watch_worker(self.pid)
 
@@ -51,6 +56,24 @@ class Writer:
         """Whether the present `close` is the writer's. Any other does nothing, since the writer may still hold the file."""
         by_wrapper, self._wrapper_dropped = self._wrapper_dropped, False
         return not by_wrapper and _running_finalizer() in (0, self._finalizer) and not in_arrow_s_destructor()
+
+    @contextmanager
+    def publishing(self) -> Iterator[None]:
+        self._failure = None
+        try:
+            yield
+        except BaseException as failure:
+            self._failure = id(failure), Unknown if isinstance(failure, Unknown) else Invalid, repr(failure)
+            raise
+
+    def refuse_repeat(self) -> None:
+        """A second `close` or `commit` must not pass for a success."""
+        if self._failure is None or not self.is_closing() or _ends_a_block():
+            return
+        failure, kind, text = self._failure
+        if (handled := sys.exc_info()[1]) is not None and id(handled) == failure:
+            raise handled
+        raise kind(f"{self.path} is closed, and its publishing has ended in {text}; write it anew")
 
     def exception(self) -> BaseException | None:
         """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
@@ -85,7 +108,8 @@ class Writer:
         if self.ended or self.pid != os.getpid():  # A forked child leaves it to its parent.
             return
         self.note_dropped()
-        _unraised.append(self.path)
+        if self._task is None or not self._task.fail(Invalid(_explain([self.path]))):
+            _unraised.append(self.path)
         if _exiting.is_set():
             _report_at_exit()
         else:
@@ -127,6 +151,16 @@ def _running_finalizer() -> int:
             return id(frame)
         frame = frame.f_back
     return 0
+
+
+def _ends_a_block() -> bool:
+    """Whether the caller is a `with` block, whose writer may have closed the file itself, and dealt with the error."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and frame.f_globals.get("__name__", "").startswith(("varve.", "fsspec.")):
+        if frame.f_code.co_name == "__exit__":
+            return True
+        frame = frame.f_back
+    return False
 
 
 def _forget() -> None:

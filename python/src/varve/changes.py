@@ -63,6 +63,8 @@ class Copy:
     move: bool = False
     recursive: bool = False
     if_version: int | None = None
+    #: For the move of one file in a transaction or a branch: its source, as `stat` or `ls` gave it.
+    if_seen: File | None = None
 
 
 @dataclass(frozen=True)

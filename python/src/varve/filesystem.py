@@ -21,7 +21,7 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 
-from . import _archives, _blocks, _layers, _stores  # noqa: F401 (they adapt fsspec's own)
+from . import _archives, _blocks, _layers, _open_files, _stores  # noqa: F401 (they adapt fsspec's own)
 from ._batches import ReadAhead, Refetched
 from ._caches import appended_to, branch_meant_by, check_whole, digest
 from ._copies import placing
@@ -30,9 +30,9 @@ from ._file_to_write import FileToWrite, adapt_compressors
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
 from ._local import LocalSource, publishable
 from ._looks import Looks
-from ._options import condition_of, kept_from, put_of, refuse_conditions, refuse_those_of_a_file, unchanged
+from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, refuse_those_of_a_file, unchanged
 from ._pairs import pair, place_of
-from ._patterns import check_unambiguous, expand, is_one, may_be_pattern, names_in, nothing_at, pattern_of
+from ._patterns import Reach, check_unambiguous, expand, is_one, may_be_pattern, names_among, names_in, nothing_at, pattern_of
 from ._trees import check_folder, entered
 from ._walks import Walker
 from ._writers import raise_if_dropped
@@ -187,7 +187,7 @@ class VarveFileSystem(AbstractFileSystem):
         return self._read_together(paths := list(paths), partial(super().sizes, paths))
 
     def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
-        names = expand(self, path, recursive, maxdepth)
+        names = expand(self, path, recursive, maxdepth, Reach.BESIDE_A_STAR)
         if self._call is not None:
             self._call.sources = names
         return names
@@ -308,12 +308,13 @@ class VarveFileSystem(AbstractFileSystem):
         **options: Any,
     ) -> None:
         with self._bulk() as call:
-            sources, targets = pair(self, path1, self, path2, recursive, maxdepth, loose=not options.get("move"))
+            reach = Reach.NOTHING if options.get("move") else Reach.LOOSE
+            sources, targets = pair(self, path1, self, path2, recursive, maxdepth, reach)
             call.sources = list(map(self._strip_protocol, sources))
             super().copy(sources, targets, on_error=on_error or "raise", **options)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
-        refuse_conditions(options)
+        refuse_those_of_a_copy(options)
         # Only what was copied is deleted, so a file that arrives meanwhile stays.
         if path1 == path2:
             return
@@ -333,12 +334,12 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _check_no_folder(self, paths: Any, how: str) -> None:
         """fsspec would pass it over, and the call would succeed."""
-        for path in names_in(self, paths):
-            if pattern_of(self, path) is None and self.isdir(path):
+        for path in names_among(self, paths):
+            if self.isdir(path):
                 raise NoSuchFile(f"{path} is no file, but a folder, which is {how}")
 
     def cp_file(self, path1: str, path2: str, move: bool = False, **options: Any) -> None:
-        refuse_conditions(options)
+        refuse_those_of_a_copy(options)
         with self._bulk() as call:
             if self.info(path1)["type"] == "directory":
                 return
@@ -349,8 +350,12 @@ class VarveFileSystem(AbstractFileSystem):
             changing = self._may_change(call, source)
             if move and source.ref and not changing:
                 raise Invalid(f"{source} never changes, so it cannot be moved; copy it")
-            if move and source.host == to.host and not (source.ref or onto_itself or self._strip_protocol(path1) in call.named):
+            if move and source.host == to.host and not (onto_itself or self._strip_protocol(path1) in call.named):
                 # Its name comes from a listing. With newer contents, the files that are moved would be of no one version.
+                if changing:
+                    seen = replace(_NO_FILE, _stamp=call.looks.stamps.get(source) or call.looks.stat(source)[0]._stamp)
+                    call.taken_from.add(source.host)
+                    return changes.append(Copy(source.path, to.path, move=True, if_seen=seen))
                 changes.append(Copy(source.path, to.path))
                 return changes.append(Delete(source.path, if_version=self.info(path1)["version"]))
             if source.host == to.host or source.namespace == to.namespace and not (move or changing):
@@ -391,7 +396,8 @@ class VarveFileSystem(AbstractFileSystem):
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
                     return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
-            names, given = dict.fromkeys(self.expand_path(named, recursive, maxdepth) if named else ()), set(named)
+            names = dict.fromkeys(expand(self, named, recursive, maxdepth, Reach.NOTHING) if named else ())
+            given = set(names_among(self, named))
             for name in names:
                 # A folder that a pattern has matched is passed over. One that is named and would stay is an absent file.
                 if not self.isdir(name) or not recursive and name in given and not names.keys() >= set(self.find(name)):
@@ -615,6 +621,11 @@ class VarveFileSystem(AbstractFileSystem):
             if any(isinstance(change, Put) and change.if_version == ABSENT for change in changes):
                 raise _Exists(str(conflict)) from None
             raise
+        except Invalid as refusal:
+            # A cluster below level 2 takes no condition on a move.
+            if "if_seen" not in str(refusal) or not any(isinstance(change, Copy) and change.if_seen for change in changes):
+                raise
+            self._publish(to, [replace(each, if_seen=None) if isinstance(each, Copy) else each for each in changes], progress)
 
     def _locate(self, path: str, write: bool = False) -> Address:
         if self._call is None:

@@ -1,0 +1,13 @@
+# `fsspec.open_files` of a list read a neighbour
+
+Found by: an independent tester (a model) of the clients and connectors.
+
+**How it showed.** It gave the bytes of `scan1.csv` for `scan[1].csv`, or left the name out.
+
+**Cause.** fsspec expands such a list itself, by `glob`.
+
+**Fix.** Its names now mean what they do to `cat`.
+
+**Cost.** One more of fsspec's functions is adapted. A `?` or a range with no `*` beside it needs `fs.glob`.
+
+**Test.** `python/tests/test_absent_names.py`.

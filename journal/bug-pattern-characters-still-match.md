@@ -1,0 +1,15 @@
+# Brackets beside a star removed other names
+
+Found by: the author (a model) of the fix to fsspec's patterns.
+
+**How it showed.** `fs.rm("r[1]*")` removed `r1` and left `r[1]`. `fs.cp("scan[0-9]", …)` of an absent name copied `scan1`.
+
+**Cause.** A part of a path that had a `*` went to `glob` as it was.
+
+**Fix.** To `rm` and `mv`, only the `*` matches. `cat`, `cp`, `get` and `put` try that meaning first. If it finds nothing they take the brackets for a pattern, and the last three then replace no file.
+
+**What else was weighed.** To be as strict in `cat` failed an older test, of `cat("**/[am]*")`; its answer names each file, so no bytes pass for another's. For `cp`, `get` and `put` no rule can do both: fsspec's own suite demands that `cp("file[1-2]", …)` copies `file1`, and that is the very call of the case, on the same kind of tree. Such a copy keeps its own name. That part stays open.
+
+**Cost.** `rm("part-[0-9]*")` needs `fs.glob`, as its error says. So does a copy by such a pattern onto files that exist.
+
+**Test.** `test_a_name_beside_a_star_stands_for_itself`. What is open is `test/cases/testdata/pattern-characters-still-match.py`.

@@ -1,0 +1,52 @@
+"""A job that runs again with its key is replayed, whatever its first run has taken away."""
+
+from collections.abc import Callable
+from typing import Any
+
+import fsspec
+import pytest
+import zarr
+
+from varve import ABSENT, Client, Transaction
+
+
+def assign(fs: Any, txn: Transaction) -> None:
+    zarr.open_array(txn.url("mask"))[:] = [1, 1, 0, 0]
+
+
+def overwrite(fs: Any, txn: Transaction) -> None:
+    if fs.exists(txn.url("table")):
+        fs.rm(txn.url("table"), recursive=True)
+    txn.put("table/part.0", b"rows")
+
+
+JOBS: dict[str, Callable[[Any, Transaction], None]] = {
+    "assign": assign,
+    "overwrite": overwrite,
+    "delete": lambda fs, txn: txn.delete("drafts/a"),
+    "delete a folder": lambda fs, txn: txn.delete("drafts", recursive=True),
+    "create": lambda fs, txn: txn.put("lock", b"", if_version=ABSENT),
+    "rm a pattern": lambda fs, txn: fs.rm(txn.url("drafts/*")),
+    "mv a pattern": lambda fs, txn: fs.mv(txn.url("drafts/*"), txn.url("final/")),
+    "mv": lambda fs, txn: fs.mv(txn.url("drafts/a"), txn.url("final")),
+}
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_a_job_that_deletes_is_replayed(client: Client, ns: str, job: str) -> None:
+    zarr.create_array(f"varve://{ns}/mask", shape=(4,), chunks=(2,), dtype="i1", fill_value=0)[:] = 5
+    version = client.put(f"{ns}/drafts/a", b"draft").version + 1
+    for again in False, True:
+        with client.transaction(ns, key="job") as txn:
+            JOBS[job](fsspec.filesystem("varve"), txn)
+        assert (txn.version, txn.replayed) == (version, again)
+
+
+def test_so_is_a_transaction_of_fsspec(client: Client, ns: str) -> None:
+    client.put(f"{ns}/draft", b"draft")
+    fs = fsspec.filesystem("varve")
+    for _ in range(2):
+        with fs.transaction as txn:
+            txn.key = "job"
+            fs.mv(f"{ns}/draft", f"{ns}/final")
+        assert txn.version == 2

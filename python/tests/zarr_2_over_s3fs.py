@@ -1,0 +1,28 @@
+"""Zarr 2 over s3fs reads no zeros where it cannot read. test/python runs this with those two on its path."""
+
+import json
+import os
+from pathlib import Path
+
+import pytest
+import zarr
+
+import varve
+
+client = varve.Client()
+ns = client.create_namespace("zarr-" + os.urandom(6).hex()).name
+branch = client.create_branch(ns, "work")
+options = {
+    "endpoint_url": json.loads(Path(os.environ["VARVE_CONFIG"]).read_text())["s3_endpoint"],
+    "key": client.config.access_key,
+    "secret": client.config.secret_key,
+    "config_kwargs": {"s3": {"addressing_style": "path"}, "region_name": "us-east-1", "retries": {"total_max_attempts": 1}},
+}
+store = zarr.storage.FSStore(f"s3://{ns}--work/cube", **options)
+store.fs.retries = 1
+array = zarr.open(store, mode="w", shape=(6,), chunks=(2,), dtype="i4")
+array[:4] = [1, 2, 3, 4]
+assert array[:].tolist() == [1, 2, 3, 4, 0, 0]
+branch.commit()
+with pytest.raises(Exception, match="0xa7"):
+    print(array[:])
