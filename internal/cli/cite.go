@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -79,16 +78,15 @@ func writeWhole(ctx context.Context, name string, write func(io.Writer) error) e
 	if err != nil {
 		return err
 	}
+	before, err := file.Stat()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
 	if err = errors.Join(write(out), syncFile(file), file.Close()); err != nil {
-		_ = os.Truncate(name, 0)
+		_ = os.Truncate(name, before.Size())
 		return err
 	}
 	return syncOpened(os.Open(folderAbove(name)))
-}
-
-// isDescriptor finds the names of files that the process has open, whose holder would not see a new one.
-func isDescriptor(name string) bool {
-	return strings.HasPrefix(name, "/dev/std") || strings.HasPrefix(name, "/dev/fd/") || strings.HasPrefix(name, "/proc/")
 }
 
 func replaceWhole(name string, mode os.FileMode, write func(io.Writer) error) error {

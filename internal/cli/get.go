@@ -150,7 +150,7 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 	}
 	switch info, err := look(local); {
 	case err == nil && info.IsDir(), strings.HasSuffix(local, string(filepath.Separator)):
-	case err == nil && !info.Mode().IsRegular() && info.Mode()&os.ModeSymlink == 0:
+	case err == nil && (!info.Mode().IsRegular() && info.Mode()&os.ModeSymlink == 0 || isDescriptor(local)):
 		return t, pour(ctx, c, from, local)
 	default:
 		if target, err := filepath.EvalSymlinks(local); err == nil && follow {
@@ -175,14 +175,14 @@ func getFile(ctx context.Context, c *client.Client, from client.Address, local s
 	return t, err
 }
 
-// pour writes into a device or a pipe, such as /dev/null, which a rename would destroy.
+// pour writes into a device, a pipe or a descriptor, such as /dev/null, which a rename would destroy.
 func pour(ctx context.Context, c *client.Client, file client.Address, device string) error {
 	r, err := c.OpenVerified(ctx, file)
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	opened, out, err := openOutput(ctx, device, os.O_WRONLY)
+	opened, out, err := openOutput(ctx, device, os.O_WRONLY|os.O_TRUNC)
 	if err != nil {
 		return err
 	}

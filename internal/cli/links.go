@@ -19,34 +19,45 @@ const linkAdvice = "Give --follow-links to publish the files that links point to
 // checkLinkedFolder is for a link that is not chosen by its own name. If it leads to a folder, files in that may be.
 func (s *selection) checkLinkedFolder(ctx context.Context, dir, within string) error {
 	name := inFolder(dir, within)
-	if info, err := os.Stat(name); err != nil || !info.IsDir() {
-		return nil //nolint:nilerr // Nothing is known to lie behind it. A sync asks again before it deletes there.
+	if folder, err := leadsToFolder(name); !folder {
+		return err // A sync asks again before it deletes behind a link that leads nowhere.
 	}
 	target, err := os.Readlink(name)
 	if err != nil {
 		return err
 	}
-	if refusal := s.checkLink(dir, within, target); refusal != nil && s.takesBehind(ctx, dir, within, map[string]bool{}) {
+	if refusal := s.checkLink(ctx, dir, within, target); refusal != nil && s.hasBehind(ctx, dir, within, s.takes, map[string]bool{}) {
 		return refusal
 	}
 	return nil
 }
 
-// takesBehind reports whether a linked folder has a chosen file, also behind further links, or cannot be listed.
+// leadsToFolder fails if that cannot be known.
+func leadsToFolder(link string) (bool, error) {
+	info, err := os.Stat(link)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP) {
+		return false, nil
+	}
+	return err == nil && info.IsDir(), err
+}
+
+// hasBehind reports whether a linked folder has a file that is sought, also behind further links, or may have one where it cannot be listed.
 // `above` has the folders that links have led to on the way there.
-func (s *selection) takesBehind(ctx context.Context, dir, link string, above map[string]bool) bool {
+func (s *selection) hasBehind(ctx context.Context, dir, link string, sought func(string) bool, above map[string]bool) bool {
 	folder, _ := filepath.EvalSymlinks(inFolder(dir, link))
-	if info, err := os.Stat(folder); err != nil || !info.IsDir() || above[folder] || !s.mayTakeIn(link) {
+	if above[folder] || !s.mayTakeIn(link) {
 		return false
+	} else if isFolder, err := leadsToFolder(inFolder(dir, link)); !isFolder {
+		return err != nil
 	}
 	above[folder] = true
 	defer delete(above, folder)
 	return walkFolder(dir, link+"/", func(within string, entry fs.DirEntry, err error) error {
 		switch {
-		case ctx.Err() != nil, err != nil && within == link:
+		case ctx.Err() != nil, err != nil && s.mayTakeIn(within):
 			return fs.SkipAll
 		case err != nil || entry.IsDir():
-		case s.takes(within), entry.Type() == fs.ModeSymlink && s.takesBehind(ctx, dir, within, above):
+		case sought(within), entry.Type() == fs.ModeSymlink && s.hasBehind(ctx, dir, within, sought, above):
 			return fs.SkipAll
 		}
 		return nil
@@ -54,7 +65,7 @@ func (s *selection) takesBehind(ctx context.Context, dir, link string, above map
 }
 
 // isAbsent is for a path that walkLocal has not visited. That passes over what downloads have left, and does not look behind links.
-func (s *selection) isAbsent(dir, within string) (bool, error) {
+func (s *selection) isAbsent(ctx context.Context, dir, within string) (bool, error) {
 	if isPartial(path.Base(within)) || slices.ContainsFunc(strings.Split(within, "/"), isAside) {
 		_, err := os.Lstat(inFolder(dir, within))
 		return err != nil, nil
@@ -62,7 +73,7 @@ func (s *selection) isAbsent(dir, within string) (bool, error) {
 	for folder := path.Dir(within); folder != "." && !s.keepLinks && len(s.include) > 0; folder = path.Dir(folder) {
 		name := inFolder(dir, folder)
 		if target, notLink := os.Readlink(name); notLink == nil && !s.takes(folder) {
-			if _, err := os.Stat(name); err != nil || s.followLinks || s.checkLink(dir, folder, target) != nil {
+			if _, err := os.Stat(name); err != nil || s.followLinks || s.checkLink(ctx, dir, folder, target) != nil {
 				return false, invalid("%s is a link to %q, which cannot be followed, so it is not known whether %q is gone; remove the link, or leave it out with --exclude",
 					name, target, within)
 			}
@@ -73,7 +84,7 @@ func (s *selection) isAbsent(dir, within string) (bool, error) {
 
 // checkLink says why a link within dir would come back from a download without what it points to, if so.
 // One that points to nothing here loses nothing, unless it is meant to find something outside.
-func (s *selection) checkLink(dir, within, target string) error {
+func (s *selection) checkLink(ctx context.Context, dir, within, target string) error {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
@@ -83,7 +94,7 @@ func (s *selection) checkLink(dir, within, target string) error {
 	info, err := root.Stat(within)
 	_, bySystem := errors.AsType[syscall.Errno](err)
 	switch {
-	case err == nil && s.leavesOut(dir, within, info):
+	case err == nil && s.leavesOut(ctx, dir, within, info):
 		return fmt.Errorf("it is a link to %q, which --include or --exclude leaves out", target)
 	case err != nil && (!bySystem || !filepath.IsLocal(path.Dir(within)+"/"+target)):
 		return fmt.Errorf("it is a link to %q, which leads out of the folder", target)
@@ -92,12 +103,18 @@ func (s *selection) checkLink(dir, within, target string) error {
 }
 
 // leavesOut is given a link that leads to something within dir.
-func (s *selection) leavesOut(dir, within string, target fs.FileInfo) bool {
+func (s *selection) leavesOut(ctx context.Context, dir, within string, target fs.FileInfo) bool {
 	top, topErr := filepath.EvalSymlinks(dir)
 	end, endErr := filepath.EvalSymlinks(inFolder(dir, within))
 	end, err := filepath.Rel(top, end)
 	if errors.Join(topErr, endErr, err) != nil {
 		return false
 	}
-	return matchesAny(s.exclude, end) || !target.IsDir() && !s.takes(end)
+	if !target.IsDir() {
+		return !s.takes(end)
+	}
+	onlyByLink := func(file string) bool {
+		return s.takes(file) && !s.takes(path.Join(end, strings.TrimPrefix(file, within)))
+	}
+	return matchesAny(s.exclude, end) || len(s.include)+len(s.exclude) > 0 && s.hasBehind(ctx, dir, within, onlyByLink, map[string]bool{})
 }

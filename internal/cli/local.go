@@ -120,7 +120,7 @@ func (s *selection) walkLocal(ctx context.Context, dir, folder string, visit fun
 		case !entry.IsDir() && s.takes(within) && !isPartial(entry.Name()):
 			var file localFile
 			if file, err = newLocalFile(name, folder+within, s.followLinks); err == nil && file.kind == kindLink && !s.keepLinks {
-				if err = s.checkLink(dir, within, file.target); err != nil {
+				if err = s.checkLink(ctx, dir, within, file.target); err != nil {
 					advice = "\n" + linkAdvice
 				}
 			}

@@ -36,7 +36,12 @@ func unlessStopped[T any](ctx context.Context, wait func() (T, error)) (T, error
 
 // openOutput opens a file that may be a pipe.
 func openOutput(ctx context.Context, name string, flag int) (*os.File, io.Writer, error) {
-	file, err := unlessStopped(ctx, func() (*os.File, error) { return os.OpenFile(name, flag, 0o666) })
+	file, err := unlessStopped(ctx, func() (*os.File, error) {
+		if shared := sharedOutput(name); shared != nil {
+			return shared, nil
+		}
+		return os.OpenFile(name, flag, 0o666)
+	})
 	return file, output{file, ctx.Done(), errs.New(errs.Unavailable, "stopped early, while %s was taking nothing", name)}, err
 }
 

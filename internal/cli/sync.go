@@ -164,7 +164,7 @@ func (s *syncer) compare(ctx context.Context, c *client.Client, dir string, to c
 	if err := s.walkLocal(ctx, dir, to.Path, func(file localFile) { s.unmatched[file.path] = file }); err != nil {
 		return err
 	}
-	s.lacks = func(path string) (bool, error) { return s.isAbsent(dir, strings.TrimPrefix(path, to.Path)) }
+	s.lacks = func(path string) (bool, error) { return s.isAbsent(ctx, dir, strings.TrimPrefix(path, to.Path)) }
 	if s.delete && len(s.unmatched) == 0 {
 		return invalid("%s holds no files to publish, and may be a volume that is not mounted; to delete all of %s, use rm -r", dir, asked)
 	}
