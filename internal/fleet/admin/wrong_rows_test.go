@@ -2,7 +2,6 @@ package admin
 
 import (
 	"bytes"
-	"encoding/binary"
 	"log/slog"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
@@ -276,16 +274,7 @@ func TestAStopIsNotJudgedBySettingsThatOnlyTheLeaderHas(t *testing.T) {
 }
 
 func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWrittenOff(t *testing.T) {
-	r := newSpoiledRig(t, onlyIfUrged, func(rows *tables.Reader, batch *tables.Batch) {
-		cursor := rows.ScanPrefix([]byte(tableStores))
-		defer cursor.Close()
-		for ; cursor.Valid(); cursor.Next() {
-			store := &pb.Store{}
-			cursor.Read(store)
-			store.Layouts = 0
-			batch.Put(bytes.Clone(cursor.Key()), store)
-		}
-	})
+	r := newSpoiledRig(t, onlyIfUrged, forgetLayouts)
 	r.endLeases()
 	r.awaitSameEntry()
 	r.startRepair()
@@ -306,23 +295,31 @@ func TestAPackIsMendedThoughItsIdleLeadersRowsHaveNothingOnTheStoreThatIsWritten
 
 // The rows of the stores say which nodes' news an idle namespace is woken for.
 func TestAnIdleLeaderWhoseRowsHaveNothingOnAStoreHearsOfItsCrash(t *testing.T) {
-	r := newRig(t)
-	pack := r.publish("cited")
-	crashed := route.StoreOf(r.maps.Map().Node(pack.Shards[0].Node))
-	crashed.Crashes++
-	db, err := tables.Open(tables.Options{FS: vfs.NewMem(), Dir: "tables", Parts: namespace.Parts()})
-	must(t, err)
-	defer db.Close()
-	rows, err := r.server.Host().View(r.ns.Id)
-	must(t, err)
-	defer rows.Close()
-	header, batch := &pb.Header{}, db.Batch(r.ns.Id)
-	defer batch.Close()
-	if !rows.Get([]byte("a"), header) || !namespace.Concerns(rows, []*pb.Store{crashed}) {
-		t.Fatal("the right rows would not hear of it")
+	r := newSpoiledRig(t, onlyIfUrged, forgetLayouts)
+	r.lose(r.pack, 0)
+	r.endLeases()
+	r.awaitSameEntry()
+	r.startRepair()
+	locate := &pb.Query{Op: &pb.Query_Locate{Locate: &pb.Locate{Path: "cited", Length: 1}}}
+	r.eventually("the shard is rebuilt", func() bool {
+		// Repair may have started after the first crash.
+		for _, led := range r.servers[r.odd].Led() {
+			if led.Group == r.ns.Id {
+				r.update(r.pack.Shards[0].Node, &clusterpb.UpdateNode{Crashed: true})
+			}
+		}
+		answer, err := r.server.Ask(r.ns.Id, locate)
+		return err == nil && slices.ContainsFunc(answer.Located.Places[0].Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil })
+	})
+}
+
+func forgetLayouts(rows *tables.Reader, batch *tables.Batch) {
+	cursor := rows.ScanPrefix([]byte(tableStores))
+	defer cursor.Close()
+	for ; cursor.Valid(); cursor.Next() {
+		store := &pb.Store{}
+		cursor.Read(store)
+		store.Layouts = 0
+		batch.Put(bytes.Clone(cursor.Key()), store)
 	}
-	batch.Put([]byte("a"), header)
-	batch.Put(binary.BigEndian.AppendUint64([]byte(tableStores), uint64(crashed.Node)), route.StoreOf(r.maps.Map().Node(crashed.Node)))
-	knownbug.Expect(t, "idle-leader-misses-crash", !namespace.Concerns(&batch.Reader, []*pb.Store{crashed}),
-		"one replica's wrong rows decide that a store's crash is no news to its namespace")
 }

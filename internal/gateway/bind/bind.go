@@ -20,6 +20,9 @@ import (
 
 // Namespaces finds a cluster's namespaces by name, and asks them.
 type Namespaces struct {
+	// deleted has the IDs of the tombstones that the root's rows have seconded.
+	deleted sync.Map
+
 	maps *cluster.Cache
 	meta *route.Client
 	// count is told of each request that finds its namespace in the map.
@@ -61,6 +64,9 @@ func (n *Namespaces) LookupFresh(ctx context.Context, name string) (*clusterpb.N
 	}
 	if ns := n.maps.Map().Namespace(name); ns != nil {
 		return ns, route.Permitted(ctx)
+	}
+	if n.isWronglyEntombed(ctx, name) {
+		return nil, errs.New(errs.Unavailable, "this node's map has the namespace %q as deleted, and the root's replicas do not", name)
 	}
 	return nil, errs.New(errs.NotFound, "there is no namespace %q", name)
 }

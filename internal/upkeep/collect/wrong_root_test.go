@@ -1,11 +1,11 @@
 package collect
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -40,13 +40,13 @@ func TestAWrongTombstoneThatReachesTheMapHidesNoFile(t *testing.T) {
 	ns := r.create("tiles", 1<<20)
 	r.commit(ns, files{"a": random(1000)})
 	r.entomb(ns)
-	var err error
-	r.eventually("the read is answered", func() bool {
-		var d *read.Download
-		if d, err = r.gateway.Reads.Open(t.Context(), read.Address{Namespace: ns.Name, Path: "a", Range: read.Range{Length: 1}}); err == nil {
+	r.eventually("the read is answered, or the map is blamed", func() bool {
+		d, err := r.gateway.Reads.Open(t.Context(), read.Address{Namespace: ns.Name, Path: "a", Range: read.Range{Length: 1}})
+		if err == nil {
 			d.Close()
+		} else if !errs.Is(err, errs.Unavailable) {
+			t.Fatalf("a namespace that was never sealed gives %v", err)
 		}
-		return !errs.Is(err, errs.Unavailable)
+		return err == nil || strings.Contains(err.Error(), "this node's map")
 	})
-	knownbug.Expect(t, "spoiled-map-spreads", errs.Is(err, errs.NotFound), "a namespace that was never sealed is not_found on the word of a wrong map")
 }

@@ -5,29 +5,35 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// followWriteOffs is for the idle namespaces that hear nothing of a store's loss, since their leader's rows have nothing there.
+// followWriteOffs is for the idle namespaces that hear nothing of a store's loss or crash, since their leader's rows have nothing there.
 // Those rows may be wrong. So another replica is asked, one namespace after another, which wakes none.
 func followWriteOffs(ctx context.Context, c Config) {
-	for seen := c.Maps.Map().FatesEpoch(); ctx.Err() == nil; {
+	for seen := c.Maps.Map(); ctx.Err() == nil; {
 		changed := c.Maps.Changed()
-		if m := c.Maps.Map(); m.FatesEpoch() > seen {
+		if m := c.Maps.Map(); m.FatesEpoch() > seen.FatesEpoch() {
 			for _, node := range m.Nodes() {
-				if node.Store && node.WrittenOff && cluster.FateEpoch(node) > seen {
+				if node.Store && cluster.FateEpoch(node) > seen.FatesEpoch() && mayHaveLost(seen.Node(node.Id), node) {
 					for _, led := range c.Server.Led() {
 						compareIfOverlooked(ctx, c, led.Group, node.Id)
 					}
 				}
 			}
-			seen = m.FatesEpoch()
+			seen = m
 		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
 		}
 	}
+}
+
+// mayHaveLost takes nil for a node that is new.
+func mayHaveLost(before, now *clusterpb.Node) bool {
+	return now.WrittenOff || before != nil && (now.Crashes != before.Crashes || now.Incarnation != before.Incarnation)
 }
 
 // compareIfOverlooked has the rows compared, which stops the wrong replica, if this one has no pack on a node and another has at the same entry.
