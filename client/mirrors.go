@@ -46,11 +46,21 @@ func (c *Client) ListMirrors(ctx context.Context) ([]Namespace, error) {
 
 // TakeMirrorPlace has a namespace set aside version numbers for a new mirror of it. It is nil if none are left.
 func (c *Client) TakeMirrorPlace(ctx context.Context, namespace string) (*uint32, error) {
+	return c.tradePlace(ctx, namespace, nil)
+}
+
+// ReturnMirrorPlace gives back one that the same access key has taken, and that no mirror has. It is Invalid below level 2.
+func (c *Client) ReturnMirrorPlace(ctx context.Context, namespace string, place uint32) error {
+	_, err := c.tradePlace(ctx, namespace, &place)
+	return err
+}
+
+func (c *Client) tradePlace(ctx context.Context, namespace string, unused *uint32) (*uint32, error) {
 	var begun *varvepb.Outcome
 	w := write{client: c, namespace: namespace, advice: "it is safe to repeat", brief: true}
 	w.send = func(gateway route, id *varvepb.RequestId, out *varvepb.Outcome) *failure {
 		begun = out // Settle answers into the same.
-		in := &varvepb.BeginTransactionRequest{Namespace: namespace, RequestId: id, TtlMs: 1000, ReadOnly: true, Author: "mirror", ForMirror: true}
+		in := &varvepb.BeginTransactionRequest{Namespace: namespace, RequestId: id, TtlMs: 1000, ReadOnly: true, Author: "mirror", ForMirror: true, UnusedPlace: unused}
 		return c.call(ctx, gateway, "BeginTransaction", in, out)
 	}
 	if _, err := w.run(ctx); err != nil {

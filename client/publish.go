@@ -133,7 +133,7 @@ func (c *Client) publish(ctx context.Context, to Address, changes []Change, opti
 		return Outcome{}, err
 	}
 	if fileBytes < 0 || once || bodyBytes > smallBytes || len(known) > 0 {
-		u := &upload{client: c, to: to, changes: changes, options: options, fileBytes: fileBytes, known: known}
+		u := &upload{client: c, to: to, changes: changes, options: options, fileBytes: fileBytes, known: known, keyAhead: once}
 		return u.run(ctx)
 	}
 	if !slices.ContainsFunc(changes, isPut) {

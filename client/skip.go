@@ -86,7 +86,7 @@ func (c *Client) findKnown(ctx context.Context, to Address, changes []Change, pr
 // on a condition that cannot hold. The log looks at the key before that.
 func (c *Client) askKey(ctx context.Context, to Address, changes []Change, options PublishOptions) Outcome {
 	fileBytes, _, once := measure(changes)
-	if once || fileBytes <= 0 {
+	if once || fileBytes < 0 {
 		return Outcome{}
 	}
 	ns, err := c.GetNamespace(ctx, to.Namespace)
@@ -104,7 +104,7 @@ func (c *Client) askKey(ctx context.Context, to Address, changes []Change, optio
 		}
 	}
 	options.IfHead, options.Progress = new(uint64(math.MaxUint64)), nil
-	u := &upload{client: c, to: to, changes: changes, options: options, fileBytes: fileBytes, known: known}
+	u := &upload{client: c, to: to, changes: changes, options: options, fileBytes: fileBytes, known: known, keyAhead: true}
 	outcome, _ := u.run(ctx) // Then the first refusal stands.
 	return outcome
 }

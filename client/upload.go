@@ -26,6 +26,8 @@ type upload struct {
 	// fileBytes is negative if it is not known.
 	fileBytes int64
 	known     skips
+	// keyAhead has the gateway look the idempotency key up before it looks for room.
+	keyAhead bool
 	// arrived, if set, has the transaction keep the blocks and drop the changes. It is called whenever a gateway
 	// says that it has all the bytes, and will go on without the client.
 	arrived func()
@@ -96,6 +98,9 @@ func (u *upload) attempt(ctx context.Context, gateway route, k clock, out *varve
 	}
 	// The gateway can then refuse, or be found dead, before a source is touched.
 	req.Header.Set("Expect", "100-continue")
+	if u.keyAhead && u.options.Key != "" {
+		req.Header.Set(varvepb.HeaderKeyAhead, url.QueryEscape(u.options.Key))
+	}
 	if u.arrived != nil {
 		req = u.askForArrival(req)
 	}

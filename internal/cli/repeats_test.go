@@ -74,4 +74,6 @@ func TestAMirroredSnapshotThatIsNamedLikeADayIsExported(t *testing.T) {
 		s.want(status, "get", "-r", "varve://copy@"+day, t.TempDir(), "--manifest", t.TempDir()+"/manifest")
 	}
 	s.want(2, "ls", "varve://copy@2027-31-06")
+	s.want(0, "ls", "varve://copy@2027-30-06~0")
+	s.want(4, "ls", "varve://copy@2027-30-06~1")
 }

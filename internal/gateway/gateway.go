@@ -3,6 +3,7 @@
 //   - commit takes every write to its namespace's log. To follow a publish, read commit/pipeline.go.
 //   - upload turns a publish's bytes into packs on the stores.
 //   - read finds files and sends their bytes, and lists.
+//   - heal mends lost files that came in parts, from uploads of their content.
 //   - bind finds the namespace and the version that a request means, and asks that namespace.
 //   - admit has the queues and the memory that requests share.
 //
@@ -22,6 +23,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
+	"github.com/tidewater-imaging/varve/internal/gateway/heal"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -98,7 +100,7 @@ func New(c Config) *Gateway {
 		Spool: c.Spool, Cores: c.Cores, LeaseLife: leaseLife, TransactionLife: c.TransactionLife, Beat: c.Beat,
 	})
 	ctx, stop := context.WithCancel(context.Background())
-	g.stopMeter = stop
+	g.stopMeter, g.Commits.OnWritten = stop, heal.New(ctx, g.Commits, g.Reads, c.Log).Offer
 	go g.meter.run(ctx, g.reportLoad)
 	return g
 }

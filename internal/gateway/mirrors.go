@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -13,7 +14,7 @@ import (
 // Import is one step in filling a mirror.
 func (g *Gateway) Import(ctx context.Context, r *varvepb.ImportRequest) (*varvepb.Outcome, error) {
 	ns, err := g.Namespaces.Lookup(ctx, r.Namespace)
-	if err == nil && (r.GetEndedBranches() != nil || r.GetFinish().GetWitness() != "") {
+	if err == nil && namespace.ImportsAtLevelTwo(r) {
 		err = g.Namespaces.CheckLevel(level.Two, "that step of an import")
 	}
 	var next uint64

@@ -103,6 +103,9 @@ func (e *ending) bringRest(ctx context.Context) (*pb.ImportFinish, error) {
 	if err == nil {
 		err = e.bringEnded(ctx)
 	}
+	if err == nil {
+		err = e.bringKeys(ctx, mirror.Head)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -240,6 +243,9 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	if !j.finished && !j.old && mirror.Branches > 0 && (!j.canTell || !j.canTake) {
 		r.Notes = append(r.Notes, "one of the clusters is below level 2, so the mirror does not know which branches have ended; "+
 			"for a day, merge and remove branches here only with --branch-id, as `varve branch ls` gives it")
+	}
+	if !j.finished && (!j.canTell || !j.canTake) {
+		r.Notes = append(r.Notes, "the mirror lacks the source's idempotency keys, which come only between clusters at level 2; a job that is repeated here commits again")
 	}
 	if source.Mirror != nil {
 		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions and snapshots of its own source")

@@ -9,8 +9,8 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// bringHealed asks the source again for the files that came as lost, perhaps in an earlier run. It may have healed them since,
-// and may be given up once the mirror is finished.
+// bringHealed asks the source again for the files that the mirror cannot read: they came as lost, perhaps in an earlier run, or their stores
+// here are away, perhaps for good. The source may be given up once the mirror is finished.
 func (j *job) bringHealed(ctx context.Context, source *pb.Namespace, named *named) error {
 	defer j.endHealing(ctx)
 	kept, byBranch := named.between(0, source.Oldest), map[string][]*pb.FeedVersion{}
@@ -22,7 +22,7 @@ func (j *job) bringHealed(ctx context.Context, source *pb.Namespace, named *name
 		if i, _ := slices.BinarySearch(kept, file.FromVersion); i < len(kept) {
 			version = kept[i]
 		}
-		if !file.MayReturn && file.FromVersion <= source.Head {
+		if file.FromVersion <= source.Head {
 			changes := []*pb.FeedChange{{File: &pb.File{Path: file.Path}}}
 			byBranch[file.Branch] = append(byBranch[file.Branch], &pb.FeedVersion{Entry: &pb.LogEntry{Version: version}, Changes: changes})
 		}

@@ -126,7 +126,10 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 			return err
 		}
 	}
-	return nil
+	if p.old {
+		return nil
+	}
+	return p.bringDeletions(ctx, p.oldest, nil) // At once, since the source forgets them as its retention moves on.
 }
 
 func (p *pass) keep(ctx context.Context, n named, head uint64) error {

@@ -17,8 +17,7 @@ const usualCopiesParity, usualStripeParity = 2, 3
 // stagedBytes is the cap until the mirror is finished. What stopped runs have sent must not count against the next.
 const stagedBytes = 256 << 40
 
-// create makes the mirror. Under auto, schemes that are no stronger than the usual were most likely fitted to the source's
-// cluster, so this one's default is tried first.
+// create makes the mirror. One that is refused gives its place back, of which an access key gets only so many.
 func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 	if err := j.checkNamesFit(ctx, source); err != nil {
 		return err
@@ -27,6 +26,17 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 	if err != nil {
 		return err
 	}
+	if err = j.createAs(ctx, id, source); err != nil && !errs.Is(err, errs.Unknown) && !j.old {
+		if made, asked := j.mirror.describe(ctx); errs.Is(asked, errs.NotFound) || asked == nil && made.Id != id {
+			_ = j.From.ReturnMirrorPlace(j.source.bind(ctx), j.Source, era.PlaceOf(id)) // Otherwise it stays unused.
+		}
+	}
+	return err
+}
+
+// createAs tries this cluster's default protection first. Under auto, schemes that are no stronger than the usual were most likely
+// fitted to the source's cluster.
+func (j *job) createAs(ctx context.Context, id uint64, source *pb.Namespace) error {
 	ctx, options, s := j.mirror.bind(ctx), j.Create, source.Settings
 	options.MaxStagedBytes = stagedBytes
 	if options.Protection != "" || options.Copies != 0 || options.Stripe != (client.Stripe{}) {
@@ -52,14 +62,17 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 	return j.To.CreateMirror(ctx, j.Name, id, source, options)
 }
 
-// drawID has the source choose the mirror's place among its others. An earlier release cannot, nor will any for a caller without an access key.
+// drawID has the source choose the mirror's place among its others. An earlier release cannot.
 func (j *job) drawID(ctx context.Context) (_ uint64, err error) {
 	id := rand.Uint64()>>1 | 1<<33
 	var place *uint32
 	if !j.old {
 		place, err = j.From.TakeMirrorPlace(j.source.bind(ctx), j.Source)
 	}
-	if err != nil && !errs.Is(err, errs.Denied) {
+	if errs.Is(err, errs.Denied) {
+		return 0, j.source.blamed(errs.New(errs.Denied, "a mirror needs an access key that may read %s, even if that is public, "+
+			"since no version numbers are set aside for it otherwise; `varve get -r` and `varve put -r` copy one version", j.Source))
+	} else if err != nil {
 		return 0, j.source.blamed(err)
 	} else if err == nil && place == nil && !j.old {
 		return 0, j.source.blamed(errs.New(errs.Full, "no more version numbers are set aside for this access key's mirrors; use another key, or mirror one of the mirrors"))

@@ -1148,6 +1148,8 @@ type Begin struct {
 	Turn *Turn `protobuf:"bytes,18,opt,name=turn,proto3" json:"turn,omitempty"`
 	// For a read-only one that is to give a mirror its place: the namespace's own.
 	OwnPlace *uint32 `protobuf:"varint,19,opt,name=own_place,json=ownPlace,proto3,oneof" json:"own_place,omitempty"`
+	// With that, from level 2 on: a place that is given back instead.
+	UnusedPlace *uint32 `protobuf:"varint,640,opt,name=unused_place,json=unusedPlace,proto3,oneof" json:"unused_place,omitempty"`
 	// From level 2 on: the key that it will commit with.
 	IdempotencyKey string `protobuf:"bytes,20,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1278,6 +1280,13 @@ func (x *Begin) GetTurn() *Turn {
 func (x *Begin) GetOwnPlace() uint32 {
 	if x != nil && x.OwnPlace != nil {
 		return *x.OwnPlace
+	}
+	return 0
+}
+
+func (x *Begin) GetUnusedPlace() uint32 {
+	if x != nil && x.UnusedPlace != nil {
+		return *x.UnusedPlace
 	}
 	return 0
 }
@@ -3028,6 +3037,7 @@ type Query struct {
 	//	*Query_CheckDate
 	//	*Query_LocateMany
 	//	*Query_Feed
+	//	*Query_FeedKeys
 	//	*Query_Review
 	Op isQuery_Op `protobuf_oneof:"op"`
 	// Nodes that ListLost takes as down, since they are silent and there is no root to mark them.
@@ -3287,6 +3297,15 @@ func (x *Query) GetFeed() *varvepb.FeedRequest {
 	return nil
 }
 
+func (x *Query) GetFeedKeys() *varvepb.FeedKeysRequest {
+	if x != nil {
+		if x, ok := x.Op.(*Query_FeedKeys); ok {
+			return x.FeedKeys
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetReview() *Review {
 	if x != nil {
 		if x, ok := x.Op.(*Query_Review); ok {
@@ -3399,6 +3418,10 @@ type Query_Feed struct {
 	Feed *varvepb.FeedRequest `protobuf:"bytes,270,opt,name=feed,proto3,oneof"`
 }
 
+type Query_FeedKeys struct {
+	FeedKeys *varvepb.FeedKeysRequest `protobuf:"bytes,640,opt,name=feed_keys,json=feedKeys,proto3,oneof"`
+}
+
 type Query_Review struct {
 	Review *Review `protobuf:"bytes,40,opt,name=review,proto3,oneof"`
 }
@@ -3448,6 +3471,8 @@ func (*Query_CheckDate) isQuery_Op() {}
 func (*Query_LocateMany) isQuery_Op() {}
 
 func (*Query_Feed) isQuery_Op() {}
+
+func (*Query_FeedKeys) isQuery_Op() {}
 
 func (*Query_Review) isQuery_Op() {}
 
@@ -5705,6 +5730,7 @@ type Answer struct {
 	ProvedAt      uint64                `protobuf:"varint,159,opt,name=proved_at,json=provedAt,proto3" json:"proved_at,omitempty"`
 	Awaited       *Awaited              `protobuf:"bytes,250,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	Feed          *varvepb.FeedResponse `protobuf:"bytes,270,opt,name=feed,proto3" json:"feed,omitempty"`
+	UsedKeys      *varvepb.UsedKeys     `protobuf:"bytes,640,opt,name=used_keys,json=usedKeys,proto3" json:"used_keys,omitempty"`
 	Reviewed      *Reviewed             `protobuf:"bytes,40,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5974,6 +6000,13 @@ func (x *Answer) GetAwaited() *Awaited {
 func (x *Answer) GetFeed() *varvepb.FeedResponse {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *Answer) GetUsedKeys() *varvepb.UsedKeys {
+	if x != nil {
+		return x.UsedKeys
 	}
 	return nil
 }
@@ -6340,11 +6373,13 @@ func (x *Counted) GetApplied() uint64 {
 
 // FindCall asks after a call that goes by its name alone.
 type FindCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Call          []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
-	Attempt       *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Call    []byte                 `protobuf:"bytes,1,opt,name=call,proto3" json:"call,omitempty"`
+	Attempt *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// From level 2 on: finds the row of this instead.
+	IdempotencyKey string `protobuf:"bytes,640,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindCall) Reset() {
@@ -6389,6 +6424,13 @@ func (x *FindCall) GetAttempt() *Attempt {
 		return x.Attempt
 	}
 	return nil
+}
+
+func (x *FindCall) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type Review_Guard struct {
@@ -6597,7 +6639,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x121\n" +
 	"\vunconfirmed\x18\x04 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12!\n" +
-	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\x9f\x04\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\xd9\x04\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -6613,9 +6655,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x12)\n" +
 	"\x04turn\x18\x12 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12 \n" +
 	"\town_place\x18\x13 \x01(\rH\x00R\bownPlace\x88\x01\x01\x12'\n" +
+	"\funused_place\x18\x80\x05 \x01(\rH\x01R\vunusedPlace\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\x14 \x01(\tR\x0eidempotencyKeyB\f\n" +
 	"\n" +
-	"_own_place\"\xce\x02\n" +
+	"_own_placeB\x0f\n" +
+	"\r_unused_place\"\xce\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +
@@ -6740,7 +6784,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xa6\v\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe1\v\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
@@ -6769,7 +6813,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"check_date\x18\x9f\x03 \x01(\v2\x1a.varve.namespace.CheckDateH\x00R\tcheckDate\x12>\n" +
 	"\vlocate_many\x18d \x01(\v2\x1b.varve.namespace.LocateManyH\x00R\n" +
 	"locateMany\x12,\n" +
-	"\x04feed\x18\x8e\x02 \x01(\v2\x15.varve.v1.FeedRequestH\x00R\x04feed\x121\n" +
+	"\x04feed\x18\x8e\x02 \x01(\v2\x15.varve.v1.FeedRequestH\x00R\x04feed\x129\n" +
+	"\tfeed_keys\x18\x80\x05 \x01(\v2\x19.varve.v1.FeedKeysRequestH\x00R\bfeedKeys\x121\n" +
 	"\x06review\x18( \x01(\v2\x17.varve.namespace.ReviewH\x00R\x06review\x12\x1b\n" +
 	"\bunmarked\x18\xba\x04 \x03(\rR\bunmarkedB\x04\n" +
 	"\x02op\"\xb3\x01\n" +
@@ -6985,7 +7030,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06Census\x12.\n" +
 	"\x06stores\x18\x01 \x03(\v2\x16.varve.namespace.StoreR\x06stores\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12#\n" +
-	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xbd\f\n" +
+	"\rdoubt_crashed\x18\x04 \x01(\bR\fdoubtCrashedJ\x04\b\x02\x10\x03\"\xef\f\n" +
 	"\x06Answer\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x122\n" +
 	"\alocated\x18\x02 \x01(\v2\x18.varve.namespace.LocatedR\alocated\x120\n" +
@@ -7027,7 +7072,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04many\x18d \x03(\v2\x18.varve.namespace.LocatedR\x04many\x12\x1c\n" +
 	"\tproved_at\x18\x9f\x01 \x01(\x04R\bprovedAt\x123\n" +
 	"\aawaited\x18\xfa\x01 \x01(\v2\x18.varve.namespace.AwaitedR\aawaited\x12+\n" +
-	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feed\x125\n" +
+	"\x04feed\x18\x8e\x02 \x01(\v2\x16.varve.v1.FeedResponseR\x04feed\x120\n" +
+	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysR\busedKeys\x125\n" +
 	"\breviewed\x18( \x01(\v2\x19.varve.namespace.ReviewedR\breviewedJ\x04\bZ\x10[\"\xad\x03\n" +
 	"\aLocated\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.varve.v1.FileR\x04file\x12\x0e\n" +
@@ -7069,10 +7115,11 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\aschemes\x18A \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12#\n" +
 	"\rtoo_few_zones\x18\xe1\x01 \x01(\bR\vtooFewZones\x12\x19\n" +
 	"\aapplied\x18\xb7\x02 \x01(\x04R\aappliedB\x0f\n" +
-	"\r_least_marginJ\x04\b\x03\x10\x04\"R\n" +
+	"\r_least_marginJ\x04\b\x03\x10\x04\"|\n" +
 	"\bFindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x122\n" +
-	"\aattempt\x18\x02 \x01(\v2\x18.varve.namespace.AttemptR\aattempt*@\n" +
+	"\aattempt\x18\x02 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12(\n" +
+	"\x0fidempotency_key\x18\x80\x05 \x01(\tR\x0eidempotencyKey*@\n" +
 	"\aVerdict\x12\x10\n" +
 	"\fVERDICT_WAIT\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x11\n" +
@@ -7193,21 +7240,23 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*ListParts)(nil),                        // 97: varve.namespace.ListParts
 	(*ListUploads)(nil),                      // 98: varve.namespace.ListUploads
 	(*varvepb.FeedRequest)(nil),              // 99: varve.v1.FeedRequest
-	(*StagedCommit)(nil),                     // 100: varve.namespace.StagedCommit
-	(*varvepb.Contested)(nil),                // 101: varve.v1.Contested
-	(Detail)(0),                              // 102: varve.namespace.Detail
-	(*varvepb.ListResponse)(nil),             // 103: varve.v1.ListResponse
-	(*varvepb.Namespace)(nil),                // 104: varve.v1.Namespace
-	(*varvepb.ListSnapshotsResponse)(nil),    // 105: varve.v1.ListSnapshotsResponse
-	(*varvepb.LogResponse)(nil),              // 106: varve.v1.LogResponse
-	(*varvepb.DiffResponse)(nil),             // 107: varve.v1.DiffResponse
-	(*varvepb.ListTransactionsResponse)(nil), // 108: varve.v1.ListTransactionsResponse
-	(*blockpb.Place)(nil),                    // 109: varve.block.Place
-	(*varvepb.ListLostResponse)(nil),         // 110: varve.v1.ListLostResponse
-	(*Listing)(nil),                          // 111: varve.namespace.Listing
-	(*Key)(nil),                              // 112: varve.namespace.Key
-	(*varvepb.FeedResponse)(nil),             // 113: varve.v1.FeedResponse
-	(*varvepb.File)(nil),                     // 114: varve.v1.File
+	(*varvepb.FeedKeysRequest)(nil),          // 100: varve.v1.FeedKeysRequest
+	(*StagedCommit)(nil),                     // 101: varve.namespace.StagedCommit
+	(*varvepb.Contested)(nil),                // 102: varve.v1.Contested
+	(Detail)(0),                              // 103: varve.namespace.Detail
+	(*varvepb.ListResponse)(nil),             // 104: varve.v1.ListResponse
+	(*varvepb.Namespace)(nil),                // 105: varve.v1.Namespace
+	(*varvepb.ListSnapshotsResponse)(nil),    // 106: varve.v1.ListSnapshotsResponse
+	(*varvepb.LogResponse)(nil),              // 107: varve.v1.LogResponse
+	(*varvepb.DiffResponse)(nil),             // 108: varve.v1.DiffResponse
+	(*varvepb.ListTransactionsResponse)(nil), // 109: varve.v1.ListTransactionsResponse
+	(*blockpb.Place)(nil),                    // 110: varve.block.Place
+	(*varvepb.ListLostResponse)(nil),         // 111: varve.v1.ListLostResponse
+	(*Listing)(nil),                          // 112: varve.namespace.Listing
+	(*Key)(nil),                              // 113: varve.namespace.Key
+	(*varvepb.FeedResponse)(nil),             // 114: varve.v1.FeedResponse
+	(*varvepb.UsedKeys)(nil),                 // 115: varve.v1.UsedKeys
+	(*varvepb.File)(nil),                     // 116: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
 	73,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
@@ -7303,85 +7352,87 @@ var file_namespacepb_commands_proto_depIdxs = []int32{
 	37,  // 90: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
 	41,  // 91: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
 	99,  // 92: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	35,  // 93: varve.namespace.Query.review:type_name -> varve.namespace.Review
-	100, // 94: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
-	69,  // 95: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
-	101, // 96: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
-	35,  // 97: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
-	77,  // 98: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	51,  // 99: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	102, // 100: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	40,  // 101: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	87,  // 102: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 103: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	21,  // 104: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	73,  // 105: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	84,  // 106: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	84,  // 107: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	77,  // 108: varve.namespace.References.packs:type_name -> varve.block.Pack
-	21,  // 109: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	84,  // 110: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	77,  // 111: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	84,  // 112: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	54,  // 113: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	52,  // 114: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	70,  // 115: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	77,  // 116: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	74,  // 117: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	84,  // 118: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	94,  // 119: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	52,  // 120: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	74,  // 121: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	84,  // 122: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	84,  // 123: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	74,  // 124: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	58,  // 125: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	71,  // 126: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	77,  // 127: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	72,  // 128: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	60,  // 129: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	90,  // 130: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	79,  // 131: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	66,  // 132: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	103, // 133: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	104, // 134: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	105, // 135: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	67,  // 136: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	106, // 137: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	107, // 138: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	108, // 139: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 140: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	51,  // 141: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	109, // 142: varve.namespace.Answer.places:type_name -> varve.block.Place
-	57,  // 143: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	61,  // 144: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	110, // 145: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	55,  // 146: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	111, // 147: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	53,  // 148: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	39,  // 149: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	47,  // 150: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	112, // 151: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	66,  // 152: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	24,  // 153: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	113, // 154: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	36,  // 155: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
-	114, // 156: varve.namespace.Located.file:type_name -> varve.v1.File
-	109, // 157: varve.namespace.Located.places:type_name -> varve.block.Place
-	88,  // 158: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	87,  // 159: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	109, // 160: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	79,  // 161: varve.namespace.Located.error:type_name -> varve.v1.Error
-	94,  // 162: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	74,  // 163: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	94,  // 164: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	80,  // 165: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	109, // 166: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	167, // [167:167] is the sub-list for method output_type
-	167, // [167:167] is the sub-list for method input_type
-	167, // [167:167] is the sub-list for extension type_name
-	167, // [167:167] is the sub-list for extension extendee
-	0,   // [0:167] is the sub-list for field type_name
+	100, // 93: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
+	35,  // 94: varve.namespace.Query.review:type_name -> varve.namespace.Review
+	101, // 95: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
+	69,  // 96: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
+	102, // 97: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
+	35,  // 98: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
+	77,  // 99: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	51,  // 100: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	103, // 101: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	40,  // 102: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	87,  // 103: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 104: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	21,  // 105: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	73,  // 106: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	84,  // 107: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	84,  // 108: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	77,  // 109: varve.namespace.References.packs:type_name -> varve.block.Pack
+	21,  // 110: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	84,  // 111: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	77,  // 112: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	84,  // 113: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	54,  // 114: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	52,  // 115: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	70,  // 116: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	77,  // 117: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	74,  // 118: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	84,  // 119: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	94,  // 120: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	52,  // 121: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	74,  // 122: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	84,  // 123: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	84,  // 124: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	74,  // 125: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	58,  // 126: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	71,  // 127: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	77,  // 128: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	72,  // 129: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	60,  // 130: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	90,  // 131: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	79,  // 132: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	66,  // 133: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	104, // 134: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	105, // 135: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	106, // 136: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	67,  // 137: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	107, // 138: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	108, // 139: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	109, // 140: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 141: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	51,  // 142: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	110, // 143: varve.namespace.Answer.places:type_name -> varve.block.Place
+	57,  // 144: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	61,  // 145: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	111, // 146: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	55,  // 147: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	112, // 148: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	53,  // 149: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	39,  // 150: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	47,  // 151: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	113, // 152: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	66,  // 153: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	24,  // 154: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	114, // 155: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	115, // 156: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
+	36,  // 157: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	116, // 158: varve.namespace.Located.file:type_name -> varve.v1.File
+	110, // 159: varve.namespace.Located.places:type_name -> varve.block.Place
+	88,  // 160: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	87,  // 161: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	110, // 162: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	79,  // 163: varve.namespace.Located.error:type_name -> varve.v1.Error
+	94,  // 164: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	74,  // 165: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	94,  // 166: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	80,  // 167: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	110, // 168: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	169, // [169:169] is the sub-list for method output_type
+	169, // [169:169] is the sub-list for method input_type
+	169, // [169:169] is the sub-list for extension type_name
+	169, // [169:169] is the sub-list for extension extendee
+	0,   // [0:169] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }
@@ -7448,6 +7499,7 @@ func file_namespacepb_commands_proto_init() {
 		(*Query_CheckDate)(nil),
 		(*Query_LocateMany)(nil),
 		(*Query_Feed)(nil),
+		(*Query_FeedKeys)(nil),
 		(*Query_Review)(nil),
 	}
 	file_namespacepb_commands_proto_msgTypes[46].OneofWrappers = []any{}

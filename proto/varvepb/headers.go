@@ -18,6 +18,10 @@ const (
 	HeaderIdempotencyKey = "Idempotency-Key"
 )
 
+// HeaderKeyAhead is, in a publish, the idempotency key that its last part will have, encoded like a value of a URL's query.
+// The key is then looked up first, so that a repeat needs no room.
+const HeaderKeyAhead = "Varve-Key-Ahead"
+
 // HeaderGateways is in replies about a namespace. It lists, as HOST:PORT with spaces between, the gateways to which the
 // namespace's small requests should go, so that they form batches. One with StandbyMark before it is for
 // when another fails. It is only advice.

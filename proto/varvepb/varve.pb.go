@@ -142,7 +142,7 @@ func (x EndedBranch_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EndedBranch_Role.Descriptor instead.
 func (EndedBranch_Role) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103, 0}
 }
 
 type Deletion_Scope int32
@@ -194,7 +194,7 @@ func (x Deletion_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deletion_Scope.Descriptor instead.
 func (Deletion_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101, 0}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105, 0}
 }
 
 type Failure struct {
@@ -6058,7 +6058,8 @@ type LogEntry struct {
 	Message string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	// How many paths the commit changed.
 	Changes uint64 `protobuf:"varint,5,opt,name=changes,proto3" json:"changes,omitempty"`
-	// In a file's log: "written" or "deleted".
+	// In a file's log: "written" or "deleted". In a file's or a folder's, "perhaps deleted" for a mirror's oldest version,
+	// if the source could not tell all that it deleted.
 	Action string `protobuf:"bytes,6,opt,name=action,proto3" json:"action,omitempty"`
 	// In a file's log: the version that wrote it has expired, and only its time is still known.
 	Expired bool `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
@@ -6601,6 +6602,8 @@ type BeginTransactionRequest struct {
 	Branch string `protobuf:"bytes,8,opt,name=branch,proto3" json:"branch,omitempty"`
 	// Has a read-only one also set a place aside for a new mirror, far from this namespace's own and from those of its other mirrors.
 	ForMirror bool `protobuf:"varint,290,opt,name=for_mirror,json=forMirror,proto3" json:"for_mirror,omitempty"`
+	// With that: gives back this place instead, which the same access key took for a mirror that was not made. It is invalid below level 2.
+	UnusedPlace *uint32 `protobuf:"varint,640,opt,name=unused_place,json=unusedPlace,proto3,oneof" json:"unused_place,omitempty"`
 	// The key that it will commit with. If that has made a version, it begins at the one before, while that is retained. So a job
 	// that runs again finds what its first run did, and asks for the same changes. It has no effect below level 2.
 	IdempotencyKey string `protobuf:"bytes,9,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
@@ -6699,6 +6702,13 @@ func (x *BeginTransactionRequest) GetForMirror() bool {
 		return x.ForMirror
 	}
 	return false
+}
+
+func (x *BeginTransactionRequest) GetUnusedPlace() uint32 {
+	if x != nil && x.UnusedPlace != nil {
+		return *x.UnusedPlace
+	}
+	return 0
 }
 
 func (x *BeginTransactionRequest) GetIdempotencyKey() string {
@@ -7496,6 +7506,229 @@ func (x *FeedResponse) GetLastWritten() uint64 {
 	return 0
 }
 
+type FeedKeysRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The last page's `next`.
+	From          *KeysPlace `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedKeysRequest) Reset() {
+	*x = FeedKeysRequest{}
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedKeysRequest) ProtoMessage() {}
+
+func (x *FeedKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[98]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedKeysRequest.ProtoReflect.Descriptor instead.
+func (*FeedKeysRequest) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+}
+
+func (x *FeedKeysRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *FeedKeysRequest) GetFrom() *KeysPlace {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+// UsedKeys are idempotency keys that have succeeded, oldest first.
+type UsedKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000.
+	Listed []*UsedKey `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	// Absent in the last page.
+	Next          *KeysPlace `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedKeys) Reset() {
+	*x = UsedKeys{}
+	mi := &file_varvepb_varve_proto_msgTypes[99]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedKeys) ProtoMessage() {}
+
+func (x *UsedKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[99]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedKeys.ProtoReflect.Descriptor instead.
+func (*UsedKeys) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+}
+
+func (x *UsedKeys) GetListed() []*UsedKey {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *UsedKeys) GetNext() *KeysPlace {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type UsedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Readers are not told the key itself.
+	Sha256  []byte `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// What a repeat is compared with, for an import alone to read.
+	Record        []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsedKey) Reset() {
+	*x = UsedKey{}
+	mi := &file_varvepb_varve_proto_msgTypes[100]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsedKey) ProtoMessage() {}
+
+func (x *UsedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[100]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsedKey.ProtoReflect.Descriptor instead.
+func (*UsedKey) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+}
+
+func (x *UsedKey) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *UsedKey) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *UsedKey) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// KeysPlace lies after so many of the keys that were used at a logged time.
+type KeysPlace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LoggedMs      uint64                 `protobuf:"varint,1,opt,name=logged_ms,json=loggedMs,proto3" json:"logged_ms,omitempty"`
+	Passed        uint64                 `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeysPlace) Reset() {
+	*x = KeysPlace{}
+	mi := &file_varvepb_varve_proto_msgTypes[101]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeysPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeysPlace) ProtoMessage() {}
+
+func (x *KeysPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[101]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeysPlace.ProtoReflect.Descriptor instead.
+func (*KeysPlace) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+}
+
+func (x *KeysPlace) GetLoggedMs() uint64 {
+	if x != nil {
+		return x.LoggedMs
+	}
+	return 0
+}
+
+func (x *KeysPlace) GetPassed() uint64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
 // EndedBranches are what a namespace remembers of those that were merged or deleted, so that a repeat of that meets no later one.
 type EndedBranches struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -7509,7 +7742,7 @@ type EndedBranches struct {
 
 func (x *EndedBranches) Reset() {
 	*x = EndedBranches{}
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7521,7 +7754,7 @@ func (x *EndedBranches) String() string {
 func (*EndedBranches) ProtoMessage() {}
 
 func (x *EndedBranches) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[98]
+	mi := &file_varvepb_varve_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7534,7 +7767,7 @@ func (x *EndedBranches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranches.ProtoReflect.Descriptor instead.
 func (*EndedBranches) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{98}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *EndedBranches) GetListed() []*EndedBranch {
@@ -7566,7 +7799,7 @@ type EndedBranch struct {
 
 func (x *EndedBranch) Reset() {
 	*x = EndedBranch{}
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7578,7 +7811,7 @@ func (x *EndedBranch) String() string {
 func (*EndedBranch) ProtoMessage() {}
 
 func (x *EndedBranch) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[99]
+	mi := &file_varvepb_varve_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7591,7 +7824,7 @@ func (x *EndedBranch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedBranch.ProtoReflect.Descriptor instead.
 func (*EndedBranch) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{99}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *EndedBranch) GetName() string {
@@ -7646,7 +7879,7 @@ type Deletions struct {
 
 func (x *Deletions) Reset() {
 	*x = Deletions{}
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7658,7 +7891,7 @@ func (x *Deletions) String() string {
 func (*Deletions) ProtoMessage() {}
 
 func (x *Deletions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[100]
+	mi := &file_varvepb_varve_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7671,7 +7904,7 @@ func (x *Deletions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletions.ProtoReflect.Descriptor instead.
 func (*Deletions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{100}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Deletions) GetUpTo() uint64 {
@@ -7720,7 +7953,7 @@ type Deletion struct {
 
 func (x *Deletion) Reset() {
 	*x = Deletion{}
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7732,7 +7965,7 @@ func (x *Deletion) String() string {
 func (*Deletion) ProtoMessage() {}
 
 func (x *Deletion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[101]
+	mi := &file_varvepb_varve_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7745,7 +7978,7 @@ func (x *Deletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
 func (*Deletion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{101}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Deletion) GetPath() string {
@@ -7788,7 +8021,7 @@ type FeedVersion struct {
 
 func (x *FeedVersion) Reset() {
 	*x = FeedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7800,7 +8033,7 @@ func (x *FeedVersion) String() string {
 func (*FeedVersion) ProtoMessage() {}
 
 func (x *FeedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[102]
+	mi := &file_varvepb_varve_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7813,7 +8046,7 @@ func (x *FeedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedVersion.ProtoReflect.Descriptor instead.
 func (*FeedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{102}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *FeedVersion) GetEntry() *LogEntry {
@@ -7873,7 +8106,7 @@ type FeedChange struct {
 
 func (x *FeedChange) Reset() {
 	*x = FeedChange{}
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7885,7 +8118,7 @@ func (x *FeedChange) String() string {
 func (*FeedChange) ProtoMessage() {}
 
 func (x *FeedChange) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[103]
+	mi := &file_varvepb_varve_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7898,7 +8131,7 @@ func (x *FeedChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedChange.ProtoReflect.Descriptor instead.
 func (*FeedChange) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{103}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *FeedChange) GetFile() *File {
@@ -7948,7 +8181,7 @@ type MergeRules struct {
 
 func (x *MergeRules) Reset() {
 	*x = MergeRules{}
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7960,7 +8193,7 @@ func (x *MergeRules) String() string {
 func (*MergeRules) ProtoMessage() {}
 
 func (x *MergeRules) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[104]
+	mi := &file_varvepb_varve_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7973,7 +8206,7 @@ func (x *MergeRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRules.ProtoReflect.Descriptor instead.
 func (*MergeRules) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{104}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *MergeRules) GetConditional() bool {
@@ -8029,7 +8262,7 @@ type Mirror struct {
 
 func (x *Mirror) Reset() {
 	*x = Mirror{}
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8041,7 +8274,7 @@ func (x *Mirror) String() string {
 func (*Mirror) ProtoMessage() {}
 
 func (x *Mirror) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[105]
+	mi := &file_varvepb_varve_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8054,7 +8287,7 @@ func (x *Mirror) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mirror.ProtoReflect.Descriptor instead.
 func (*Mirror) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{105}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *Mirror) GetSourceId() uint64 {
@@ -8111,7 +8344,7 @@ type StagedVersion struct {
 
 func (x *StagedVersion) Reset() {
 	*x = StagedVersion{}
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8123,7 +8356,7 @@ func (x *StagedVersion) String() string {
 func (*StagedVersion) ProtoMessage() {}
 
 func (x *StagedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[106]
+	mi := &file_varvepb_varve_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8136,7 +8369,7 @@ func (x *StagedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedVersion.ProtoReflect.Descriptor instead.
 func (*StagedVersion) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{106}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *StagedVersion) GetEntry() *LogEntry {
@@ -8177,6 +8410,7 @@ type ImportRequest struct {
 	//	*ImportRequest_Deletions
 	//	*ImportRequest_Lost
 	//	*ImportRequest_EndedBranches
+	//	*ImportRequest_UsedKeys
 	Step          isImportRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8184,7 +8418,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8196,7 +8430,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[107]
+	mi := &file_varvepb_varve_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8209,7 +8443,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{107}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *ImportRequest) GetNamespace() string {
@@ -8321,6 +8555,15 @@ func (x *ImportRequest) GetEndedBranches() *EndedBranches {
 	return nil
 }
 
+func (x *ImportRequest) GetUsedKeys() *UsedKeys {
+	if x != nil {
+		if x, ok := x.Step.(*ImportRequest_UsedKeys); ok {
+			return x.UsedKeys
+		}
+	}
+	return nil
+}
+
 type isImportRequest_Step interface {
 	isImportRequest_Step()
 }
@@ -8364,6 +8607,11 @@ type ImportRequest_EndedBranches struct {
 	EndedBranches *EndedBranches `protobuf:"bytes,600,opt,name=ended_branches,json=endedBranches,proto3,oneof"`
 }
 
+type ImportRequest_UsedKeys struct {
+	// Those of versions beyond the head are passed over. It is invalid below level 2.
+	UsedKeys *UsedKeys `protobuf:"bytes,640,opt,name=used_keys,json=usedKeys,proto3,oneof"`
+}
+
 func (*ImportRequest_Source) isImportRequest_Step() {}
 
 func (*ImportRequest_Versions) isImportRequest_Step() {}
@@ -8382,6 +8630,8 @@ func (*ImportRequest_Lost) isImportRequest_Step() {}
 
 func (*ImportRequest_EndedBranches) isImportRequest_Step() {}
 
+func (*ImportRequest_UsedKeys) isImportRequest_Step() {}
+
 // ImportVersions makes whole versions, whose numbers follow the head one by one, of blocks that the mirror has. It may make only the
 // first few. If the first is refused with send_alone, send that as an ImportPart.
 type ImportVersions struct {
@@ -8394,7 +8644,7 @@ type ImportVersions struct {
 
 func (x *ImportVersions) Reset() {
 	*x = ImportVersions{}
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8406,7 +8656,7 @@ func (x *ImportVersions) String() string {
 func (*ImportVersions) ProtoMessage() {}
 
 func (x *ImportVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[108]
+	mi := &file_varvepb_varve_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8419,7 +8669,7 @@ func (x *ImportVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportVersions.ProtoReflect.Descriptor instead.
 func (*ImportVersions) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{108}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *ImportVersions) GetVersions() []*FeedVersion {
@@ -8440,7 +8690,7 @@ type ImportBegin struct {
 
 func (x *ImportBegin) Reset() {
 	*x = ImportBegin{}
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8452,7 +8702,7 @@ func (x *ImportBegin) String() string {
 func (*ImportBegin) ProtoMessage() {}
 
 func (x *ImportBegin) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[109]
+	mi := &file_varvepb_varve_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8465,7 +8715,7 @@ func (x *ImportBegin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBegin.ProtoReflect.Descriptor instead.
 func (*ImportBegin) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{109}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *ImportBegin) GetBranch() *Transaction {
@@ -8488,7 +8738,7 @@ type ImportPart struct {
 
 func (x *ImportPart) Reset() {
 	*x = ImportPart{}
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8500,7 +8750,7 @@ func (x *ImportPart) String() string {
 func (*ImportPart) ProtoMessage() {}
 
 func (x *ImportPart) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[110]
+	mi := &file_varvepb_varve_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8513,7 +8763,7 @@ func (x *ImportPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportPart.ProtoReflect.Descriptor instead.
 func (*ImportPart) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{110}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *ImportPart) GetTransaction() string {
@@ -8549,7 +8799,7 @@ type ImportLost struct {
 
 func (x *ImportLost) Reset() {
 	*x = ImportLost{}
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8561,7 +8811,7 @@ func (x *ImportLost) String() string {
 func (*ImportLost) ProtoMessage() {}
 
 func (x *ImportLost) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[111]
+	mi := &file_varvepb_varve_proto_msgTypes[115]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8574,7 +8824,7 @@ func (x *ImportLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLost.ProtoReflect.Descriptor instead.
 func (*ImportLost) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{111}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
 }
 
 func (x *ImportLost) GetTransaction() string {
@@ -8601,7 +8851,7 @@ type ImportSnapshots struct {
 
 func (x *ImportSnapshots) Reset() {
 	*x = ImportSnapshots{}
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8613,7 +8863,7 @@ func (x *ImportSnapshots) String() string {
 func (*ImportSnapshots) ProtoMessage() {}
 
 func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[112]
+	mi := &file_varvepb_varve_proto_msgTypes[116]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8626,7 +8876,7 @@ func (x *ImportSnapshots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSnapshots.ProtoReflect.Descriptor instead.
 func (*ImportSnapshots) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{112}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
 }
 
 func (x *ImportSnapshots) GetSnapshots() []*Snapshot {
@@ -8653,7 +8903,7 @@ type ImportFinish struct {
 
 func (x *ImportFinish) Reset() {
 	*x = ImportFinish{}
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8665,7 +8915,7 @@ func (x *ImportFinish) String() string {
 func (*ImportFinish) ProtoMessage() {}
 
 func (x *ImportFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[113]
+	mi := &file_varvepb_varve_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8678,7 +8928,7 @@ func (x *ImportFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFinish.ProtoReflect.Descriptor instead.
 func (*ImportFinish) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{113}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
 }
 
 func (x *ImportFinish) GetHead() uint64 {
@@ -8717,7 +8967,7 @@ type GetUpgradeRequest struct {
 
 func (x *GetUpgradeRequest) Reset() {
 	*x = GetUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8729,7 +8979,7 @@ func (x *GetUpgradeRequest) String() string {
 func (*GetUpgradeRequest) ProtoMessage() {}
 
 func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[114]
+	mi := &file_varvepb_varve_proto_msgTypes[118]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8742,7 +8992,7 @@ func (x *GetUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*GetUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{114}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{118}
 }
 
 type FinishUpgradeRequest struct {
@@ -8753,7 +9003,7 @@ type FinishUpgradeRequest struct {
 
 func (x *FinishUpgradeRequest) Reset() {
 	*x = FinishUpgradeRequest{}
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8765,7 +9015,7 @@ func (x *FinishUpgradeRequest) String() string {
 func (*FinishUpgradeRequest) ProtoMessage() {}
 
 func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[115]
+	mi := &file_varvepb_varve_proto_msgTypes[119]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8778,7 +9028,7 @@ func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{115}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{119}
 }
 
 type Upgrade struct {
@@ -8796,7 +9046,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8808,7 +9058,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[116]
+	mi := &file_varvepb_varve_proto_msgTypes[120]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8821,7 +9071,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{116}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{120}
 }
 
 func (x *Upgrade) GetLevel() uint32 {
@@ -8864,7 +9114,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8876,7 +9126,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[117]
+	mi := &file_varvepb_varve_proto_msgTypes[121]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8889,7 +9139,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{117}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -9478,7 +9728,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"protection\x12'\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"*\n" +
 	"\x12FindBlocksResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x03(\bR\x05found\"\xc0\x02\n" +
+	"\x05found\x18\x01 \x03(\bR\x05found\"\xfa\x02\n" +
 	"\x17BeginTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x122\n" +
@@ -9491,7 +9741,9 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06branch\x18\b \x01(\tR\x06branch\x12\x1e\n" +
 	"\n" +
 	"for_mirror\x18\xa2\x02 \x01(\bR\tforMirror\x12'\n" +
-	"\x0fidempotency_key\x18\t \x01(\tR\x0eidempotencyKey\"\xcc\x01\n" +
+	"\funused_place\x18\x80\x05 \x01(\rH\x00R\vunusedPlace\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\t \x01(\tR\x0eidempotencyKeyB\x0f\n" +
+	"\r_unused_place\"\xcc\x01\n" +
 	"\x18CommitTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\tR\vtransaction\x121\n" +
@@ -9561,7 +9813,20 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12\x14\n" +
 	"\x05as_of\x18\xd8\x04 \x01(\x04R\x04asOf\x12\"\n" +
-	"\flast_written\x18\xd9\x04 \x01(\x04R\vlastWritten\"R\n" +
+	"\flast_written\x18\xd9\x04 \x01(\x04R\vlastWritten\"X\n" +
+	"\x0fFeedKeysRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12'\n" +
+	"\x04from\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04from\"^\n" +
+	"\bUsedKeys\x12)\n" +
+	"\x06listed\x18\x01 \x03(\v2\x11.varve.v1.UsedKeyR\x06listed\x12'\n" +
+	"\x04next\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04next\"S\n" +
+	"\aUsedKey\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"@\n" +
+	"\tKeysPlace\x12\x1b\n" +
+	"\tlogged_ms\x18\x01 \x01(\x04R\bloggedMs\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\x04R\x06passed\"R\n" +
 	"\rEndedBranches\x12-\n" +
 	"\x06listed\x18\x01 \x03(\v2\x15.varve.v1.EndedBranchR\x06listed\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\"\xcd\x01\n" +
@@ -9622,7 +9887,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\rStagedVersion\x12(\n" +
 	"\x05entry\x18\x01 \x01(\v2\x12.varve.v1.LogEntryR\x05entry\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xc6\x04\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x12.varve.v1.RecoveryR\x04gaps\"\xfa\x04\n" +
 	"\rImportRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x122\n" +
 	"\n" +
@@ -9636,7 +9901,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x06finish\x18\t \x01(\v2\x16.varve.v1.ImportFinishH\x00R\x06finish\x124\n" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsH\x00R\tdeletions\x12+\n" +
 	"\x04lost\x18\xa3\x02 \x01(\v2\x14.varve.v1.ImportLostH\x00R\x04lost\x12A\n" +
-	"\x0eended_branches\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesH\x00R\rendedBranchesB\x06\n" +
+	"\x0eended_branches\x18\xd8\x04 \x01(\v2\x17.varve.v1.EndedBranchesH\x00R\rendedBranches\x122\n" +
+	"\tused_keys\x18\x80\x05 \x01(\v2\x12.varve.v1.UsedKeysH\x00R\busedKeysB\x06\n" +
 	"\x04step\"C\n" +
 	"\x0eImportVersions\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
@@ -9675,7 +9941,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\b\n" +
 	"\x04READ\x10\x01\x12\t\n" +
 	"\x05WRITE\x10\x02\x12\t\n" +
-	"\x05ADMIN\x10\x032\xc9\x15\n" +
+	"\x05ADMIN\x10\x032\x84\x16\n" +
 	"\x05Varve\x125\n" +
 	"\x04Init\x12\x15.varve.v1.InitRequest\x1a\x16.varve.v1.InitResponse\x12;\n" +
 	"\x06Status\x12\x17.varve.v1.StatusRequest\x1a\x18.varve.v1.StatusResponse\x12D\n" +
@@ -9719,7 +9985,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0eCreateSnapshot\x12\x1f.varve.v1.CreateSnapshotRequest\x1a\x11.varve.v1.Outcome\x12D\n" +
 	"\x0eDeleteSnapshot\x12\x1f.varve.v1.DeleteSnapshotRequest\x1a\x11.varve.v1.Outcome\x12P\n" +
 	"\rListSnapshots\x12\x1e.varve.v1.ListSnapshotsRequest\x1a\x1f.varve.v1.ListSnapshotsResponse\x125\n" +
-	"\x04Feed\x12\x15.varve.v1.FeedRequest\x1a\x16.varve.v1.FeedResponse\x124\n" +
+	"\x04Feed\x12\x15.varve.v1.FeedRequest\x1a\x16.varve.v1.FeedResponse\x129\n" +
+	"\bFeedKeys\x12\x19.varve.v1.FeedKeysRequest\x1a\x12.varve.v1.UsedKeys\x124\n" +
 	"\x06Import\x12\x17.varve.v1.ImportRequest\x1a\x11.varve.v1.OutcomeB2Z0github.com/tidewater-imaging/varve/proto/varvepbb\x06proto3"
 
 var (
@@ -9735,7 +10002,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 124)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 128)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
@@ -9838,32 +10105,36 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*AuditResponse)(nil),            // 98: varve.v1.AuditResponse
 	(*FeedRequest)(nil),              // 99: varve.v1.FeedRequest
 	(*FeedResponse)(nil),             // 100: varve.v1.FeedResponse
-	(*EndedBranches)(nil),            // 101: varve.v1.EndedBranches
-	(*EndedBranch)(nil),              // 102: varve.v1.EndedBranch
-	(*Deletions)(nil),                // 103: varve.v1.Deletions
-	(*Deletion)(nil),                 // 104: varve.v1.Deletion
-	(*FeedVersion)(nil),              // 105: varve.v1.FeedVersion
-	(*FeedChange)(nil),               // 106: varve.v1.FeedChange
-	(*MergeRules)(nil),               // 107: varve.v1.MergeRules
-	(*Mirror)(nil),                   // 108: varve.v1.Mirror
-	(*StagedVersion)(nil),            // 109: varve.v1.StagedVersion
-	(*ImportRequest)(nil),            // 110: varve.v1.ImportRequest
-	(*ImportVersions)(nil),           // 111: varve.v1.ImportVersions
-	(*ImportBegin)(nil),              // 112: varve.v1.ImportBegin
-	(*ImportPart)(nil),               // 113: varve.v1.ImportPart
-	(*ImportLost)(nil),               // 114: varve.v1.ImportLost
-	(*ImportSnapshots)(nil),          // 115: varve.v1.ImportSnapshots
-	(*ImportFinish)(nil),             // 116: varve.v1.ImportFinish
-	(*GetUpgradeRequest)(nil),        // 117: varve.v1.GetUpgradeRequest
-	(*FinishUpgradeRequest)(nil),     // 118: varve.v1.FinishUpgradeRequest
-	(*Upgrade)(nil),                  // 119: varve.v1.Upgrade
-	(*NodeBuild)(nil),                // 120: varve.v1.NodeBuild
-	nil,                              // 121: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 122: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 123: varve.v1.Put.MetadataEntry
-	nil,                              // 124: varve.v1.Put.S3HeadersEntry
-	nil,                              // 125: varve.v1.File.MetadataEntry
-	nil,                              // 126: varve.v1.File.S3HeadersEntry
+	(*FeedKeysRequest)(nil),          // 101: varve.v1.FeedKeysRequest
+	(*UsedKeys)(nil),                 // 102: varve.v1.UsedKeys
+	(*UsedKey)(nil),                  // 103: varve.v1.UsedKey
+	(*KeysPlace)(nil),                // 104: varve.v1.KeysPlace
+	(*EndedBranches)(nil),            // 105: varve.v1.EndedBranches
+	(*EndedBranch)(nil),              // 106: varve.v1.EndedBranch
+	(*Deletions)(nil),                // 107: varve.v1.Deletions
+	(*Deletion)(nil),                 // 108: varve.v1.Deletion
+	(*FeedVersion)(nil),              // 109: varve.v1.FeedVersion
+	(*FeedChange)(nil),               // 110: varve.v1.FeedChange
+	(*MergeRules)(nil),               // 111: varve.v1.MergeRules
+	(*Mirror)(nil),                   // 112: varve.v1.Mirror
+	(*StagedVersion)(nil),            // 113: varve.v1.StagedVersion
+	(*ImportRequest)(nil),            // 114: varve.v1.ImportRequest
+	(*ImportVersions)(nil),           // 115: varve.v1.ImportVersions
+	(*ImportBegin)(nil),              // 116: varve.v1.ImportBegin
+	(*ImportPart)(nil),               // 117: varve.v1.ImportPart
+	(*ImportLost)(nil),               // 118: varve.v1.ImportLost
+	(*ImportSnapshots)(nil),          // 119: varve.v1.ImportSnapshots
+	(*ImportFinish)(nil),             // 120: varve.v1.ImportFinish
+	(*GetUpgradeRequest)(nil),        // 121: varve.v1.GetUpgradeRequest
+	(*FinishUpgradeRequest)(nil),     // 122: varve.v1.FinishUpgradeRequest
+	(*Upgrade)(nil),                  // 123: varve.v1.Upgrade
+	(*NodeBuild)(nil),                // 124: varve.v1.NodeBuild
+	nil,                              // 125: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 126: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 127: varve.v1.Put.MetadataEntry
+	nil,                              // 128: varve.v1.Put.S3HeadersEntry
+	nil,                              // 129: varve.v1.File.MetadataEntry
+	nil,                              // 130: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -9879,13 +10150,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	31,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	29,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	24,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	121, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	125, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	25,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	25,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	26,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	27,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	28,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	122, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	126, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	31,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	38,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
 	40,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
@@ -9893,7 +10164,7 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	47,  // 24: varve.v1.Settings.stripe:type_name -> varve.v1.Scheme
 	48,  // 25: varve.v1.Namespace.settings:type_name -> varve.v1.Settings
 	40,  // 26: varve.v1.Namespace.recoveries:type_name -> varve.v1.Recovery
-	108, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
+	112, // 27: varve.v1.Namespace.mirror:type_name -> varve.v1.Mirror
 	48,  // 28: varve.v1.CreateNamespaceRequest.settings:type_name -> varve.v1.Settings
 	49,  // 29: varve.v1.ListNamespacesResponse.namespaces:type_name -> varve.v1.Namespace
 	48,  // 30: varve.v1.UpdateNamespaceRequest.settings:type_name -> varve.v1.Settings
@@ -9904,8 +10175,8 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	61,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	62,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	58,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	123, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	124, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	127, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	128, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
 	6,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
 	57,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
 	63,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
@@ -9915,9 +10186,9 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	6,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
 	69,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
 	70,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	125, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	129, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
 	70,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	126, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	130, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
 	69,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
 	75,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
 	69,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
@@ -9933,124 +10204,130 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	63,  // 64: varve.v1.CommitTransactionRequest.options:type_name -> varve.v1.CommitOptions
 	6,   // 65: varve.v1.TransactionRequest.request_id:type_name -> varve.v1.RequestId
 	96,  // 66: varve.v1.ListTransactionsResponse.transactions:type_name -> varve.v1.Transaction
-	101, // 67: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
-	105, // 68: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
-	103, // 69: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
-	102, // 70: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
-	1,   // 71: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
-	104, // 72: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
-	2,   // 73: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
-	83,  // 74: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
-	106, // 75: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
-	40,  // 76: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
-	69,  // 77: varve.v1.FeedChange.file:type_name -> varve.v1.File
-	107, // 78: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
-	109, // 79: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
-	83,  // 80: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
-	40,  // 81: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
-	6,   // 82: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
-	111, // 83: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
-	112, // 84: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
-	113, // 85: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
-	115, // 86: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
-	116, // 87: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
-	103, // 88: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
-	114, // 89: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
-	101, // 90: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
-	105, // 91: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
-	96,  // 92: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
-	105, // 93: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
-	70,  // 94: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
-	80,  // 95: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
-	48,  // 96: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	120, // 97: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	8,   // 98: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	22,  // 99: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	32,  // 100: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	34,  // 101: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	35,  // 102: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	37,  // 103: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	45,  // 104: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	117, // 105: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	118, // 106: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	41,  // 107: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	43,  // 108: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 109: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 110: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 111: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 112: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 113: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	50,  // 114: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	51,  // 115: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	52,  // 116: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	54,  // 117: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	55,  // 118: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	64,  // 119: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	66,  // 120: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	67,  // 121: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	71,  // 122: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	73,  // 123: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	81,  // 124: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	84,  // 125: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	88,  // 126: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	97,  // 127: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 128: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	90,  // 129: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	91,  // 130: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	92,  // 131: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	92,  // 132: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	94,  // 133: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	76,  // 134: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	77,  // 135: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	78,  // 136: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	99,  // 137: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	110, // 138: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 139: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	23,  // 140: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	33,  // 141: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	31,  // 142: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	36,  // 143: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	39,  // 144: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	46,  // 145: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	119, // 146: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	119, // 147: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	42,  // 148: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	44,  // 149: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 150: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 151: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 152: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 153: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 154: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	49,  // 155: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	49,  // 156: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	53,  // 157: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	49,  // 158: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	56,  // 159: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 160: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 161: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	68,  // 162: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	72,  // 163: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	74,  // 164: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	82,  // 165: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	85,  // 166: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	89,  // 167: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	98,  // 168: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 169: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 170: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 171: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	93,  // 172: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	96,  // 173: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	95,  // 174: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 175: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 176: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	79,  // 177: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	100, // 178: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	7,   // 179: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	139, // [139:180] is the sub-list for method output_type
-	98,  // [98:139] is the sub-list for method input_type
-	98,  // [98:98] is the sub-list for extension type_name
-	98,  // [98:98] is the sub-list for extension extendee
-	0,   // [0:98] is the sub-list for field type_name
+	105, // 67: varve.v1.ListTransactionsResponse.ended:type_name -> varve.v1.EndedBranches
+	109, // 68: varve.v1.FeedResponse.versions:type_name -> varve.v1.FeedVersion
+	107, // 69: varve.v1.FeedResponse.deletions:type_name -> varve.v1.Deletions
+	104, // 70: varve.v1.FeedKeysRequest.from:type_name -> varve.v1.KeysPlace
+	103, // 71: varve.v1.UsedKeys.listed:type_name -> varve.v1.UsedKey
+	104, // 72: varve.v1.UsedKeys.next:type_name -> varve.v1.KeysPlace
+	106, // 73: varve.v1.EndedBranches.listed:type_name -> varve.v1.EndedBranch
+	1,   // 74: varve.v1.EndedBranch.role:type_name -> varve.v1.EndedBranch.Role
+	108, // 75: varve.v1.Deletions.listed:type_name -> varve.v1.Deletion
+	2,   // 76: varve.v1.Deletion.scope:type_name -> varve.v1.Deletion.Scope
+	83,  // 77: varve.v1.FeedVersion.entry:type_name -> varve.v1.LogEntry
+	110, // 78: varve.v1.FeedVersion.changes:type_name -> varve.v1.FeedChange
+	40,  // 79: varve.v1.FeedVersion.gaps:type_name -> varve.v1.Recovery
+	69,  // 80: varve.v1.FeedChange.file:type_name -> varve.v1.File
+	111, // 81: varve.v1.FeedChange.merge:type_name -> varve.v1.MergeRules
+	113, // 82: varve.v1.Mirror.staged:type_name -> varve.v1.StagedVersion
+	83,  // 83: varve.v1.StagedVersion.entry:type_name -> varve.v1.LogEntry
+	40,  // 84: varve.v1.StagedVersion.gaps:type_name -> varve.v1.Recovery
+	6,   // 85: varve.v1.ImportRequest.request_id:type_name -> varve.v1.RequestId
+	115, // 86: varve.v1.ImportRequest.versions:type_name -> varve.v1.ImportVersions
+	116, // 87: varve.v1.ImportRequest.begin:type_name -> varve.v1.ImportBegin
+	117, // 88: varve.v1.ImportRequest.part:type_name -> varve.v1.ImportPart
+	119, // 89: varve.v1.ImportRequest.snapshots:type_name -> varve.v1.ImportSnapshots
+	120, // 90: varve.v1.ImportRequest.finish:type_name -> varve.v1.ImportFinish
+	107, // 91: varve.v1.ImportRequest.deletions:type_name -> varve.v1.Deletions
+	118, // 92: varve.v1.ImportRequest.lost:type_name -> varve.v1.ImportLost
+	105, // 93: varve.v1.ImportRequest.ended_branches:type_name -> varve.v1.EndedBranches
+	102, // 94: varve.v1.ImportRequest.used_keys:type_name -> varve.v1.UsedKeys
+	109, // 95: varve.v1.ImportVersions.versions:type_name -> varve.v1.FeedVersion
+	96,  // 96: varve.v1.ImportBegin.branch:type_name -> varve.v1.Transaction
+	109, // 97: varve.v1.ImportPart.part:type_name -> varve.v1.FeedVersion
+	70,  // 98: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
+	80,  // 99: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
+	48,  // 100: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
+	124, // 101: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	8,   // 102: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	22,  // 103: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	32,  // 104: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	34,  // 105: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	35,  // 106: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	37,  // 107: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	45,  // 108: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	121, // 109: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	122, // 110: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	41,  // 111: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	43,  // 112: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 113: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 114: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 115: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 116: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 117: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	50,  // 118: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	51,  // 119: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	52,  // 120: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	54,  // 121: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	55,  // 122: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	64,  // 123: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	66,  // 124: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	67,  // 125: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	71,  // 126: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	73,  // 127: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	81,  // 128: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	84,  // 129: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	88,  // 130: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	97,  // 131: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 132: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	90,  // 133: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	91,  // 134: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	92,  // 135: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	92,  // 136: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	94,  // 137: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	76,  // 138: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	77,  // 139: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	78,  // 140: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	99,  // 141: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	101, // 142: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	114, // 143: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 144: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	23,  // 145: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	33,  // 146: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	31,  // 147: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	36,  // 148: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	39,  // 149: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	46,  // 150: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	123, // 151: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	123, // 152: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	42,  // 153: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	44,  // 154: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 155: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 156: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 157: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 158: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 159: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	49,  // 160: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	49,  // 161: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	53,  // 162: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	49,  // 163: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	56,  // 164: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 165: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 166: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	68,  // 167: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	72,  // 168: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	74,  // 169: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	82,  // 170: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	85,  // 171: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	89,  // 172: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	98,  // 173: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 174: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 175: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 176: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	93,  // 177: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	96,  // 178: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	95,  // 179: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 180: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 181: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	79,  // 182: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	100, // 183: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	102, // 184: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 185: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	144, // [144:186] is the sub-list for method output_type
+	102, // [102:144] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -10079,10 +10356,11 @@ func file_varvepb_varve_proto_init() {
 		(*PublishPart_Commit)(nil),
 		(*PublishPart_Known)(nil),
 	}
+	file_varvepb_varve_proto_msgTypes[87].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[91].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[93].OneofWrappers = []any{}
 	file_varvepb_varve_proto_msgTypes[96].OneofWrappers = []any{}
-	file_varvepb_varve_proto_msgTypes[107].OneofWrappers = []any{
+	file_varvepb_varve_proto_msgTypes[111].OneofWrappers = []any{
 		(*ImportRequest_Source)(nil),
 		(*ImportRequest_Versions)(nil),
 		(*ImportRequest_Begin)(nil),
@@ -10092,6 +10370,7 @@ func file_varvepb_varve_proto_init() {
 		(*ImportRequest_Deletions)(nil),
 		(*ImportRequest_Lost)(nil),
 		(*ImportRequest_EndedBranches)(nil),
+		(*ImportRequest_UsedKeys)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -10099,7 +10378,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   124,
+			NumMessages:   128,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

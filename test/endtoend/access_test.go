@@ -62,6 +62,7 @@ func operations() []operation {
 		read("Diff", in+`, "from_ref": "v0"`),
 		read("ListSnapshots", in),
 		read("Feed", in),
+		read("FeedKeys", in),
 		read("ListLost", in),
 		call("ListNamespaces", "{", anyKey),
 		call("BeginTransaction", in+`, "read_only": true`, reader),

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
@@ -74,6 +74,13 @@ func TestALostFileThatCameInPartsHealsThroughPutAndSync(t *testing.T) {
 
 func TestALostFileThatCameInPartsHealsThroughOtherUploads(t *testing.T) {
 	t.Parallel()
+	for _, way := range []string{"PutObject", "other parts", "pipe", "cp"} {
+		t.Run(way, func(t *testing.T) { healsThrough(t, way) })
+	}
+}
+
+func healsThrough(t *testing.T, way string) {
+	t.Parallel()
 	c := harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m"}})
 	api, u := c.Client(), admin(t, c)
 	for _, name := range []string{"tiles", "backup"} {
@@ -101,9 +108,22 @@ func TestALostFileThatCameInPartsHealsThroughOtherUploads(t *testing.T) {
 		return nil
 	})
 
-	u.ok("PUT /tiles/by-s3", whole)
-	c.Run(harness.Command{Args: []string{"put", "-", "varve://tiles/by-pipe"}, Stdin: bytes.NewReader(whole)}).OK(t)
-	u.ok("PUT /backup/f", whole)
-	c.Varve("cp", "varve://backup/f", "varve://tiles/by-cp").OK(t)
-	knownbug.Expect(t, "parts-do-not-heal", lost(), "it is still lost after a PutObject, a pipe and a cp of its bytes")
+	switch way {
+	case "PutObject":
+		u.ok("PUT /tiles/again", whole)
+	case "other parts":
+		target, complete := u.beginUpload("/tiles/again", whole[:6*mib], whole[6*mib:])
+		u.ok("POST "+target, complete)
+	case "pipe":
+		c.Run(harness.Command{Args: []string{"put", "-", "varve://tiles/again"}, Stdin: bytes.NewReader(whole)}).OK(t)
+	case "cp":
+		u.ok("PUT /backup/f", whole)
+		c.Varve("cp", "varve://backup/f", "varve://tiles/again").OK(t)
+	}
+	harness.Eventually(t, "the file to heal", func() error {
+		if lost() {
+			return errors.New("it is still lost")
+		}
+		return nil
+	})
 }

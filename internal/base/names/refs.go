@@ -139,9 +139,19 @@ func Unbind(ref string) (_ string, namespaceID uint64) {
 	return ref, 0
 }
 
+// ParseDayName reads a ref as that of a snapshot which is named like a day, with any count back from it.
+func ParseDayName(ref string) (_ Ref, ok bool) {
+	name, _, _ := strings.Cut(ref, "~")
+	if !IsDayName(name) {
+		return Ref{}, false
+	}
+	counted, err := ParseRef(ref[len(name):])
+	return Ref{Snapshot: name, Back: counted.Back}, err == nil
+}
+
 // CheckRef reports why a client's ref, which may be bound, is none.
 func CheckRef(ref string) error {
-	if IsDayName(ref) {
+	if _, ok := ParseDayName(ref); ok {
 		return nil // Only the namespace knows whether a day that does not exist is a snapshot's name.
 	}
 	ref, _ = Unbind(ref)

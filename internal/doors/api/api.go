@@ -227,7 +227,19 @@ func (d *door) admitCommit(next endpoint) endpoint {
 	}
 }
 
+// commit goes by the idempotency key of one that finds no room, which its first run may have taken.
 func (d *door) commit(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.Outcome, error) {
+	key := r.Options.GetIdempotencyKey()
+	if key != "" {
+		if outcome, err := d.commitOnce(ctx, r.CloneVT(), ""); !errs.Is(err, errs.Full) || errs.From(err, "").Settled {
+			return outcome, err
+		}
+	}
+	return d.commitOnce(ctx, r, key)
+}
+
+// commitOnce uses the request up.
+func (d *door) commitOnce(ctx context.Context, r *varvepb.CommitRequest, lookUp string) (*varvepb.Outcome, error) {
 	size := 0
 	for _, change := range r.Changes {
 		size += len(change.GetPut().GetContent())
@@ -237,6 +249,9 @@ func (d *door) commit(ctx context.Context, r *varvepb.CommitRequest) (*varvepb.O
 		return nil, err
 	}
 	defer p.Close()
+	if err := p.LookUp(lookUp); err != nil {
+		return nil, err
+	}
 	for _, change := range r.Changes {
 		var content upload.Content
 		if put := change.GetPut(); put != nil {

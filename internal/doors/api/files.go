@@ -167,6 +167,9 @@ func (d *door) putFile(w http.ResponseWriter, r *http.Request, caller access.Cal
 		return err
 	}
 	defer p.Close()
+	if err := p.LookUp(options.IdempotencyKey); err != nil {
+		return err
+	}
 	body := patient.Body(w, r)
 	body.Stalled = p.Stalled
 	var content io.Reader = body

@@ -67,6 +67,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"Log":            method(g.Reads.Log, readerAtRef),
 		"Diff":           method(g.Reads.Diff, readerAtBothRefs),
 		"ListSnapshots":  method(g.Reads.ListSnapshots, reader),
+		"FeedKeys":       method(g.Reads.FeedKeys, reader),
 		"Feed":           method(g.Reads.Feed, reader),
 		"ListLost":       method(listLost, reader),
 		"ListNamespaces": (*door).listNamespaces,

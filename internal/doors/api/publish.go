@@ -39,6 +39,14 @@ func (d *door) publish(w http.ResponseWriter, r *http.Request, caller access.Cal
 	} else {
 		defer p.Close()
 	}
+	if ahead := r.Header[varvepb.HeaderKeyAhead]; len(ahead) > 0 {
+		key, err := url.QueryUnescape(ahead[0])
+		if err != nil {
+			return errs.New(errs.Invalid, "malformed %s: %v", varvepb.HeaderKeyAhead, err)
+		} else if err := p.LookUp(key); err != nil {
+			return err
+		}
+	}
 	options, err := d.addBody(w, r, p)
 	if err != nil {
 		return err

@@ -37,6 +37,9 @@ type Config struct {
 
 // Pipeline takes a gateway's writes to their namespaces' logs, by the stages in pipeline.go.
 type Pipeline struct {
+	// OnWritten may be set before the first publish. It is told of the large files of each that has succeeded, before that is answered.
+	OnWritten func(namespace string, files []Written)
+
 	net        *transport.Net
 	meta       *route.Client
 	packs      *packs.Packs

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -35,6 +36,11 @@ func (pl *Pipeline) Import(ctx context.Context, ns *clusterpb.Namespace, r *varv
 func (pl *Pipeline) beginForMirror(ctx context.Context, name string, command *pb.Command) (*varvepb.Outcome, error) {
 	if command.GetBegin().Kind != pb.Transaction_KIND_READ_ONLY {
 		return nil, errs.New(errs.Invalid, "a transaction for a mirror is read-only")
+	}
+	if command.GetBegin().UnusedPlace != nil {
+		if err := pl.namespaces.CheckLevel(level.Two, "unused_place"); err != nil {
+			return nil, err
+		}
 	}
 	ns, err := pl.namespaces.Lookup(ctx, name)
 	if err != nil {

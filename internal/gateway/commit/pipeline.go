@@ -129,6 +129,9 @@ type Publish struct {
 	upload *upload.Upload // nil until the first put
 	spill  *bind.Held     // nil until it is needed
 	clock  *clock         // likewise
+	rerun  *rerun         // nil unless LookUp has found its key
+	// written are its large files.
+	written []Written
 	// leave stops renewing the client's transaction, and the upload that it completes.
 	leave func()
 
@@ -237,6 +240,9 @@ func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error
 	if err := namespace.CheckLogged(added); err != nil {
 		return err
 	}
+	if p.rerun != nil {
+		return p.rerun.add(added, content)
+	}
 	if err := p.makeRoom(int64(added.SizeVT()) + changeOverheadBytes); err != nil {
 		return err
 	}
@@ -248,7 +254,7 @@ func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error
 	}
 	change := added.Change
 	if change.GetPut() == nil || added.Reuse != pb.Reuse_REUSE_HINT {
-		p.blocks += len(added.Blocks)
+		p.countBlocks(added)
 		return nil
 	}
 	if p.upload == nil {
@@ -260,7 +266,7 @@ func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error
 	if change.IfVersion != nil && *change.IfVersion == 0 {
 		p.upload.NoteNewPath(added.Blocks)
 	}
-	p.blocks += len(added.Blocks)
+	p.countBlocks(added)
 	return err
 }
 
@@ -272,7 +278,10 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	if turn.End(err); err != nil && errs.From(err, "").InProgress {
 		p.readings = nil // They are left for the next attempt.
 	}
-	return outcome, p.pl.records.NoteWrite(p.ctx, w, outcome, err)
+	if err = p.pl.records.NoteWrite(p.ctx, w, outcome, err); err == nil {
+		p.tellWritten(outcome)
+	}
+	return outcome, err
 }
 
 func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varvepb.Outcome, error) {
@@ -287,6 +296,9 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", namespace.NonceBytes)
 	}
 	w.ID, options = r.id, logIn(&p.room.options, p.ticket.Flow.Key, options)
+	if p.rerun != nil {
+		return p.rerun.answer(options)
+	}
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
 	unread, err := p.confirmPiece(r, spills)
 	if err != nil {

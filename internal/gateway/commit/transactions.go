@@ -38,6 +38,7 @@ func (pl *Pipeline) BeginTransaction(ctx context.Context, r *varvepb.BeginTransa
 	}
 	command := &pb.Command{Request: r.RequestId, Op: &pb.Command_Begin{Begin: begin}}
 	if r.ForMirror {
+		begin.UnusedPlace = r.UnusedPlace
 		return pl.beginForMirror(ctx, r.Namespace, command)
 	}
 	return pl.decide(ctx, r.Namespace, command)

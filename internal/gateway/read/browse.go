@@ -77,6 +77,15 @@ func (rd *Reader) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.Di
 	return page, err
 }
 
+// FeedKeys returns one page of the idempotency keys.
+func (rd *Reader) FeedKeys(ctx context.Context, r *varvepb.FeedKeysRequest) (*varvepb.UsedKeys, error) {
+	if err := rd.namespaces.CheckLevel(level.Two, "a list of the idempotency keys"); err != nil {
+		return nil, err
+	}
+	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_FeedKeys{FeedKeys: r}})
+	return cmp.Or(answer.GetUsedKeys(), &varvepb.UsedKeys{}), err
+}
+
 // Feed returns one page of versions, with their changes.
 func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if names.IsTransaction(r.SkipTo) {

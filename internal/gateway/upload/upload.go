@@ -221,11 +221,15 @@ func (u *Upload) File(path string, size *uint64, content Content) ([]*blockpb.Bl
 		case u.leftBytes < 0 || size != nil && (total > *size || ended && total < *size):
 			return nil, errs.New(errs.Invalid, "%q does not have the size that was declared; nothing was applied", path)
 		case len(blocks) > namespace.MaxFileBlocks:
-			return nil, errs.New(errs.Invalid, "%q has more than %d blocks; it needs a namespace with larger ones", path, namespace.MaxFileBlocks)
+			return nil, errManyBlocks(path)
 		case ended:
 			return blocks, nil
 		}
 	}
+}
+
+func errManyBlocks(path string) error {
+	return errs.New(errs.Invalid, "%q has more than %d blocks; it needs a namespace with larger ones", path, namespace.MaxFileBlocks)
 }
 
 // block reads a block of at most mostBytes, which is nil if the content had ended.

@@ -66,7 +66,7 @@ func (s step) checkMeant(name string, id uint64, fate *pb.Fate) error {
 // keyMerged reports whether a merge's key has the version of that branch, so that the answer is the same whichever it means.
 func (s step) keyMerged(options *varvepb.CommitOptions, fate *pb.Fate) bool {
 	used := &pb.Key{}
-	return fate.Version != 0 && s.rows.Get(textKey(tableKeys, options.GetIdempotencyKey()), used) && used.Version == fate.Version
+	return fate.Version != 0 && findKey(s.rows, s.header, options.GetIdempotencyKey(), used) != nil && used.Version == fate.Version
 }
 
 func describeFate(fate *pb.Fate) string {
@@ -137,7 +137,7 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 	if s.loggedBefore(format4) || !names.IsName(name) || key == "" {
 		return nil
 	}
-	found := s.rows.Get(textKey(tableKeys, key), used)
+	found := findKey(s.rows, s.header, key, used) != nil
 	switch {
 	case fate.Version != 0 && (!found || used.Version == fate.Version):
 		if !found {
@@ -182,8 +182,8 @@ func (s step) noteMerge(ref string, options *varvepb.CommitOptions) {
 	if s.loggedBefore(format4) || !names.IsName(ref) || options.GetIdempotencyKey() == "" {
 		return
 	}
-	key, used := textKey(tableKeys, options.IdempotencyKey), &pb.Key{}
-	if s.rows.Get(key, used) && !slices.Contains(used.Branches, ref) {
+	used := &pb.Key{}
+	if key := findKey(s.rows, s.header, options.IdempotencyKey, used); key != nil && !slices.Contains(used.Branches, ref) {
 		used.Branches = append(used.Branches[max(0, len(used.Branches)+1-maxBranchesOfKey):], ref)
 		s.batch.Put(key, used)
 	}

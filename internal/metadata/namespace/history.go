@@ -38,7 +38,11 @@ func (t tree) log(q *pb.Log) (*varvepb.LogResponse, error) {
 			break
 		}
 		var entry *varvepb.LogEntry
-		if entry, version = entryAt(path, version); entry != nil {
+		asked := version
+		if entry, version = entryAt(path, version); entry == nil && version < t.header.Oldest && asked >= t.header.Oldest {
+			entry = t.untoldDeletion()
+		}
+		if entry != nil {
 			page.Entries, bytes = append(page.Entries, entry), bytes+entry.SizeVT()
 		}
 	}

@@ -60,6 +60,11 @@ func errOutOfStep(h *pb.Header) error {
 	return err
 }
 
+// ImportsAtLevelTwo reports whether a step needs that level.
+func ImportsAtLevelTwo(r *varvepb.ImportRequest) bool {
+	return r.GetEndedBranches() != nil || r.GetUsedKeys() != nil || r.GetFinish().GetWitness() != ""
+}
+
 func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 	switch m := s.header.Mirror; {
 	case m == nil:
@@ -68,7 +73,7 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return failed(errs.New(errs.Conflict, "the namespace is a mirror of another source; nothing was applied"))
 	case command.Unconfirmed != nil:
 		return failed(command.Unconfirmed)
-	case s.header.Level < level.Two && (command.Request.GetEndedBranches() != nil || command.Request.GetFinish().GetWitness() != ""):
+	case s.header.Level < level.Two && ImportsAtLevelTwo(command.Request):
 		return failed(errLevelLags())
 	}
 	switch step := command.Request.Step.(type) {
@@ -94,6 +99,8 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 		return s.importLost(step.Lost)
 	case *varvepb.ImportRequest_EndedBranches:
 		return s.importEnded(step.EndedBranches.GetListed())
+	case *varvepb.ImportRequest_UsedKeys:
+		return s.importKeys(step.UsedKeys.GetListed())
 	case *varvepb.ImportRequest_Finish:
 		return s.finishMirror(step.Finish, command.NextVersion)
 	}
@@ -189,9 +196,9 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 func (s step) givePlace(own uint32, random uint64, holder string) *uint32 {
 	places := &pb.Places{}
 	s.rows.Get(tableKey(tablePlaces), places)
-	if s.header.Level >= level.Two && holder != "" {
-		taker := binary.BigEndian.Uint64(digestOf([]byte(holder)))
-		if taken := slices.DeleteFunc(slices.Clone(places.Takers), func(t uint64) bool { return t != taker }); len(taken) >= maxPlacesOfKey {
+	if s.header.Level >= level.Two {
+		taker := takerOf(holder)
+		if taken := slices.DeleteFunc(slices.Clone(places.Takers), func(t uint64) bool { return t != taker }); len(taken) >= maxPlacesOfKey && holder != "" {
 			return nil
 		}
 		places.Takers = append(places.Takers, taker)
@@ -203,6 +210,19 @@ func (s step) givePlace(own uint32, random uint64, holder string) *uint32 {
 	places.Given = append(places.Given, place)
 	s.batch.Put(tableKey(tablePlaces), places)
 	return &place
+}
+
+func takerOf(holder string) uint64 { return binary.BigEndian.Uint64(digestOf([]byte(holder))) }
+
+// takePlaceBack does nothing unless that access key was given it.
+func (s step) takePlaceBack(place uint32, holder string) {
+	key, places := tableKey(tablePlaces), &pb.Places{}
+	s.rows.Get(key, places)
+	given := slices.Index(places.Given, place)
+	if taker := given - (len(places.Given) - len(places.Takers)); taker >= 0 && places.Takers[taker] == takerOf(holder) {
+		places.Given, places.Takers = slices.Delete(places.Given, given, given+1), slices.Delete(places.Takers, taker, taker+1)
+		s.batch.Put(key, places)
+	}
 }
 
 // resumeMirror ends a recovery without a version or a gap. What the lost log had beyond the head is the source's, and is imported again.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -25,6 +26,27 @@ func deletionsForgotten(h *pb.Header) uint64 {
 		return h.Oldest
 	}
 	return h.DeletionsForgotten
+}
+
+// untoldDeletion ends the log of a path that the oldest version is not known to have changed. It is nil unless that version came
+// from a source which could not tell all its changes, or they are too many to count.
+func (t tree) untoldDeletion() *varvepb.LogEntry {
+	h := t.header
+	imported := h.Mirror != nil || slices.ContainsFunc(h.Gaps, func(gap *pb.Gap) bool { return gap.Recovery.Mirrored && gap.Recovery.LastVersion >= h.Oldest })
+	if h.Level < level.Two || !imported || h.Oldest <= versionAfter(h, h.Origin) {
+		return nil
+	}
+	entry, known := t.entry(h.Oldest), uint64(0)
+	for range changesFrom(t.rows, numberKey(tableVersions, h.Oldest), h.Oldest) {
+		if known++; known == maxPageWork {
+			break
+		}
+	}
+	if known >= entry.GetChanges() {
+		return nil
+	}
+	entry.Action = "perhaps deleted"
+	return entry
 }
 
 type deletionPage struct {

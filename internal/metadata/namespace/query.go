@@ -99,7 +99,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListUploads:
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
 	case *pb.Query_FindCall:
-		q.answer.Call = call{name: op.FindCall.GetCall(), attempt: op.FindCall.GetAttempt()}.find(q.rows, q.header)
+		q.answer.Call = q.findCall(op.FindCall)
 	case *pb.Query_CheckDate:
 		q.answer.DatedVersion, err = q.checkDate(op.CheckDate.GetUnixMs())
 	case *pb.Query_Log:
@@ -126,6 +126,8 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Snapshots = q.listSnapshots(op.ListSnapshots)
 	case *pb.Query_Feed:
 		q.answer.Feed, err = q.feed(op.Feed)
+	case *pb.Query_FeedKeys:
+		q.answer.UsedKeys = q.feedKeys(cmp.Or(op.FeedKeys.GetFrom(), &varvepb.KeysPlace{}))
 	case *pb.Query_ListTransactions:
 		q.answer.Transactions = q.listTransactions(op.ListTransactions)
 	case *pb.Query_Census:

@@ -18,8 +18,10 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	if ref.Dated && h.Level >= level.One {
 		ref.Snapshot = snapshotOfDay(rows, text)
 	}
-	if err != nil && h.Level >= level.Two && names.IsDayName(text) && snapshotOfDay(rows, text) != "" {
-		ref.Snapshot, err = text, nil
+	if err != nil && h.Level >= level.Two {
+		if named, ok := names.ParseDayName(text); ok && snapshotOfDay(rows, text) != "" {
+			ref, err = named, nil
+		}
 	}
 	version := h.Head
 	switch {

@@ -152,9 +152,13 @@ func (s step) replay(key string, c contents) *pb.Result {
 		return nil
 	}
 	used := &pb.Key{}
-	if !s.rows.Get(textKey(tableKeys, key), used) {
+	if findKey(s.rows, s.header, key, used) == nil {
 		return nil
 	}
+	return replayUsed(key, used, c)
+}
+
+func replayUsed(key string, used *pb.Key, c contents) *pb.Result {
 	if !c.match(used) {
 		return failed(errs.New(errs.Invalid, "the idempotency key %q made version %d, with other paths or contents; use a new key", key, used.Version))
 	}

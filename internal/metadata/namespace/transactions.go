@@ -102,7 +102,9 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		s.pin(base, !readOnly)
 	}
 	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped, ForTransaction: s.jobFor(t.Upload)}, base)
-	if begin.OwnPlace != nil && s.header.Level >= level.One {
+	if begin.UnusedPlace != nil { // Below level 2 no place has a taker.
+		s.takePlaceBack(*begin.UnusedPlace, begin.Holder)
+	} else if begin.OwnPlace != nil && s.header.Level >= level.One {
 		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt, begin.Holder)
 	}
 	return result
@@ -110,7 +112,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 
 // baseOf takes a job that runs again back to before its own commit. At the head it would miss what it has deleted or moved.
 func (s step) baseOf(begin *pb.Begin) (uint64, error) {
-	if used := (&pb.Key{}); s.header.Level >= level.Two && begin.IdempotencyKey != "" && s.rows.Get(textKey(tableKeys, begin.IdempotencyKey), used) {
+	if used := (&pb.Key{}); s.header.Level >= level.Two && begin.IdempotencyKey != "" && findKey(s.rows, s.header, begin.IdempotencyKey, used) != nil {
 		if before := versionsBack(s.header, used.Version, 1); before >= max(s.header.Oldest, s.header.Origin) && before <= s.header.Head {
 			return before, nil
 		}

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import Any
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import google_crc32c
 
@@ -18,6 +18,7 @@ from ._transport import PROTOBUF, Exchange
 from ._turns import Turns
 from .address import Address
 from .changes import Copy, Put, Restore
+from .errors import Full
 from .records import Outcome
 
 # How long an upload trusts its own count of logged time. A stale ID would cost the whole upload again.
@@ -44,6 +45,7 @@ class Publish:
         self._session, self._to, self._options, self._count = session, to, options, count
         self._sent = self._furthest = 0
         self._turns = turns or Turns()
+        self._key_ahead: dict[str, str] = {}
         self._take(items)
 
     def _take(self, items: Sequence[Item]) -> None:
@@ -56,6 +58,16 @@ class Publish:
         if self._to.ref:
             # Each attempt has a new ID. By this the gateway knows that its check of a large write is for the same one.
             self._options = {**self._options, "write_name": os.urandom(16)}
+        try:
+            return self._write()
+        except Full:
+            if not (key := self._options.get("idempotency_key")):
+                raise
+        # A first run may have taken the room. A gateway that is told the key ahead of the bytes needs none for a repeat.
+        self._key_ahead = {"Varve-Key-Ahead": quote(key, safe="")}
+        return self._write()
+
+    def _write(self) -> Outcome:
         write = Write(self._session, self._to.namespace, self._advice(), spread=not self._small)
         return Outcome._decode(write.run(self._attempt_skipping))
 
@@ -68,6 +80,9 @@ class Publish:
                 self._count(self._size - sum(item.size for item in self._items))
                 self._take([replace(item, known={}) for item in self._items])
             raise
+
+    def _headers(self) -> dict[str, str]:
+        return self._same() | self._key_ahead
 
     def _same(self) -> dict[str, str]:
         """A source at a pinned version must be that of the namespace which was pinned. And a branch must be the one meant."""
@@ -91,7 +106,7 @@ class Publish:
         body = b"".join(self._changes()) + _wire.commit_part(write.mint(), self._options) if self._small else b""
         with self._session.transport.exchange(url, self._to.namespace) as exchange:
             if self._small:
-                exchange.start("POST", self._target, {"Content-Length": str(len(body)), **self._same()}, body)
+                exchange.start("POST", self._target, {"Content-Length": str(len(body)), **self._headers()}, body)
             else:
                 self._stream(exchange, write)
             data = exchange.read_all(exchange.reply(), PROTOBUF)
@@ -104,7 +119,7 @@ class Publish:
 
     def _stream(self, exchange: Exchange, write: Write) -> None:
         """Sends as much as the gateway will take. The ID comes last, since without its commit a body publishes nothing."""
-        exchange.start("POST", self._target, {"Transfer-Encoding": "chunked", "Expect": "100-continue", **self._same()})
+        exchange.start("POST", self._target, {"Transfer-Encoding": "chunked", "Expect": "100-continue", **self._headers()})
         exchange.cut_short = True
         with exchange.guard():
             if not exchange.connection.await_consent():

@@ -1,0 +1,42 @@
+package mirror_test
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidewater-imaging/varve/client"
+)
+
+func TestKeyedWritesAreReplayedInAMirrorAndInItsMirror(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 3)
+	sites[0].create()
+	jobs := func(s site) []client.Outcome {
+		outcomes := make([]client.Outcome, 1100) // They take two pages.
+		var running errgroup.Group
+		running.SetLimit(32)
+		for i := range outcomes {
+			running.Go(func() (err error) {
+				outcomes[i], err = s.Publish(t.Context(), "tiles", []client.Change{put("a", fmt.Sprint(i%2))}, client.PublishOptions{Key: fmt.Sprint("job-", i)})
+				return err
+			})
+		}
+		must(t, running.Wait())
+		return outcomes
+	}
+	first := jobs(sites[0])
+	sites[0].commit(put("a", "later"))
+	for i, to := range sites[1:] {
+		to.bring(sites[i])
+		for job, again := range jobs(to) {
+			if !again.Replayed || again.Version != first[job].Version {
+				t.Fatalf("job %d gave %+v, and in mirror %d %+v", job, first[job], i+1, again)
+			}
+		}
+		_, err := to.Publish(t.Context(), "tiles", []client.Change{put("a", "other")}, client.PublishOptions{Key: "job-0"})
+		wantError(t, err, client.Invalid, "use a new key")
+		to.wantClean()
+	}
+}
