@@ -34,6 +34,8 @@ func eraClauses() []clause {
 			"metadata/namespace/era.go", "\ts.endAllButBranches(gap)\n", ""),
 		inFile("trust-a-survivors-rows", "TestARecoveryHasTheStoresCheckedAndKeepsTheLostShardsForAWeek",
 			"metadata/namespace/era.go", "\ts.doubtStores()\n", ""),
+		inFile("quarantine-only-open-leases", "TestWhatTheNewEraLetsGoStaysForTheWeekAndThenGoesThoughNobodyWrites",
+			"metadata/namespace/gaps.go", "h.Level >= level.Two ||", "h.Level > level.Two ||"),
 		inFile("give-a-lost-version-again", "TestRefsStepOverTheGapsOfRecoveries",
 			"metadata/namespace/era.go", "ResumedVersion: s.index + h.EraOffset", "ResumedVersion: h.Head + 1"),
 		inFile("promise-an-era-twice", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",

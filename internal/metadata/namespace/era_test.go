@@ -150,6 +150,34 @@ func TestARecoveryHasTheStoresCheckedAndKeepsTheLostShardsForAWeek(t *testing.T)
 	}
 }
 
+// The lost log may have committed the transaction, or have named the old version's block again.
+func TestWhatTheNewEraLetsGoStaysForTheWeekAndThenGoesThoughNobodyWrites(t *testing.T) {
+	for _, staged := range []bool{true, false} {
+		b := rigWith(t, openTables(t), 7, &varvepb.Settings{KeepVersions: new(uint64(1))})
+		write := b.request(three(), put("a", "a lost commit's"))
+		if staged {
+			write.GetCommit().Transaction = b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{LifeMs: 60_000}}}).Outcome.Transaction
+		}
+		b.wantCode(b.apply(write).Error, "")
+		b.endLease(b.lease, nil)
+		b.beginEra(1, 10)
+		if !staged {
+			b.wantCode(b.applyOn(10, b.request(nil, del("a"))).Error, "")
+		}
+		name := block.NameShard(b.group, write.GetCommit().Packs[0].Id, 0)
+		for _, want := range []pb.Verdict{pb.Verdict_VERDICT_KEEP, pb.Verdict_VERDICT_ERASE} {
+			for b.applyOn(10, advancing()).More {
+			}
+			if got := b.ask(&pb.Query{Op: &pb.Query_Judge{Judge: &pb.Judge{Names: name.Append(nil)}}}).Verdicts[0]; got != want || b.machine.header.PackBytes != 0 {
+				t.Errorf("staged %t: at %d ms the verdict is %v, and rows name %d bytes", staged, b.nowMs, got, b.machine.header.PackBytes)
+			}
+			if b.nowMs = b.machine.Progress().AdvanceMs; (b.nowMs == quarantineMs) != (want == pb.Verdict_VERDICT_KEEP) {
+				t.Fatalf("staged %t: after %v the next entry is due at %d ms", staged, want, b.nowMs)
+			}
+		}
+	}
+}
+
 func TestAnEraBeginsAtNoOtherEntry(t *testing.T) {
 	b := newRig(t)
 	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{}}}).Error, errs.Invalid)

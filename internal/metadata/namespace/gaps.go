@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -84,11 +85,24 @@ func gapOfTransaction(h *pb.Header, number uint64) *pb.Gap {
 	return nil
 }
 
-// quarantined reports whether a lease's shards may hold the files of lost commits, and are kept for now.
+// quarantined reports whether a lease's shards may hold the files of lost commits, and are kept for now. Those may have named any
+// block that the survivor's rows have: a transaction's, or an old version's. Before level 2 only the leases that were open count.
 func quarantined(h *pb.Header, lease uint64) bool {
 	return slices.ContainsFunc(h.Gaps, func(gap *pb.Gap) bool {
-		return h.LoggedMs < gap.QuarantinedUntilMs && gap.FirstLease <= lease && era.Of(lease) < era.Of(gap.Recovery.ResumedVersion)
+		return h.LoggedMs < gap.QuarantinedUntilMs && (h.Level >= level.Two || gap.FirstLease <= lease) &&
+			era.Of(lease) < era.Of(gap.Recovery.ResumedVersion)
 	})
+}
+
+// quarantineEndsMs returns when the next one does. Logged time needs an entry to get there.
+func quarantineEndsMs(h *pb.Header) uint64 {
+	endsMs := uint64(never)
+	for _, gap := range h.Gaps {
+		if h.LoggedMs < gap.QuarantinedUntilMs {
+			endsMs = min(endsMs, gap.QuarantinedUntilMs)
+		}
+	}
+	return endsMs
 }
 
 func recoveriesOf(h *pb.Header) (recoveries []*varvepb.Recovery) {

@@ -65,5 +65,5 @@ func collectionTimes(h *pb.Header) (dueMs, advanceMs uint64) {
 	if h.Behind {
 		return dueMs, dueMs
 	}
-	return dueMs, later(dueMs, collectionWaitMs(h))
+	return dueMs, min(later(dueMs, collectionWaitMs(h)), quarantineEndsMs(h))
 }
