@@ -24,7 +24,9 @@ const (
 	askedAuto
 	askedReplicated
 	askedErasure
-	askedAll = askedErasure<<1 - 1
+	// askedUnknown is for commits from before level 2, which left no record of what they asked.
+	askedUnknown
+	askedAll = askedUnknown<<1 - 1
 )
 
 // protections are in the order of their bits.
@@ -54,6 +56,29 @@ func (s *stores) owed(settings *varvepb.Settings, a asked, blockBytes uint32) (n
 	return now, recoded
 }
 
+// inDoubt raises a block's scheme to the parity of each kind that has been raised since level 2, if an earlier commit may have chosen
+// that. It keeps its own kind where it can, since copies in place of a stripe would take several times the room.
+func (s *stores) inDoubt(h *pb.Header, a asked, scheme *block.Scheme) *block.Scheme {
+	var raised asked
+	if h.RaisesCopies {
+		raised |= askedReplicated
+	}
+	if h.RaisesStripes {
+		raised |= askedErasure
+	}
+	if a&askedUnknown == 0 || raised == 0 {
+		return scheme
+	}
+	owed, _ := s.owed(h.Settings, raised, 1)
+	if owed.GetParity() <= scheme.GetParity() {
+		return scheme
+	}
+	if own := (&block.Scheme{Data: scheme.GetData(), Parity: owed.Parity}); block.ValidScheme(own) && s.fit(own) && !s.exposes(scheme, own) {
+		scheme = own
+	}
+	return s.stronger(scheme, owed)
+}
+
 // recodesQueue reports whether queued copies are to become stripes. They are in a replicated namespace too, where a commit has chosen auto.
 func recodesQueue(h *pb.Header) bool {
 	stripe := h.Settings.GetStripe()
@@ -76,7 +101,7 @@ func (s *stores) askedOf(settings *varvepb.Settings, row *pb.Block, pack *packRo
 	if row.Asked != 0 || row.References == 0 {
 		return asked(row.Asked)
 	}
-	a, raised := askedDefault, pack.parity > row.ParityAsked && pack.name.number != 0
+	a, raised := askedDefault|askedUnknown, pack.parity > row.ParityAsked && pack.name.number != 0
 	if pack.data == 1 || raised {
 		a |= askedReplicated
 	}
@@ -106,6 +131,7 @@ func (s step) owedToSuccessor(row *pb.Block, old *packRow, least *block.Scheme) 
 	if now, _ := s.stores.owed(settings, s.askedOf(row), row.Size); now != nil {
 		least = s.stores.stronger(least, now)
 	}
+	least = s.stores.inDoubt(s.header, s.askedOf(row), least)
 	atLast := least.Parity
 	if (old.data > 1 || old.recodableMs != 0) && block.Recodes(settings) && !s.stores.exposes(settings.Copies, settings.Stripe) {
 		atLast = max(atLast, settings.Stripe.Parity)

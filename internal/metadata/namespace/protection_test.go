@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -232,16 +233,7 @@ func TestNoHistoryOfPutsAndRaisesLeavesABlockBelowWhatWasAsked(t *testing.T) {
 				t.Fatalf("seed %d: %q", seed, faults)
 			}
 		}
-		got, s := b.atRest(), b.settings()
-		for _, protection := range chosen {
-			want := block.SchemeFor(s, protection, 1).Parity
-			if block.Recodes(s) {
-				want = max(want, block.SchemeFor(s, protection, block.MaxBytes).Parity)
-			}
-			if got.Parity < want {
-				t.Fatalf("seed %d: it was put as %q, and ends as %v under %v", seed, chosen, got, s)
-			}
-		}
+		b.wantAllOf(seed, chosen)
 	}
 }
 
@@ -253,4 +245,115 @@ func TestEqualBytesLeaveABlockAsStrongWhileItsStripeIsWiderThanTheCluster(t *tes
 	if b.upload("", nil); b.packOf("a").Scheme.Parity != 3 {
 		t.Fatalf("it is %v", b.packOf("a").Scheme)
 	}
+}
+
+// Level 1 kept no trace of the second protection, and upkeep may have moved the block since.
+func TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind(t *testing.T) {
+	for want, c := range map[string]struct {
+		first, second string
+		raised        *varvepb.Settings
+	}{
+		"4x":  {block.Replicated, block.Erasure, withSchemes(block.Replicated, 2, 2, 3)},
+		"2+3": {block.Erasure, block.Replicated, withSchemes(block.Erasure, 4, 2, 1)},
+	} {
+		for _, when := range []string{"never", "before the raise", "during the pass"} {
+			b := newOneBlock(t, level.One, withSchemes(c.first, 2, 2, 1), "")
+			b.skip(c.second)
+			b.level = level.Two
+			if b.apply(advancing()); when == "before the raise" {
+				b.upload("", nil)
+			}
+			if b.set(c.raised); when == "during the pass" {
+				b.passAround(func() { b.upload("", nil) })
+			}
+			want := want
+			if when == "before the raise" {
+				want = "4x" // The row then says auto too, which may have brought a small block to a stripe.
+			}
+			if got := block.FormatScheme(b.atRest()); got != want {
+				t.Errorf("uploaded again %s, it ends as %s, want %s", when, got, want)
+			}
+		}
+	}
+}
+
+func TestTheAuditFindsAnOldBlockThatARaiseHasPassedBy(t *testing.T) {
+	b := newOneBlock(t, level.One, withSchemes(block.Replicated, 2, 2, 1), "")
+	b.level = level.Two
+	b.set(withSchemes(block.Replicated, 2, 2, 3))
+	b.apply(&pb.Command{Op: &pb.Command_Raised{Raised: &pb.Raised{RaisedIndex: b.machine.header.RaisedIndex}}})
+	if faults := b.weakness(); len(faults) != 1 {
+		t.Fatalf("it finds %q", faults)
+	}
+}
+
+// Before the upgrade, one protection is chosen while the settings change, or several while they do not.
+func TestNoHistoryAcrossTheUpgradeLeavesABlockBelowWhatWasAsked(t *testing.T) {
+	db, all := openTables(t), protections()
+	for seed := range uint64(600) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		b := oneBlock{rigAt(t, db, 7+seed, withSchemes(all[1+r.IntN(3)], 2+r.Uint32N(2), 2, 1+r.Uint32N(2)), level.One), t}
+		chosen, several := []string{all[r.IntN(4)]}, r.IntN(2) == 0
+		b.upload(chosen[0], nil)
+		for step := range 10 {
+			if step == 5 {
+				b.level = level.Two
+				b.apply(advancing())
+			}
+			switch s, upgraded := b.settings(), step >= 5; r.IntN(4) {
+			case 0, 1:
+				if upgraded || !several {
+					b.set(withSchemes(all[1+r.IntN(3)], min(5, s.Copies.Parity+1+r.Uint32N(2)), 2, min(4, s.Stripe.Parity+r.Uint32N(2))))
+				}
+			case 2:
+				b.passAround(func() {})
+				b.recodeIfDue()
+			default:
+				if upgraded || several {
+					chosen = append(chosen, all[r.IntN(4)])
+					b.skip(chosen[len(chosen)-1])
+				}
+			}
+		}
+		b.wantAllOf(seed, chosen)
+	}
+}
+
+func (b oneBlock) wantAllOf(seed uint64, chosen []string) {
+	got, s := b.atRest(), b.settings()
+	for _, protection := range chosen {
+		want := block.SchemeFor(s, protection, 1).Parity
+		if block.Recodes(s) {
+			want = max(want, block.SchemeFor(s, protection, block.MaxBytes).Parity)
+		}
+		if got.Parity < want {
+			b.test.Errorf("seed %d: it was put as %q, and ends as %v under %v", seed, chosen, got, s)
+		}
+	}
+}
+
+// Equal bytes were put under two protections, and the second was raised, all before the upgrade.
+func TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore(t *testing.T) {
+	var rows [2]string
+	var got *block.Scheme
+	for i, second := range []string{block.Replicated, block.Erasure} {
+		b := newOneBlock(t, level.One, withSchemes(block.Replicated, 2, 2, 1), "")
+		b.skip(second)
+		b.set(withSchemes(block.Replicated, 2, 2, 3))
+		b.passAround(func() {})
+		view := b.db.View(b.group)
+		all := view.Scan(nil, []byte{0xff})
+		for ; all.Valid(); all.Next() {
+			rows[i] += string(all.Key()) + string(all.Value())
+		}
+		all.Close()
+		view.Close()
+		b.level = level.Two
+		b.apply(advancing())
+		got = b.atRest()
+	}
+	if rows[0] != rows[1] {
+		t.Fatal("level 1 has left a trace of the second protection, which the upgrade could go by")
+	}
+	knownbug.Expect(t, "old-blocks-second-protection", got.Parity < 3, "a block that was once put as erasure stays two copies")
 }

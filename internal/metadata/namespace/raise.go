@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -36,6 +37,10 @@ func (s step) noteRaise(after *varvepb.Settings) {
 		s.raiseChosen(before, after)
 	} else if h.PackBytes > 0 && (after.Copies.GetParity() > before.Copies.GetParity() || after.Stripe.GetParity() > before.Stripe.GetParity()) {
 		h.RaisedIndex = s.index
+		if h.Level >= level.Two {
+			h.RaisesCopies = h.RaisesCopies || after.Copies.GetParity() > before.Copies.GetParity()
+			h.RaisesStripes = h.RaisesStripes || after.Stripe.GetParity() > before.Stripe.GetParity()
+		}
 	}
 }
 
@@ -69,6 +74,14 @@ func (s *stores) fit(scheme *block.Scheme) bool { return block.Width(scheme) <= 
 // stronger returns the scheme that a block of this pack should move to, or nil if there is none for now. A raise gives it as much as
 // the default does, as much as the namespace's present scheme of its pack's kind, and all that it is owed.
 func stronger(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32, a asked) *block.Scheme {
+	had, known := row.Pack.GetScheme(), strongerAsKnown(h, stores, row, blockBytes, a)
+	if scheme := stores.inDoubt(h, a, cmp.Or(known, had)); scheme.GetParity() > had.GetParity() {
+		return scheme
+	}
+	return known
+}
+
+func strongerAsKnown(h *pb.Header, stores *stores, row *pb.Pack, blockBytes uint32, a asked) *block.Scheme {
 	had := row.Pack.GetScheme()
 	usual, own := defaultFor(h.Settings, stores, row, blockBytes), ofItsKind(h.Settings, had)
 	// Of two that are as strong, the stripe takes less room.
@@ -208,7 +221,9 @@ func (s step) noteWeak(pack *blockpb.Pack) {
 
 func (s step) raised(raised *pb.Raised) *pb.Result {
 	if raised.GetRaisedIndex() == s.header.RaisedIndex {
-		s.header.RaisedIndex, s.header.RaisesCopies, s.header.RaisesStripes = 0, false, false
+		if s.header.RaisedIndex = 0; s.header.Level < level.Two {
+			s.header.RaisesCopies, s.header.RaisesStripes = false, false
+		}
 	}
 	return &pb.Result{}
 }

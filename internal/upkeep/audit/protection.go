@@ -6,7 +6,7 @@ import (
 )
 
 // The bits of Block.Asked.
-const askedDefault, askedAuto, askedReplicated, askedErasure = 1, 2, 4, 8
+const askedDefault, askedAuto, askedReplicated, askedErasure, askedUnknown = 1, 2, 4, 8, 16
 
 // checkProtection holds a block against the present settings. One that is weaker is a fault, unless something is under way to mend that.
 func (p *pass) checkProtection(blockKey, packKey []byte, row *pb.Block, pack *pb.Pack) {
@@ -32,6 +32,14 @@ func (p *pass) lossesOwed(row *pb.Block, pack *pb.Pack) (losses uint32) {
 		case block.Replicated:
 			asked |= askedReplicated
 		default:
+			asked |= askedErasure
+		}
+	}
+	if p.header.Level >= 2 && (asked == 0 || asked&askedUnknown != 0) {
+		if p.header.RaisesCopies {
+			asked |= askedReplicated
+		}
+		if p.header.RaisesStripes {
 			asked |= askedErasure
 		}
 	}
