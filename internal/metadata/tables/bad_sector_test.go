@@ -4,7 +4,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -58,29 +57,4 @@ func TestAScrubWaitsForAReadErrorToLast(t *testing.T) {
 	if must(t, scrub(path)); len(found) != 1 {
 		t.Fatal("an error that has lasted is not reported")
 	}
-}
-
-func TestDamageToOneGroupsPartOfTheRedoLogGoesWithThatGroup(t *testing.T) {
-	t.Parallel()
-	disk, found := &disktest.BadSector{FS: vfs.NewMem()}, make(chan Damage, 8)
-	db := open(t, Options{FS: disk, Damaged: func(d Damage) { found <- d }, MemoryBytes: 8 << 20})
-	large := "a=" + strings.Repeat("x", 20_000)
-	for group := range uint64(2) {
-		put(t, db, 1+group, large)
-		must(t, db.Flush(t.Context()))
-	}
-	files, err := db.tableFiles()
-	must(t, err)
-	path := slices.Max(slices.Collect(maps.Keys(files)))
-	disk.Spoil(path, 0)
-	if must(t, db.Scrub(func(int64) error { return nil })); !isRedoKey(files[path].first) || len(found) != 1 || (<-found).Group != 2 {
-		t.Fatalf("%s is not reported as the second group's", path)
-	}
-	if must(t, db.Erase(2)); db.Uses(path) {
-		t.Fatal("the file is still in use")
-	}
-	must(t, db.Close())
-	db = open(t, Options{FS: disk})
-	wantRows(t, db, 1, large)
-	wantRows(t, db, 2, "")
 }

@@ -131,6 +131,7 @@ func Open(o Options) (*DB, error) {
 	db.lookups.New = func() any { return &lookups{} }
 	memoryBytes := cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
 	db.writer = newWriter(db, memoryBytes, o.Parts)
+	db.disk.dropRedo = db.writer.wantAll
 	db.options = pebbleOptions(db.disk)
 	db.options.CacheSize = max(memoryBytes/blockCacheShare, leastBlockCacheBytes)
 	db.memory.writer, db.memory.maxFilterBytes = db.writer, memoryBytes/filtersShare
@@ -258,20 +259,13 @@ func (db *DB) Erase(group uint64) error {
 		if db.disk.full() {
 			_ = db.disk.Remove(db.disk.ballast) // The redo log may need room for a note.
 		}
-		return db.writer.alone(func() error {
-			err := empty.replace()
-			if err == nil {
-				db.writer.emptyRedo() // The file may be one of those.
-			}
-			return err
-		})
+		return db.writer.alone(empty.replace)
 	}
 	db.groupOf(group).erase()
 	// The space returns only after a write-back, which a node that has given its replicas away might never need.
 	all := groupRange(group)
 	if bytes, err := db.pebble.EstimateDiskUsage(all.Start, all.End); err == nil && int64(bytes) >= db.writer.generationBytes {
-		db.writer.wantsAll.Store(true)
-		db.writer.want()
+		db.writer.wantAll()
 	}
 	return db.disk.failure()
 }

@@ -51,6 +51,7 @@ type disk struct {
 	fullAt, warnAt  atomic.Pointer[time.Time]
 
 	onDamage      func(Damage)
+	dropRedo      func()
 	damagedGroups sync.Map // those that have a damaged file to themselves, and since when
 	manifest      atomic.Pointer[written]
 

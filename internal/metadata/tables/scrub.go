@@ -65,6 +65,11 @@ func (db *DB) blameLasting(path string, check func() error) error {
 
 // report tells the owner of a damaged file whose keys lie between the two.
 func (d *disk) report(path string, first, last []byte, err error) {
+	if d.onlyRedo(first) {
+		d.log.Warn("a file of the redo log is damaged, and its changes are written back from memory", "path", path, "error", err)
+		d.dropRedo()
+		return
+	}
 	damage := Damage{Group: soleGroup(first, last), Path: path, Err: fmt.Errorf("%s: %w", path, Blame(err))}
 	if damage.Group != 0 {
 		d.damagedGroups.LoadOrStore(damage.Group, time.Now())
@@ -74,22 +79,24 @@ func (d *disk) report(path string, first, last []byte, err error) {
 	}
 }
 
+// onlyRedo reports whether a file that begins with this key holds nothing that memory lacks. Only a start reads the redo log.
+func (d *disk) onlyRedo(first []byte) bool { return d.opened.Load() && isRedoKey(first) }
+
 func soleGroup(first, last []byte) uint64 {
-	const group, number = redoPrefixBytes + 4, redoKeyBytes - 4
-	if isRedoKey(first) && len(first) == redoKeyBytes && len(last) == redoKeyBytes && slices.Equal(first[:number], last[:number]) {
-		return binary.BigEndian.Uint64(first[group:])
-	}
 	if len(first) < prefixBytes || len(last) < prefixBytes || isRedoKey(last) || !slices.Equal(first[:prefixBytes], last[:prefixBytes]) {
 		return 0
 	}
 	return binary.BigEndian.Uint64(first)
 }
 
-// erasedSoon reports whether damage that a compaction has met lies in one group, which may yet be erased.
+// erasedSoon reports whether damage that a compaction has met lies in the redo log, or in one group, which may yet be erased.
 func (d *disk) erasedSoon(err error) bool {
 	info := pebble.ExtractDataCorruptionInfo(err)
 	if info == nil {
 		return false
+	}
+	if d.onlyRedo(info.Bounds.Start) {
+		return true
 	}
 	group := soleGroup(info.Bounds.Start, info.Bounds.End.Key)
 	since, known := d.damagedGroups.Load(group)

@@ -8,32 +8,36 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
-// A report that names no group has the node set all its replicas aside.
-func TestDamageToARedoFileOfSeveralGroupsCostsNoOtherGroup(t *testing.T) {
+// A report would have the node give up a replica, or all of them.
+func TestDamageToARedoFileIsMendedFromMemoryAndCostsNoGroup(t *testing.T) {
 	t.Parallel()
-	disk, found := &disktest.BadSector{FS: vfs.NewMem()}, make(chan Damage, 8)
-	db := open(t, Options{FS: disk, Damaged: func(d Damage) { found <- d }, MemoryBytes: 8 << 20})
-	row := "a=" + strings.Repeat("x", 20_000)
-	for _, groups := range [][]uint64{{1}, {2, 3}} {
-		for _, group := range groups {
-			put(t, db, group, row)
+	for _, inFile := range [][]uint64{{2}, {2, 3}} {
+		disk, found := &disktest.BadSector{FS: vfs.NewMem()}, make(chan Damage, 8)
+		db := open(t, Options{FS: disk, Damaged: func(d Damage) { found <- d }, MemoryBytes: 8 << 20})
+		row := "a=" + strings.Repeat("x", 20_000)
+		for _, groups := range [][]uint64{{1}, inFile} {
+			for _, group := range groups {
+				put(t, db, group, row)
+			}
+			must(t, db.Flush(t.Context()))
 		}
-		must(t, db.Flush(t.Context()))
+		files, err := db.tableFiles()
+		must(t, err)
+		path := slices.Max(slices.Collect(maps.Keys(files)))
+		disk.Spoil(path, 0)
+		if must(t, db.Scrub(func(int64) error { return nil })); !isRedoKey(files[path].first) {
+			t.Fatalf("%s is not of the redo log", path)
+		}
+		if must(t, db.Flush(t.Context())); len(found) > 0 || db.Uses(path) {
+			t.Fatalf("with groups %v there are %d reports, and the file is in use: %t", inFile, len(found), db.Uses(path))
+		}
+		must(t, db.Close())
+		db = open(t, Options{FS: disk})
+		for _, group := range append(inFile, 1) {
+			wantRows(t, db, group, row)
+		}
 	}
-	files, err := db.tableFiles()
-	must(t, err)
-	path := slices.Max(slices.Collect(maps.Keys(files)))
-	disk.Spoil(path, 0)
-	if must(t, db.Scrub(func(int64) error { return nil })); !isRedoKey(files[path].first) {
-		t.Fatalf("%s is not of the redo log", path)
-	}
-	for group := range uint64(3) {
-		wantRows(t, db, 1+group, row)
-	}
-	knownbug.Expect(t, "shared-redo-damage", len(found) > 0 && (<-found).Group == 0,
-		"damage to two groups' changes, which memory still has, is reported as damage to all groups")
 }

@@ -221,12 +221,10 @@ func (w *writer) keepSaving() bool {
 	}
 }
 
-// emptyRedo writes every change back now, or failing that, with the next flush. It needs the token.
-func (w *writer) emptyRedo() {
-	if len(w.flushes) > 0 && w.save(w.now()) != nil {
-		w.wantsAll.Store(true)
-		w.want()
-	}
+// wantAll asks for a flush that writes every change back, and so empties the redo log.
+func (w *writer) wantAll() {
+	w.wantsAll.Store(true)
+	w.want()
 }
 
 // dueForWriteBack returns the last generation whose changes Pebble's rows should have after this flush.
