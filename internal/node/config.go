@@ -128,7 +128,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.LeaseLife = cmp.Or(c.LeaseLife, gateway.DefaultLeaseLife)
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.FS == nil {
-		c.FS = vfs.Default
+		c.FS = withStandIns(vfs.Default, c.Dir, c.Log)
 	}
 	switch {
 	case c.Dir == "" || (c.Listen == "" && c.Listener == nil):

@@ -19,6 +19,8 @@ type account struct {
 	// missing means that rows point to it and it has no file. A crash leaves that, when the index forgets
 	// purges that have already let the file go.
 	missing bool
+	// unread means that the start could not open it. Its shards count as lacking, but it is left as it is, since the error may pass.
+	unread  bool
 	retryAt time.Time // after a failure, so that one bad segment holds up no other
 }
 
@@ -26,7 +28,7 @@ type account struct {
 func (a account) wasteBytes() int64 { return max(0, a.fileBytes-a.liveBytes) }
 
 // dead reports whether no row points to it. None can come to, since it is closed.
-func (a account) dead() bool { return !a.open && a.liveBytes == 0 }
+func (a account) dead() bool { return !a.open && !a.unread && a.liveBytes == 0 }
 
 // accounts has an account for each segment.
 type accounts struct {

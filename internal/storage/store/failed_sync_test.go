@@ -65,3 +65,19 @@ func TestAStartDoesNotTakeACopyForLackOfAFileDescriptor(t *testing.T) {
 		t.Fatalf("the shard has moved from %s to %s, whose sync failed", original, path)
 	}
 }
+
+func TestACopyThatTakesOverAtAStartIsOnTheDiskThoughItsSyncHadFailed(t *testing.T) {
+	t.Parallel()
+	disk := disktest.NewPageCache()
+	r := newRig(t, disk)
+	must(t, errors.Join(r.put(1, small), r.store.index.flushAndForget()))
+	original, _, data := r.locate(1)
+	disk.FailNextSync(segmentSuffix)
+	_ = r.tidy()
+	eventually(t, "the failure is noticed", func() bool { return r.store.Err() != nil })
+	must(t, r.store.Close())
+	r.flip(original, data)
+	r = openRig(t, r.config)
+	must(t, errors.Join(r.read(1, small), r.store.index.flushAndForget(), r.store.Close(), disk.Reboot()))
+	must(t, openRig(t, r.config).read(1, small))
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 	"syscall"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // withBadFiles fails every call on a path with the error that has been stored for it.
@@ -69,16 +69,26 @@ func TestAFileThatCannotBeRemovedHoldsUpNoOtherInTheTrash(t *testing.T) {
 	}
 }
 
-func TestAStoreStartsThoughOneSegmentsNameGivesAnErrorOfTheDisk(t *testing.T) {
-	var bad sync.Map
-	r := newRig(t, withBadFiles(&bad))
-	must(t, r.put(1, small))
-	path, _, _ := r.locate(1)
-	must(t, r.store.Close())
-	bad.Store(path, syscall.EIO)
-	s, err := Open(r.config)
-	if err == nil {
-		must(t, s.Close())
+func TestAStoreStartsThoughOneSegmentsNameGivesAnErrorOfTheDiskAndHasItsShardsOnceThatPasses(t *testing.T) {
+	for _, indexed := range []bool{false, true} {
+		var bad sync.Map
+		r := newRig(t, withBadFiles(&bad))
+		if must(t, r.put(1, small)); indexed {
+			must(t, r.store.index.flushAndForget())
+		}
+		path, _, _ := r.locate(1)
+		must(t, errors.Join(r.put(2, large), r.store.Close()))
+		bad.Store(path, syscall.EIO)
+		r = openRig(t, r.config)
+		if lacking, err := r.lacks(nameOf(1)); !lacking || err != nil || r.store.Losses() == 0 {
+			t.Fatalf("the shard is lacking: %t, with %v and %d losses", lacking, err, r.store.Losses())
+		}
+		must(t, errors.Join(r.read(2, large), r.put(3, small), r.store.tidier.removeDead(false), r.store.index.flushAndForget()))
+		bad.Delete(path)
+		must(t, r.store.tidier.removeDead(false))
+		for range 2 {
+			r = r.restart()
+			r.readAll([]int{1, 3}, small)
+		}
 	}
-	knownbug.Expect(t, "unreadable-inode-stops-a-start", err != nil, "the store does not open")
 }

@@ -138,7 +138,7 @@ func (s *Store) serveLacks(_ transport.Peer, request []byte, reply transport.Rep
 		q, slice := s.question(), background.Slice{}
 		defer q.close()
 		q.later = asked.Names
-		answer, lacks := &storepb.Lacking{Format: wireFormat}, s.lacksBySample
+		answer, lacks := &storepb.Lacking{Format: wireFormat}, s.lacks
 		if asked.Sound {
 			lacks = func(q *question, name block.ShardName) (bool, error) { return s.unsound(q, name, takeSpan(&asked)) }
 		}
@@ -174,7 +174,7 @@ func (s *Store) answerRollCall(reply transport.Reply) {
 	reply(&storepb.Lacking{Format: wireFormat}, nil)
 }
 
-// Lacks returns those of some names, encoded end to end, that a store has no shard for. It opens only a sample of them (sample.go).
+// Lacks returns those of some names, encoded end to end, that a store has no shard for. It reads the start of each.
 // An error says nothing of any.
 func (c *Client) Lacks(ctx context.Context, on transport.Peer, names []byte) ([]byte, error) {
 	return c.askLacks(ctx, on, &storepb.Lacks{Format: wireFormat, Names: names})

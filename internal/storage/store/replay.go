@@ -10,8 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // replay adds to the index what the log holds past its checkpoint, and returns the newest segment.
@@ -23,12 +27,26 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 	end := x.checkpoint
 	reached := func() checkpoint { return end }
 	var data []byte
+	skipped, err := d.listSegmentsWith(skippedSuffix)
+	if err != nil {
+		return 0, err
+	}
 	for _, id := range ids {
 		from, unseen := x.checkpoint.unseenFrom(id)
-		if !unseen {
+		if slices.Contains(skipped, id) {
+			from.offset = 0
+		} else if !unseen {
 			continue
 		}
-		if data, err = d.readSegment(from, data); err != nil {
+		if data, err = d.readSegment(from, data); errors.Is(err, errUnopened) {
+			if unseen {
+				end.pass(from)
+			}
+			if err := d.skip(id); err != nil {
+				return 0, err
+			}
+			continue
+		} else if err != nil {
 			return 0, err
 		}
 		entries, clean, err := scan(data, from)
@@ -48,13 +66,18 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 			found(e.name)
 		}
 		apply := func(e *edit, next entry) error { return d.applyReplayed(e, next, data[next.at.offset-from.offset:]) }
-		end.pass(position{id, from.offset + uint32(len(data))})
+		if unseen {
+			end.pass(position{id, from.offset + uint32(len(data))})
+		}
 		// Once the disk has failed the index cannot flush, and adding more would end in a wait for ever.
 		if err := errors.Join(x.add(entries, reached, apply), d.failure()); err != nil {
 			return 0, err
 		}
 	}
-	return end[0].segment, adoptLarge(d, x, reached)
+	if err := adoptLarge(d, x, reached); err != nil {
+		return 0, err
+	}
+	return end[0].segment, d.forgetSkipped(skipped, ids)
 }
 
 // unseenFrom reports whether a segment may have records that the index has not seen, and where they would begin.
@@ -98,10 +121,13 @@ func openAccounts(d *disk, x *index) ([]segmentID, error) {
 			d.log.Warn("a segment's file is corrupt, and its shards count as lost; only fsck frees its room", "error", err)
 			d.faults.noteLoss()
 			continue
+		}
+		if present = append(present, id); errors.Is(err, syscall.EIO) {
+			d.leaveUnread(id, err)
+			continue
 		} else if err != nil {
 			return nil, err
 		}
-		present = append(present, id)
 		d.accounts.change(id, func(a *account) { a.fileBytes, a.missing = info.Size(), false })
 	}
 	return present, nil
@@ -129,6 +155,13 @@ func (d *disk) applyReplayed(e *edit, next entry, record []byte) error {
 		if same, err := d.holdsSame(before, record[headerBytes:next.recordBytes()]); same || transient(err) {
 			return err
 		}
+		if err := d.writeAgain(next.at, record[:next.recordBytes()]); errs.OutOfFiles(err) {
+			return err
+		} else if err != nil {
+			d.log.Warn("a shard's copy may not be on the disk, and is not used", "shard", next.name, "error", err)
+			d.faults.note(next.name)
+			return nil
+		}
 	}
 	if next.unsound {
 		d.faults.note(next.name)
@@ -137,6 +170,19 @@ func (d *disk) applyReplayed(e *edit, next entry, record []byte) error {
 	after.trashed = before.trashed
 	e.replace(next.name, before, after)
 	return nil
+}
+
+// writeAgain puts on the disk a record that may be in the page cache alone. Linux keeps a page whose writing has failed as clean,
+// and reports that only once, so a sync by itself proves nothing.
+func (d *disk) writeAgain(at position, record []byte) error {
+	file, err := d.fs.OpenReadWrite(d.segmentPath(at.segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(slices.Clone(record), int64(at.offset)); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
 }
 
 // holdsSame reports whether the record at p can be read, and has that body.
@@ -219,8 +265,14 @@ func (d *disk) sizeOfLarge(name block.ShardName) (int, error) {
 
 // readSegment reads from a position to the end of its segment, into buffer if that is large enough.
 func (d *disk) readSegment(from position, buffer []byte) (data []byte, err error) {
+	if d.accounts.account(from.segment).unread {
+		return buffer, errUnopened
+	}
 	file, err := d.fs.Open(d.segmentPath(from.segment))
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		d.leaveUnread(from.segment, err)
+		return buffer, errUnopened
+	} else if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()

@@ -32,11 +32,13 @@ func (d *disk) segmentPath(id segmentID) string {
 }
 
 // listSegments returns the segments, oldest first.
-func (d *disk) listSegments() ([]segmentID, error) {
+func (d *disk) listSegments() ([]segmentID, error) { return d.listSegmentsWith(segmentSuffix) }
+
+func (d *disk) listSegmentsWith(suffix string) ([]segmentID, error) {
 	names, err := d.fs.List(d.path(segmentsDir))
 	var ids []segmentID
 	for _, name := range names {
-		digits, ours := strings.CutSuffix(name, segmentSuffix)
+		digits, ours := strings.CutSuffix(name, suffix)
 		if id, err := strconv.ParseUint(digits, 16, 64); ours && err == nil {
 			ids = append(ids, segmentID(id))
 		}

@@ -14,7 +14,7 @@
 //
 // On the disk:
 //
-//	segments/  the log, which has four ends: a record for every shard, which holds the bytes too if the shard is small; and the mark MADE
+//	segments/  the log, which has four ends: a record for every shard, which holds the bytes too if the shard is small; the mark MADE; and a mark for each segment that a start could not open
 //	large/     a file for each large shard
 //	index/     name → place, the trash, and each segment's live bytes; derived from the log, and rebuilt from it if damaged
 //	temp/      files that are not in place yet, and ballast; emptied at each start
@@ -79,7 +79,6 @@ type Store struct {
 
 	scrubbedBytes, scrubPasses atomic.Int64
 	scrubDue                   atomic.Pointer[time.Time]
-	sample                     sample
 
 	// A stream holds a place in `uploads` or `downloads` for its whole life, but a turn only while it
 	// waits for the disk, so that a sender that has stalled holds up no other.

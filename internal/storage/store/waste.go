@@ -47,7 +47,7 @@ func (t *tidier) choose(quiet, pressed bool) (chosen account, over bool) {
 	var liveBytes, wasteBytes int64
 	var counted []account
 	for _, a := range t.disk.accounts.all() {
-		if !a.missing && (!a.open || quiet || pressed) {
+		if !a.missing && !a.unread && (!a.open || quiet || pressed) {
 			counted, liveBytes, wasteBytes = append(counted, a), liveBytes+a.liveBytes, wasteBytes+a.wasteBytes()
 		}
 	}

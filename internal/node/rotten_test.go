@@ -1,0 +1,128 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tidewater-imaging/varve/internal/storage/store"
+)
+
+// rottenDisk answers as ext4 does while the inode of one path is corrupt.
+type rottenDisk struct {
+	*testing.T
+	dir    string
+	rotten atomic.Pointer[string]
+}
+
+func (d *rottenDisk) path(name string) string { return filepath.Join(d.dir, name) }
+
+func (d *rottenDisk) must(failures ...error) {
+	d.Helper()
+	if err := errors.Join(failures...); err != nil {
+		d.Fatal(err)
+	}
+}
+
+func (d *rottenDisk) mount() vfs.FS {
+	return withStandIns(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if bad := d.rotten.Load(); bad != nil && (op.Path == *bad || op.Kind == errorfs.OpRemoveAll && strings.HasPrefix(*bad, op.Path+"/")) {
+			return syscall.EBADMSG
+		}
+		return nil
+	})), d.dir, slog.New(slog.DiscardHandler))
+}
+
+func (d *rottenDisk) write(files vfs.FS, name, content string) {
+	file, err := files.Create(d.path(name), vfs.WriteCategoryUnspecified)
+	d.must(err)
+	_, err = file.Write([]byte(content))
+	d.must(err, file.Close())
+}
+
+func (d *rottenDisk) want(files vfs.FS, want ...string) {
+	d.Helper()
+	got, err := files.List(d.dir)
+	d.must(err)
+	for i, name := range got {
+		file, err := files.Open(d.path(name))
+		d.must(err)
+		content, err := io.ReadAll(file)
+		d.must(err, file.Close())
+		got[i] += "=" + string(content)
+	}
+	if !slices.Equal(got, want) {
+		d.Fatalf("the folder has %q, want %q", got, want)
+	}
+}
+
+func TestAFileWithARottenInodeReadsAsDamagedAndWhatIsDoneToItOutlastsAnFsck(t *testing.T) {
+	for _, c := range []struct {
+		change     func(*rottenDisk, vfs.FS)
+		now, later []string
+	}{
+		{func(*rottenDisk, vfs.FS) {}, []string{"a=" + rottenContent}, []string{"a=old"}},
+		{func(d *rottenDisk, files vfs.FS) { d.write(files, "a", "new") }, []string{"a=new"}, []string{"a=new"}},
+		{func(d *rottenDisk, files vfs.FS) { d.must(files.Remove(d.path("a"))) }, nil, nil},
+		{func(d *rottenDisk, files vfs.FS) {
+			d.write(files, "b", "new")
+			d.must(files.Rename(d.path("b"), d.path("a")))
+		}, []string{"a=new"}, []string{"a=new"}},
+	} {
+		d := &rottenDisk{T: t, dir: t.TempDir()}
+		d.write(vfs.Default, "a", "old")
+		d.rotten.Store(new(d.path("a")))
+		files := d.mount()
+		d.want(files, "a="+rottenContent)
+		c.change(d, files)
+		d.want(d.mount(), c.now...)
+		d.rotten.Store(nil)
+		d.want(d.mount(), c.later...)
+	}
+}
+
+func TestAFolderWithARottenFileCanBeRemovedAndARottenFolderIsLeftAlone(t *testing.T) {
+	d := &rottenDisk{T: t, dir: t.TempDir()}
+	d.must(os.Mkdir(d.path("d"), 0o700))
+	d.write(vfs.Default, "d/a", "old")
+	d.rotten.Store(new(d.path("d")))
+	if _, err := d.mount().Stat(d.path("d")); !store.IsRottenInode(err) {
+		t.Fatalf("the folder gives %v", err)
+	}
+	d.rotten.Store(new(d.path("d/a")))
+	d.must(d.mount().RemoveAll(d.path("d")))
+	d.want(d.mount())
+}
+
+func TestAStoreOpensWhicheverOfItsInodesHasRotted(t *testing.T) {
+	d := &rottenDisk{T: t}
+	start := func() {
+		s, err := store.Open(store.Config{FS: d.mount(), Dir: d.path(storeFolder), Log: slog.New(slog.DiscardHandler)})
+		d.must(err)
+		d.must(s.Close())
+	}
+	made := t.TempDir()
+	d.dir = made
+	start()
+	d.must(fs.WalkDir(os.DirFS(made), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			d.dir = t.TempDir()
+			d.must(os.CopyFS(d.dir, os.DirFS(made)))
+			d.rotten.Store(new(d.path(name)))
+			start()
+			start()
+		}
+		return err
+	}))
+}
