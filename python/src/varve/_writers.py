@@ -157,7 +157,7 @@ def _ends_a_block() -> bool:
     """Whether the caller is a `with` block, whose writer may have closed the file itself, and dealt with the error."""
     frame: FrameType | None = sys._getframe()
     while frame is not None and frame.f_globals.get("__name__", "").startswith(("varve.", "fsspec.")):
-        if frame.f_code.co_name == "__exit__":
+        if frame.f_code.co_name == "__exit__" or frame.f_globals["__name__"] == "fsspec.core":
             return True
         frame = frame.f_back
     return False
