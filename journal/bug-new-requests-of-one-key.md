@@ -30,7 +30,7 @@ No place was lost by 3,200 connections that hung up at various points of ten kin
 
 ## A flood of connections
 
-**Open (one-keys-connections-take-all).** Connections are not shared out by key, since a new one has shown none. When a node has all that it may, the one that has been idle longest makes room, and that can be one still in its handshake.
+**[Since mended](bug-one-keys-connections-take-all.md).** Connections are not shared out by key, since a new one has shown none. When a node has all that it may, the one that has been idle longest makes room, and that can be one still in its handshake.
 A node with 400 descriptors may have 200. One key held all its places, as did a second, whose 400 further clients asked again 50 ms after each refusal or cut. About three in four new connections of a health probe, and of another key, were then cut (P81). With 100 such clients 1 of 478 was.
 It was the same before the changes under "Attacked". With enough descriptors the bound is 65,536. A node's new link is like any other until its first request; links that are open, and requests that were admitted, are not chosen. `TestOneKeysConnectionsLeaveANewOneTimeToSpeak` shows the choice.
 

@@ -21,10 +21,14 @@ const (
 	requestsForEachFree = 7
 	// This part of the connections is kept for keys that have nothing under way. Of maxConnections, that is one for each key that a cluster has room for.
 	firstRequestsShare = 16
+	// No connection makes room before it has had the time for its first request to come, or for its last reply to leave.
+	timeToSpeak, timeToReply = 200 * time.Millisecond, 10 * time.Millisecond
+	// One that has been idle for this long does so first, whoever has it.
+	forsakenAfter = 2 * time.Second
 )
 
-// connections is a listener that leaves half of the process's file descriptors to its disks and its own calls. The connection that has
-// been idle longest makes room for the next. Clients' requests may use only three quarters, so that a node can always get in.
+// connections is a listener that leaves half of the process's file descriptors to its disks and its own calls. An idle connection of
+// whoever has most makes room for the next. Clients' requests may use only three quarters, so that a node can always get in.
 type connections struct {
 	net.Listener
 	began time.Time
@@ -47,6 +51,10 @@ type connection struct {
 	of *connections
 	// idleSince counts from the listener's start. It is inUse during a request that counts, and for good once a node has called.
 	idleSince atomic.Int64
+	// It belongs to the key that it last showed, which that one's count stands for, or else to its host.
+	key   atomic.Pointer[atomic.Int64]
+	host  string
+	spoke atomic.Bool
 
 	mu sync.Mutex
 	// serving is set during a client's request, and `share` is where that counts once its key is known.
@@ -67,34 +75,91 @@ func (l *connections) Accept() (net.Conn, error) {
 	}
 	// The limit of a process can be changed while it runs.
 	l.limit.Store(int64(min(maxFiles()/2, maxConnections)))
-	for idle := l.surplus(); idle != nil; idle = l.surplus() {
-		_ = idle.Close()
-	}
+	l.makeRoom()
+	host, _, _ := net.SplitHostPort(raw.RemoteAddr().String())
 	if own := socket.New(raw); own != nil {
 		raw = own
 	}
-	c := &connection{Conn: raw, of: l}
+	return l.admit(raw, host), nil
+}
+
+func (l *connections) admit(raw net.Conn, host string) *connection {
+	c := &connection{Conn: raw, of: l, host: host}
 	c.rest()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.open[c] = struct{}{}
-	return c, nil
+	return c
+}
+
+func (l *connections) makeRoom() {
+	for idle := l.surplus(); idle != nil; idle = l.surplus() {
+		if rested := idle.idleFor(); rested < timeToReply || rested < timeToSpeak && !idle.spoke.Load() {
+			time.Sleep(timeToReply / 10) // Another may be the one by then.
+		} else {
+			_ = idle.Close()
+		}
+	}
 }
 
 // surplus returns the connection to close before one more is taken, or nil.
-func (l *connections) surplus() (idlest *connection) {
+func (l *connections) surplus() *connection {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if int64(len(l.open)) < l.limit.Load() {
 		return nil
 	}
-	var earliest int64
+	all, byOwner := holding{}, map[owner]*holding{}
 	for c := range l.open {
-		if since := c.idleSince.Load(); since != inUse && (idlest == nil || since < earliest) {
-			idlest, earliest = c, since
+		of, since := c.owner(), c.idleSince.Load()
+		if byOwner[of] == nil {
+			byOwner[of] = &holding{}
+		}
+		byOwner[of].add(c, since)
+		all.add(c, since)
+	}
+	if all.idlest == nil || all.idlest.idleFor() >= forsakenAfter {
+		return all.idlest
+	}
+	most := &holding{}
+	for _, h := range byOwner {
+		if h.idlest != nil && (h.count > most.count || h.count == most.count && h.since < most.since) {
+			most = h
 		}
 	}
-	return idlest
+	return most.idlest
+}
+
+type owner struct {
+	key  *atomic.Int64
+	host string
+}
+
+func (c *connection) owner() owner {
+	if key := c.key.Load(); key != nil {
+		return owner{key: key}
+	}
+	return owner{host: c.host}
+}
+
+// holding sums up some connections. Its idlest is nil if all are in use.
+type holding struct {
+	count  int
+	idlest *connection
+	since  int64
+}
+
+func (h *holding) add(c *connection, idleSince int64) {
+	if h.count++; idleSince != inUse && (h.idlest == nil || idleSince < h.since) {
+		h.idlest, h.since = c, idleSince
+	}
+}
+
+func (c *connection) idleFor() time.Duration {
+	if since := c.idleSince.Load(); since != inUse {
+		return time.Since(c.of.began) - time.Duration(since)
+	}
+	return 0
 }
 
 func (c *connection) rest() { c.idleSince.Store(int64(time.Since(c.of.began))) }
@@ -106,6 +171,7 @@ func (c *connection) beginRequest() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.serving = true
+	c.spoke.Store(true)
 	c.rest()
 }
 
@@ -124,6 +190,7 @@ func (c *connection) countFor(accessKey string) error {
 	c.of.admitting.Lock()
 	defer c.of.admitting.Unlock()
 	own, free := share.(*atomic.Int64), c.of.free()
+	c.key.Store(own)
 	switch had := own.Load(); {
 	case free <= 0:
 		c.of.refused.Add(1)

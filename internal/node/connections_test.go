@@ -8,8 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"time"
 )
 
 // placesOf is a listener without a socket, which has room for so many connections.
@@ -96,5 +95,8 @@ func TestOneKeysConnectionsLeaveANewOneTimeToSpeak(t *testing.T) {
 			c.idleSince.Add(1) // Even if the clock is coarse.
 		}
 	}
-	knownbug.Expect(t, "one-keys-connections-take-all", l.surplus() == newcomer, "a connection that has had no time to speak is closed, and those of a refused key are kept")
+	l.began = time.Now().Add(time.Hour) // However slow the machine, none counts as forsaken.
+	if chosen := l.surplus(); chosen == nil || chosen == newcomer {
+		t.Error("a connection that has had no time to speak is closed, and those of a refused key are kept")
+	}
 }

@@ -1,6 +1,7 @@
 package lean
 
 import (
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,4 +52,10 @@ func (s *Server) appendBusy(head []byte) []byte {
 		return append(head, busyLine...)
 	}
 	return head
+}
+
+func (s *Server) setBusy(reply http.Header) {
+	if s.Busy() {
+		reply.Set(varvepb.HeaderBusy, "1")
+	}
 }

@@ -2,6 +2,7 @@ package lean
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,6 +38,20 @@ func TestABusyServerSaysSoInEveryReply(t *testing.T) {
 		}
 		if r.server.lateness.count != 1 {
 			t.Errorf("%d late answers were counted", r.server.lateness.count)
+		}
+	})
+}
+
+func TestABusyServerSaysSoOnTheFullPathToo(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.server.lateness.busyUntil.Store(int64(time.Hour))
+		large := strings.Repeat("x", maxBodyBytes+1)
+		r.send(post("/v1/late", large, "Prefer: processing\r\nTE: trailers\r\n"), post("/v1/echo", large))
+		for _, status := range []int{http.StatusProcessing, http.StatusOK, http.StatusOK} {
+			response, err := http.ReadResponse(r.in, nil)
+			if err != nil || response.Body.Close() != nil || response.StatusCode != status || response.Header.Get(varvepb.HeaderBusy) == "" {
+				r.t.Errorf("got %v, %v", response, err)
+			}
 		}
 	})
 }

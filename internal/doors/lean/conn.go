@@ -122,12 +122,15 @@ func (c *conn) allow(wait time.Duration) {
 	_ = c.SetReadDeadline(time.Now().Add(wait)) // If the connection is broken, its next read says so.
 }
 
-// readFirst moves the read deadline only when that has passed.
+// readFirst moves the read deadline only when that has passed. It passes over the line end that some clients send after a body.
 func (c *conn) readFirst() error {
-	for {
+	for passed := 0; ; {
 		n, err := c.Read(c.first[:])
 		if n > 0 {
-			return nil
+			if passed++; passed > len(endOfHead) || c.first[0] != '\r' && c.first[0] != '\n' {
+				return nil
+			}
+			continue
 		}
 		left := c.server.full.IdleTimeout
 		if !c.busy.Load() {

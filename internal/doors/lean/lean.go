@@ -7,6 +7,7 @@
 package lean
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -117,6 +118,7 @@ func (s *Server) remove(c *conn) {
 
 // serveFully is net/http's handler. It takes the connection over after a request that could have been lean.
 func (s *Server) serveFully(w http.ResponseWriter, r *http.Request) {
+	s.setBusy(w.Header())
 	if r.Header["Expect"] != nil && r.ContentLength != 0 {
 		s.serveAsking(w, r)
 		return
@@ -139,7 +141,7 @@ func (s *Server) serveFully(w http.ResponseWriter, r *http.Request) {
 	raw, ahead := unwrap(raw)
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	// net/http's watch may have read the next request's first byte. A client that is further ahead is for net/http.
-	if early = slices.Concat(early, ahead); len(early) > 1 {
+	if early = bytes.TrimLeft(slices.Concat(early, ahead), "\r\n"); len(early) > 1 {
 		s.returns.give(raw, early)
 		return
 	}

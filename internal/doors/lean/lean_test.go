@@ -386,3 +386,18 @@ func FuzzRequestHeads(f *testing.F) {
 		}
 	})
 }
+
+func TestALineEndAfterABodyIsPassedOver(t *testing.T) {
+	request := post("/v1/echo", "a")
+	for _, pieces := range [][]string{{request + "\r\n"}, {request, "", "\r\n"}, {request + "\r", "", "\n"}} {
+		withRig(t, func(r *rig) {
+			r.send(append(pieces, "", request)...)
+			for range 2 {
+				if status, _, err := r.read(); status != http.StatusOK {
+					r.t.Errorf("after %q came %d, %v", pieces, status, err)
+				}
+			}
+			time.Sleep(5 * time.Second)
+		})
+	}
+}
