@@ -66,8 +66,11 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 		keep = remains.LastIndex
 		loss.None = !position{remains.LastTerm, keep}.before(noted)
 	}
-	if known && noted.term == remains.LastTerm {
-		keep = max(keep, min(noted.index, remains.LastIndex))
+	// An entry of the note's term, and all before it, are those that were noted. The log may go on in a later term.
+	for index := min(noted.index, remains.LastIndex); known && index > keep; index-- {
+		if term, err := h.log.Reader(group).Term(index); err == nil && term == noted.term {
+			keep = index
+		}
 	}
 	if keep = max(keep, next.Committed.Index); !loss.None && era.Of(noted.index) == era.Of(keep) {
 		loss.Entries = max(noted.index, keep) - keep
