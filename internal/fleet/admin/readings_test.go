@@ -95,3 +95,20 @@ func TestAStoreThatDoesNotAnswerTheRollCallIsNotCountedOn(t *testing.T) {
 	r.mesh.Stop(pack.Shards[2].Node)
 	r.wantWords(r.whyNotStop(pack.Shards[0], pack.Shards[1]), "packs would become unreadable")
 }
+
+func TestAnotherMachineDoesNotTakeANameBecauseTheOtherCopiesAreSlowToRead(t *testing.T) {
+	r := newRig(t)
+	pack := r.publish("cited")
+	for i := range 20 {
+		r.publish(fmt.Sprint("sound-", i))
+	}
+	r.lose(pack, 1, 2)
+	r.markDown(pack.Shards[0].Node)
+	slow := sync.OnceFunc(func() { time.Sleep(6 * time.Second) })
+	r.onRead.Store(new(func(uint32) {
+		if bytes.Contains(debug.Stack(), []byte("serveLacks")) {
+			slow()
+		}
+	}))
+	r.wantWords(r.CheckReplaceable(t.Context(), r.maps.Map().Node(pack.Shards[0].Node)), lackShards)
+}

@@ -2,17 +2,11 @@ package admin
 
 import (
 	"context"
-	"fmt"
-	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
-
-// replacementReading bounds the reading of shards for a join. To read all those of a large store would take hours, and its
-// repair may be waiting for the very machine that asks.
-const replacementReading = 5 * time.Second
 
 // CheckReplaceable fails while a node that is down may hold the last copy of something. A machine at another address that took
 // its name would shut its disk out, as `varve node rm` does. The check goes on if its caller gives up, who can then ask again.
@@ -30,12 +24,7 @@ func (f *Fleet) checkReplaceable(ctx context.Context, holder *clusterpb.Node) er
 	t, waiting := f.callOut(m), waitingFor(rollback.AskWaits(ctx, f.net, m.Members()), nodes)
 	why, _, behind := f.knownNeeds(ctx, m, nodes, t, waiting)
 	if len(why) == 0 {
-		var needy []string
-		reading := removal{Fleet: f, nodes: nodes.stores(), answered: t.answered, failed: t.failed, waiting: waiting}
-		for _, found := range askAll(ctx, replacementReading, m, liveNamespaces(m), reading.needing) {
-			needy = appendIf(found.answer > 0, needy, fmt.Sprintf("at least %d of %s", found.answer, found.ns.Name))
-		}
-		why.addIfAny(lackShards, needy)
+		why = removal{Fleet: f, nodes: nodes.stores(), answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
 	}
 	if why.addIfAny(backupsBehind, behind); len(why) == 0 {
 		return nil
