@@ -1,12 +1,17 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -44,4 +49,27 @@ func TestInAClusterOfThreeAnAcknowledgedChangeOutlastsTheRootsMajority(t *testin
 	recovered, err := s.client(s.nodes[2]).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
 	knownbug.Expect(t, "small-root-no-deposit", recovered.Namespaces < 2, "a name that was acknowledged while the third node was cut off is lost with the other two")
+}
+
+func TestOnFourMachinesAChangeOfNamesIsNotAcknowledgedWhileOnlyTwoDisksHaveIt(t *testing.T) {
+	o := newOutageWith(t, "abcd", patience)
+	saveMaps := func(outcome error) {
+		for _, name := range []string{"n3", "n4"} {
+			o.nodes[name].FS.(*disktest.FS).SetHook(func(_ disktest.Op, path string) error {
+				if strings.HasPrefix(path, "/node/map") {
+					return outcome
+				}
+				return nil
+			})
+		}
+	}
+	saveMaps(syscall.EIO)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := o.client(o.nodes["n1"]).CreateNamespace(ctx, "early", copiesOn(2)); err == nil {
+		t.Fatal("it is acknowledged")
+	}
+	saveMaps(nil)
+	_, err := o.client(o.nodes["n1"]).CreateNamespace(t.Context(), "later", copiesOn(2))
+	must(t, err)
 }

@@ -5,9 +5,13 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -22,6 +26,8 @@ import (
 
 const (
 	mostDeposits = 3
+	// leastDisks outlast two faulty ones.
+	leastDisks = 3
 	// Another node is asked after each depositHedge, up to depositPatience, which outlasts slow syncs.
 	depositHedge, depositPatience = 200 * time.Millisecond, 15 * time.Second
 	offerPatience                 = 3 * time.Second
@@ -55,8 +61,7 @@ func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 	unasked := depositaries(m, net.Suspect)
 	needed, asking, saved := depositsNeeded(len(unasked)), 0, make(chan bool, len(unasked))
 	if needed == 0 {
-		offerToAll(ctx, net, m)
-		return nil
+		return offerToAll(ctx, net, m)
 	}
 	ctx, cancel := context.WithTimeout(ctx, depositPatience)
 	defer cancel()
@@ -83,30 +88,61 @@ func Deposit(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 		}
 	}
 	if needed > 0 {
-		return errs.New(errs.Unknown, "the root group has made the change, but too few other nodes have saved it to outlast the root's loss; "+
-			"start those that are down, or `varve node rm` them. It is safe to ask again")
+		return errTooFew()
 	}
 	return nil
 }
 
+func errTooFew() error {
+	return errs.New(errs.Unknown, "the root group has made the change, but too few other nodes have saved it to outlast the root's loss; "+
+		"start those that are down, or `varve node rm` them. It is safe to ask again")
+}
+
 // offerToAll waits for each node that answers, the root's own too, of which only a majority need have the change.
-// One that fails to save it is done without: a small cluster that is full must still be able to delete a namespace.
-func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) {
-	ctx, cancel := context.WithTimeout(ctx, offerPatience)
-	defer cancel()
-	greeting, cancelGreeting := context.WithTimeout(ctx, 2*depositHedge)
-	defer cancelGreeting()
-	var offers sync.WaitGroup
-	for _, node := range m.Members() {
-		if peer := cluster.Peer(node); !node.Down && !node.StoreDead && !node.SettingAside {
+// One that has no room is done without: a small cluster that is full must still be able to delete a namespace.
+func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) error {
+	var reached atomic.Int32
+	for began := time.Now(); ; background.Sleep(ctx, depositHedge) {
+		reached.Store(0)
+		var offers sync.WaitGroup
+		for _, node := range m.Members() {
 			offers.Go(func() {
-				if _, err := net.Call(greeting, peer, transport.Control, kindPing, newPush(m, m.Epoch())); err == nil {
-					depositAt(ctx, net, m, peer)
+				if !node.Down && !node.StoreDead && !node.SettingAside && offer(ctx, net, m, cluster.Peer(node), offerPatience+time.Since(began)) {
+					reached.Add(1)
 				}
 			})
 		}
+		if offers.Wait(); reached.Load() >= leastDisks || !needsThirdDisk(m) {
+			return nil
+		}
+		if ctx.Err() != nil || time.Since(began) > depositPatience {
+			return errTooFew()
+		}
 	}
-	offers.Wait()
+}
+
+// needsThirdDisk reports whether the root's majority is two disks, and three are left whichever zone or machine is away.
+func needsThirdDisk(m *cluster.Map) bool {
+	members := m.Members()
+	oneZone := !slices.ContainsFunc(members, func(node *clusterpb.Node) bool { return node.Zone != members[0].Zone })
+	return len(m.Root())/2+1 == leastDisks-1 && !slices.ContainsFunc(members, func(away *clusterpb.Node) bool {
+		return len(slices.DeleteFunc(slices.Clone(members), func(node *clusterpb.Node) bool {
+			return node == away || cluster.SameMachine(node, away) || !oneZone && node.Zone == away.Zone
+		})) < leastDisks
+	})
+}
+
+// offer reports whether a node has saved the map, or has no room for it.
+func offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	greeting, cancelGreeting := context.WithTimeout(ctx, 2*depositHedge)
+	defer cancelGreeting()
+	if _, err := net.Call(greeting, peer, transport.Control, kindPing, newPush(m, m.Epoch())); err != nil || !TellNode(ctx, net, m, peer) {
+		return false
+	}
+	_, err := net.Call(ctx, peer, transport.Control, kindSave, &membershippb.Ping{Epoch: m.Epoch()})
+	return err == nil || strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error())
 }
 
 func depositAt(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {
