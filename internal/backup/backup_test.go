@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/backuppb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -356,5 +356,34 @@ func TestASnapshotIsShownOnlyOnceTwoKeepersHaveIt(t *testing.T) {
 	}
 	r.mesh.Stop(r.ranked[2])
 	r.mesh.Stop(r.ranked[3])
-	knownbug.Expect(t, "recovery-loses-snapshots", r.cite(r.ranked[1:2]) < 2, "where one candidate is left, a snapshot rests on its disk alone")
+	r.changeMap(func(m *clusterpb.Delta) { m.Level = level.Two })
+	r.rootDown.Store(true)
+	r.mu.Lock()
+	r.logged.SnapshotsIndex = r.applied + 1
+	r.mu.Unlock()
+	if index := r.commit(1); r.backedUpWithin(20*round, r.leader, index) || r.leader.Covers(tiles, index) {
+		t.Error("one keeper's word shows a snapshot, or its removal, while the root is down")
+	}
+	r.rootDown.Store(false)
+	if r.cite(r.ranked[1:2]); r.record().ReachedAlone != r.held(r.ranked[1]) {
+		t.Error("a snapshot rests on one disk, and a recovery would not know if that went back")
+	}
+}
+
+func TestAKeeperThatHasRestartedMayBeOldUntilItHasCaughtUpWithALeader(t *testing.T) {
+	r := newRig(t)
+	keeper := r.ranked[0]
+	mayBeOld := func() bool {
+		holding, err := r.keepers[keeper].take(&backuppb.Item{Group: tiles}, true, nil)
+		must(t, err)
+		return holding.MayBeOld
+	}
+	r.losePower(keeper)
+	if r.awaitHeld(r.commit(1), keeper); mayBeOld() {
+		t.Error("it is doubted though it has all")
+	}
+	r.mesh.Stop(1)
+	if r.losePower(keeper); !mayBeOld() {
+		t.Error("it is not doubted after a restart")
+	}
 }

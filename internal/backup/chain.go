@@ -72,6 +72,9 @@ func (p *part) add(h header, length int) bool {
 // chain is one namespace's backup on one store. Files are only appended to, and only by the process that made them, until a write fails.
 // Each record is synced before the next, so nothing ever follows a torn one. They are removed once a whole base covers them.
 type chain struct {
+	// owed is the goal of the first leader that this process has heard from, or 0. It needs mu.
+	owed uint64
+
 	folder
 	group uint64
 	// size is for the metrics, which do not wait for the lock.

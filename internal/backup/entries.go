@@ -102,7 +102,11 @@ func (s *Source) feed(g *group, c *remoteCopy) {
 	if from := (sender{g, c, c.doubts, next.index}); l.inFlight || len(l.waiting) > 0 || len(l.items) == maxItems || l.bytes > 0 && l.bytes+len(next.record) > parcelBytes {
 		l.waiting = append(l.waiting, from)
 	} else {
-		l.items, l.senders, l.bytes = append(l.items, &backuppb.Item{Group: g.id, Record: next.record}), append(l.senders, from), l.bytes+len(next.record)
+		item := &backuppb.Item{Group: g.id, Record: next.record}
+		if g.leads {
+			item.Goal = g.goal
+		}
+		l.items, l.senders, l.bytes = append(l.items, item), append(l.senders, from), l.bytes+len(next.record)
 	}
 }
 

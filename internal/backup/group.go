@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -166,18 +167,41 @@ func (g *group) held() (index uint64) {
 	return index
 }
 
-// shown is how far snapshots may be. One that a single keeper had would be lost in silence if that came back on an old disk.
-func (g *group) shown() uint64 {
+// heldTwice is how far two keepers that work have come, and whether there are two.
+func (g *group) heldTwice() (index uint64, two bool) {
 	var held []uint64
 	for _, c := range g.copies {
 		if c.failure() == nil {
 			held = append(held, c.held.GetIndex())
 		}
 	}
-	if slices.Sort(held); !g.cites || len(held) < preferredKeepers {
+	if slices.Sort(held); len(held) < preferredKeepers {
+		return 0, false
+	}
+	return min(g.held(), held[len(held)-preferredKeepers]), true
+}
+
+// citesAlone reports whether a snapshot waits for the root in a second keeper's place, since only one of several works.
+func (g *group) citesAlone(m *cluster.Map, record *clusterpb.Keepers) bool {
+	if !g.cites || m.ClusterLevel() < level.Two || len(record.Current) < preferredKeepers {
+		return false
+	}
+	_, two := g.heldTwice()
+	return !two
+}
+
+// shown is how far snapshots, and their removals, may be. One that a single keeper had would be lost in silence if that came back on an old disk.
+func (g *group) shown(m *cluster.Map, record *clusterpb.Keepers) uint64 {
+	if !g.cites {
 		return g.held()
 	}
-	return min(g.held(), held[len(held)-preferredKeepers])
+	if index, two := g.heldTwice(); two {
+		return index
+	}
+	if g.citesAlone(m, record) {
+		return min(g.held(), record.ReachedAlone)
+	}
+	return g.held()
 }
 
 // choose takes the preferred keepers that are up, and further candidates until one works, or two for a snapshot.

@@ -218,6 +218,8 @@ func (k *Keeper) take(item *backuppb.Item, verify bool, noRoom error) (*backuppb
 		}
 	}
 	holding := c.holding(verify)
+	c.owed = cmp.Or(c.owed, item.Goal)
+	holding.MayBeOld = c.owed == 0 || holding.Index < c.owed
 	_, holding.Preferred = k.preferred(m, item.Group)
 	return holding, nil
 }

@@ -17,7 +17,8 @@ func (s *Source) reached(m *cluster.Map, g *group, record *clusterpb.Keepers) Ma
 	case !open || m.Epoch() < logged.KeepersEpoch:
 		return Mark{}
 	case record.Lack == clusterpb.Lack_LACK_NONE:
-		return Mark{g.shown(), g.held()}
+		shown := g.shown(m, record)
+		return Mark{shown, shown}
 	case record.Lack == clusterpb.Lack_LACK_OF_ROOM:
 		return Mark{g.held(), g.goal}
 	}
@@ -63,6 +64,8 @@ func (s *Source) keepRecords(m *cluster.Map, g *group, record *clusterpb.Keepers
 	switch wanted := s.wanted(m, g); {
 	case lack != record.Lack || !slices.Equal(wanted, record.Current):
 		s.change(g, &clusterpb.KeepersChange{Group: g.id, SeenEpoch: epoch, Current: wanted, Lack: lack})
+	case lack == clusterpb.Lack_LACK_NONE && g.citesAlone(m, record) && record.ReachedAlone < min(g.held(), logged.SnapshotsIndex):
+		s.change(g, &clusterpb.KeepersChange{Group: g.id, SeenEpoch: epoch, Current: wanted, ReachedAlone: g.held()})
 	case lack != clusterpb.Lack_LACK_NONE || !record.Incomplete && len(record.Former) == 0:
 		return !unnoted
 	case logged.KeepersEpoch < epoch:

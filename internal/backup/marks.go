@@ -9,7 +9,7 @@ import (
 )
 
 // Mark is a pair of entries. Snapshots that were made up to the first may be shown, and removals and proofs up to the second.
-// They differ where the stores are full, since those must be able to free room, and while a snapshot waits for its second keeper.
+// They differ where the stores are full, since those must be able to free room.
 type Mark struct{ Made, Removed uint64 }
 
 func (m Mark) covers(other Mark) bool {

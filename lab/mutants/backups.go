@@ -34,6 +34,8 @@ func backupClauses() []clause {
 			"fleet/salvage/backups.go", " || heard[peer].GetHad() > b.end.GetIndex()", ""),
 		inFile("go-past-the-backup-unrecorded", "TestNothingGoesPastTheBackupUntilTheRootHasGivenItUp",
 			"backup/group.go", "rises := s.marks.raise(g.id, s.reached(m, g, record))", "rises := s.marks.raise(g.id, s.reached(m, g, &clusterpb.Keepers{Lack: lack}))"),
+		inFile("cite-on-one-keeper-unrecorded", "TestASnapshotIsShownOnlyOnceTwoKeepersHaveIt",
+			"backup/group.go", "min(g.held(), record.ReachedAlone)", "g.held()"),
 		inFile("make-a-snapshot-on-full-stores", "TestFullStoresHoldUpOnlyNewSnapshotsAndCatchUpOnceTheyHaveRoom",
 			"backup/listing.go", "Mark{g.held(), g.goal}", "Mark{g.goal, g.goal}"),
 		inFile("tell-the-log-before-the-backup", "TestTheLogIsToldOfASnapshotOnceThatIsBackedUp",

@@ -83,7 +83,9 @@ type Item struct {
 	Group  uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
 	Record []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	// The records of one base have the same random number.
-	Attempt       uint64 `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt uint64 `protobuf:"fixed64,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// From a leader: the last entry that it has applied.
+	Goal          uint64 `protobuf:"varint,4,opt,name=goal,proto3" json:"goal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *Item) GetRecord() []byte {
 func (x *Item) GetAttempt() uint64 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Item) GetGoal() uint64 {
+	if x != nil {
+		return x.Goal
 	}
 	return 0
 }
@@ -201,7 +210,9 @@ type Holding struct {
 	// One of its files cannot be read. That may hide later entries, so a recovery is refused it until a new base has replaced them.
 	Unreadable bool `protobuf:"varint,230,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	// The highest `index` that this process has given, or the last entry that it has found beyond a gap.
-	Had           uint64 `protobuf:"varint,9,opt,name=had,proto3" json:"had,omitempty"`
+	Had uint64 `protobuf:"varint,9,opt,name=had,proto3" json:"had,omitempty"`
+	// It has not caught up with a leader since this process began, so its disk may be an old image.
+	MayBeOld      bool `protobuf:"varint,10,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +315,13 @@ func (x *Holding) GetHad() uint64 {
 		return x.Had
 	}
 	return 0
+}
+
+func (x *Holding) GetMayBeOld() bool {
+	if x != nil {
+		return x.MayBeOld
+	}
+	return false
 }
 
 // Fetch is answered by whole records from that byte on, end to end, or by none at the file's end.
@@ -480,13 +498,14 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\x15backuppb/backup.proto\x12\fvarve.backup\"J\n" +
 	"\x06Parcel\x12(\n" +
 	"\x05items\x18\x01 \x03(\v2\x12.varve.backup.ItemR\x05items\x12\x16\n" +
-	"\x06verify\x18\x02 \x01(\bR\x06verify\"N\n" +
+	"\x06verify\x18\x02 \x01(\bR\x06verify\"b\n" +
 	"\x04Item\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\x06R\aattempt\"=\n" +
+	"\aattempt\x18\x03 \x01(\x06R\aattempt\x12\x12\n" +
+	"\x04goal\x18\x04 \x01(\x04R\x04goal\"=\n" +
 	"\bHoldings\x121\n" +
-	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\x88\x02\n" +
+	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\xa6\x02\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -501,7 +520,10 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"unreadable\x18\xe6\x01 \x01(\bR\n" +
 	"unreadable\x12\x10\n" +
-	"\x03had\x18\t \x01(\x04R\x03had\"I\n" +
+	"\x03had\x18\t \x01(\x04R\x03had\x12\x1c\n" +
+	"\n" +
+	"may_be_old\x18\n" +
+	" \x01(\bR\bmayBeOld\"I\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x16\n" +

@@ -52,6 +52,7 @@ func (m *Item) CloneVT() *Item {
 	r := new(Item)
 	r.Group = m.Group
 	r.Attempt = m.Attempt
+	r.Goal = m.Goal
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -105,6 +106,7 @@ func (m *Holding) CloneVT() *Holding {
 	r.Full = m.Full
 	r.Unreadable = m.Unreadable
 	r.Had = m.Had
+	r.MayBeOld = m.MayBeOld
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -267,6 +269,11 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Goal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Goal))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Attempt != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Attempt))
@@ -375,6 +382,16 @@ func (m *Holding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.MayBeOld {
+		i--
+		if m.MayBeOld {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Had != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Had))
@@ -629,6 +646,9 @@ func (m *Item) SizeVT() (n int) {
 	if m.Attempt != 0 {
 		n += 9
 	}
+	if m.Goal != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Goal))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -686,6 +706,9 @@ func (m *Holding) SizeVT() (n int) {
 	}
 	if m.Had != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Had))
+	}
+	if m.MayBeOld {
+		n += 2
 	}
 	if m.Unreadable {
 		n += 3
@@ -936,6 +959,25 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Attempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Goal", wireType)
+			}
+			m.Goal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Goal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1315,6 +1357,26 @@ func (m *Holding) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeOld = bool(v != 0)
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)
@@ -1825,6 +1887,25 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attempt = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Goal", wireType)
+			}
+			m.Goal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Goal |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2208,6 +2289,26 @@ func (m *Holding) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeOld = bool(v != 0)
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)

@@ -3172,6 +3172,8 @@ func (x *BackupEnd) GetKeeper() uint64 {
 // Keepers says which disks a recovery must hear from to find a namespace's newest backup. Each is a cluster.DiskNumber.
 type Keepers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// From level 2: snapshots up to this entry may have been shown on one keeper's word. A backup that ends before it has gone back.
+	ReachedAlone uint64 `protobuf:"varint,10,opt,name=reached_alone,json=reachedAlone,proto3" json:"reached_alone,omitempty"`
 	// Only the word of these makes an entry count as backed up.
 	Current []uint32 `protobuf:"fixed32,1,rep,packed,name=current,proto3" json:"current,omitempty"`
 	// These have counted, and may have what none of those has.
@@ -3211,6 +3213,13 @@ func (x *Keepers) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Keepers.ProtoReflect.Descriptor instead.
 func (*Keepers) Descriptor() ([]byte, []int) {
 	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Keepers) GetReachedAlone() uint64 {
+	if x != nil {
+		return x.ReachedAlone
+	}
+	return 0
 }
 
 func (x *Keepers) GetCurrent() []uint32 {
@@ -3287,11 +3296,13 @@ func (x *ChangeKeepers) GetChanges() []*KeepersChange {
 }
 
 type KeepersChange struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Group     uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	SeenEpoch uint64                 `protobuf:"varint,2,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
-	Current   []uint32               `protobuf:"fixed32,3,rep,packed,name=current,proto3" json:"current,omitempty"`
-	Lack      Lack                   `protobuf:"varint,4,opt,name=lack,proto3,enum=varve.cluster.Lack" json:"lack,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It raises that of the record. The change is passed over below level 2.
+	ReachedAlone uint64   `protobuf:"varint,10,opt,name=reached_alone,json=reachedAlone,proto3" json:"reached_alone,omitempty"`
+	Group        uint64   `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	SeenEpoch    uint64   `protobuf:"varint,2,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
+	Current      []uint32 `protobuf:"fixed32,3,rep,packed,name=current,proto3" json:"current,omitempty"`
+	Lack         Lack     `protobuf:"varint,4,opt,name=lack,proto3,enum=varve.cluster.Lack" json:"lack,omitempty"`
 	// Instead of those two: a current keeper has all that has counted as backed up, or ever will, by any earlier record.
 	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3326,6 +3337,13 @@ func (x *KeepersChange) ProtoReflect() protoreflect.Message {
 // Deprecated: Use KeepersChange.ProtoReflect.Descriptor instead.
 func (*KeepersChange) Descriptor() ([]byte, []int) {
 	return file_clusterpb_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *KeepersChange) GetReachedAlone() uint64 {
+	if x != nil {
+		return x.ReachedAlone
+	}
+	return 0
 }
 
 func (x *KeepersChange) GetGroup() uint64 {
@@ -3701,8 +3719,10 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\tBackupEnd\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06keeper\x18\x03 \x01(\x06R\x06keeper\"\x84\x01\n" +
-	"\aKeepers\x12\x18\n" +
+	"\x06keeper\x18\x03 \x01(\x06R\x06keeper\"\xa9\x01\n" +
+	"\aKeepers\x12#\n" +
+	"\rreached_alone\x18\n" +
+	" \x01(\x04R\freachedAlone\x12\x18\n" +
 	"\acurrent\x18\x01 \x03(\aR\acurrent\x12\x16\n" +
 	"\x06former\x18\x02 \x03(\aR\x06former\x12'\n" +
 	"\x04lack\x18\x03 \x01(\x0e2\x13.varve.cluster.LackR\x04lack\x12\x1e\n" +
@@ -3710,8 +3730,10 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"incomplete\x18\x04 \x01(\bR\n" +
 	"incomplete\"G\n" +
 	"\rChangeKeepers\x126\n" +
-	"\achanges\x18\x01 \x03(\v2\x1c.varve.cluster.KeepersChangeR\achanges\"\xa4\x01\n" +
-	"\rKeepersChange\x12\x14\n" +
+	"\achanges\x18\x01 \x03(\v2\x1c.varve.cluster.KeepersChangeR\achanges\"\xc9\x01\n" +
+	"\rKeepersChange\x12#\n" +
+	"\rreached_alone\x18\n" +
+	" \x01(\x04R\freachedAlone\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1d\n" +
 	"\n" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12\x18\n" +

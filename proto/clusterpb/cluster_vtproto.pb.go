@@ -1009,6 +1009,7 @@ func (m *Keepers) CloneVT() *Keepers {
 		return (*Keepers)(nil)
 	}
 	r := new(Keepers)
+	r.ReachedAlone = m.ReachedAlone
 	r.Lack = m.Lack
 	r.Incomplete = m.Incomplete
 	if rhs := m.Current; rhs != nil {
@@ -1060,6 +1061,7 @@ func (m *KeepersChange) CloneVT() *KeepersChange {
 		return (*KeepersChange)(nil)
 	}
 	r := new(KeepersChange)
+	r.ReachedAlone = m.ReachedAlone
 	r.Group = m.Group
 	r.SeenEpoch = m.SeenEpoch
 	r.Lack = m.Lack
@@ -3980,6 +3982,11 @@ func (m *Keepers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReachedAlone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedAlone))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Incomplete {
 		i--
 		if m.Incomplete {
@@ -4090,6 +4097,11 @@ func (m *KeepersChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReachedAlone != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReachedAlone))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.CaughtUp {
 		i--
@@ -5328,6 +5340,9 @@ func (m *Keepers) SizeVT() (n int) {
 	if m.Incomplete {
 		n += 2
 	}
+	if m.ReachedAlone != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedAlone))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5368,6 +5383,9 @@ func (m *KeepersChange) SizeVT() (n int) {
 	}
 	if m.CaughtUp {
 		n += 2
+	}
+	if m.ReachedAlone != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReachedAlone))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12106,6 +12124,25 @@ func (m *Keepers) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Incomplete = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedAlone", wireType)
+			}
+			m.ReachedAlone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachedAlone |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12362,6 +12399,25 @@ func (m *KeepersChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CaughtUp = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedAlone", wireType)
+			}
+			m.ReachedAlone = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReachedAlone |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,6 +25,10 @@ type backups struct {
 	end    *clusterpb.BackupEnd
 	// The unheard may have a newer one, and the emptied may have had.
 	unheard, emptied findings
+	// lone is the only store that can keep it, if that has restarted since it was last known to have all.
+	lone findings
+	// replicas are the namespace's own.
+	replicas []uint64
 	// record is the root's, and listed are the nodes that it names.
 	record *clusterpb.Keepers
 	listed findings
@@ -61,7 +65,7 @@ func (s *Salvage) findBackups(ctx context.Context, m *cluster.Map, group uint64,
 
 // account goes through the disks that the root lists. It adds the candidates, since a root that was lost may have listed those.
 func (b *backups) account(m *cluster.Map, group uint64, heard map[transport.Peer]*backuppb.Holding) {
-	b.record = m.KeepersOf(group)
+	b.record, b.replicas = m.KeepersOf(group), m.Leaders(group)
 	disks := slices.Concat(b.record.GetCurrent(), b.record.GetFormer())
 	for _, node := range m.KeeperCandidates(group) {
 		disks = append(disks, cluster.DiskNumber(cluster.Peer(node)))
@@ -70,6 +74,9 @@ func (b *backups) account(m *cluster.Map, group uint64, heard map[transport.Peer
 	for _, disk := range slices.Compact(disks) {
 		peer := cluster.DiskOf(disk)
 		store := finding{node: m.Node(peer.Node)}
+		if len(b.record.GetCurrent()) == 1 && b.record.Current[0] == disk && heard[peer].GetMayBeOld() {
+			b.lone = append(b.lone, store)
+		}
 		switch b.listed = append(b.listed, store); {
 		case m.Current(peer) == nil || heard[peer].GetHad() > b.end.GetIndex():
 			b.emptied = append(b.emptied, store)
@@ -86,14 +93,30 @@ func (b backups) doubt(survivor bool) string {
 	case survivor && b.record.GetLack() == clusterpb.Lack_LACK_OF_STORES:
 	case len(b.emptied) > 0:
 		return fmt.Sprintf("its newest backup may have been on %v, and is gone from there", b.emptied)
+	case b.record.GetReachedAlone() > b.end.GetIndex():
+		return fmt.Sprintf("one of %v had a newer backup, and is on an old disk", b.listed)
 	case b.record.GetIncomplete():
 		return "it may have gone on without a backup, and none has caught up since on " + cmp.Or(b.listed.String(), "any store")
+	case len(b.lone) > 0:
+		return fmt.Sprintf("only %v can keep its backup, and has restarted since, perhaps on an old disk", b.lone)
 	}
 	return ""
 }
 
+// besideASurvivor leaves out the keepers that have since been given replicas, where that left no store for a backup.
+// The record goes on naming them, but they have no more than their replicas had.
+func (b backups) besideASurvivor() backups {
+	if b.record.GetLack() == clusterpb.Lack_LACK_OF_STORES {
+		b.unheard = b.unheard.where(func(f finding) bool { return !holdsOneOf(f.node, b.replicas) })
+	}
+	return b
+}
+
 // check refuses to go on if there is neither a survivor nor a backup, or if a newer backup may be out of reach.
 func (b backups) check(name string, survivors findings, force bool) error {
+	if len(survivors) > 0 {
+		b = b.besideASurvivor()
+	}
 	switch {
 	case len(b.unheard) > 0 && len(survivors) > 0 && !force:
 		return errs.New(errs.Conflict, "a replica of %s survives, but there is no answer from %v, which may have a newer backup; "+
@@ -104,7 +127,7 @@ func (b backups) check(name string, survivors findings, force bool) error {
 			silent = fmt.Sprintf(" (%v may have a backup)", b.unheard)
 		}
 		return errs.New(errs.Damaged, "no node that answers has a replica of %[1]s, or its backup; bring one back, with its disk%[2]s. "+
-			"If its node says that the disk is old, start it without the file `ledger`. If all are gone for good, "+
+			"If its node says that the disk is old, give --force. If all are gone for good, "+
 			"remove their nodes with `varve node rm --force`, and then the namespace with `varve ns rm %[1]s --yes`", name, silent)
 	case len(b.unheard) > 0 && !force:
 		return errs.New(errs.Conflict, "%s has a backup of %s, but there is no answer from %v, which may have a newer one; "+
@@ -158,6 +181,7 @@ func (s *Salvage) choose(ctx context.Context, m *cluster.Map, group uint64, fenc
 		}
 		sound := func(f finding) bool { return !f.Rotten }
 		if c.heir = weighed.preferring(sound).preferring(finding.GetHoldsBackup).fullest(); sound(c.heir) && c.heir.HoldsBackup || c.keeper == nil {
+			c.backups = c.besideASurvivor()
 			return c, nil
 		}
 		if err := c.check(m.NamespaceByID(group).Name, weighed.where(sound), force); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -97,7 +98,8 @@ func (m *Machine) changeKeepers(batch *tables.Batch, changes []*clusterpb.Keeper
 	delta, changed := &clusterpb.Delta{}, map[uint64]bool{}
 	for _, change := range changes {
 		ns := m.state.NamespaceByID(change.GetGroup()).CloneVT()
-		if ns.GetReplicaSet() != nil && ns.Epoch == change.SeenEpoch && !changed[ns.Id] && len(change.Current) <= maxKeepers {
+		known := change.GetReachedAlone() == 0 || m.state.level >= level.Two
+		if known && ns.GetReplicaSet() != nil && ns.Epoch == change.SeenEpoch && !changed[ns.Id] && len(change.Current) <= maxKeepers {
 			ns.Keepers, changed[ns.Id] = NextKeepers(ns.Keepers, change), true
 			delta.Namespaces = append(delta.Namespaces, ns)
 		}
@@ -110,9 +112,9 @@ func (m *Machine) changeKeepers(batch *tables.Batch, changes []*clusterpb.Keeper
 // NextKeepers returns what a change makes of a record, which may be nil.
 func NextKeepers(old *clusterpb.Keepers, change *clusterpb.KeepersChange) *clusterpb.Keepers {
 	if change.CaughtUp {
-		return &clusterpb.Keepers{Current: old.GetCurrent()}
+		return &clusterpb.Keepers{Current: old.GetCurrent(), ReachedAlone: old.GetReachedAlone()}
 	}
-	next := &clusterpb.Keepers{Current: change.Current, Lack: change.Lack}
+	next := &clusterpb.Keepers{Current: change.Current, Lack: change.Lack, ReachedAlone: max(old.GetReachedAlone(), change.ReachedAlone)}
 	next.Former = slices.DeleteFunc(slices.Concat(old.GetFormer(), old.GetCurrent()), func(disk uint32) bool { return slices.Contains(next.Current, disk) })
 	excess := max(0, len(next.Current)+len(next.Former)-maxKeepers)
 	next.Former, next.Incomplete = next.Former[excess:], old == nil || old.Incomplete || excess > 0 || next.Lack != clusterpb.Lack_LACK_NONE
