@@ -106,11 +106,13 @@ func TestAFounderThatCrashedBeforeItsRootExistedCarriesOn(t *testing.T) {
 	must(t, first.stop())
 	identity, err := membership.LoadIdentity(first.FS, first.Dir)
 	must(t, err)
-	identity.HasRun = false
+	waiting := s.start(blank("n2", "b", "n1:1"))
+	s.await("the node listens", func() bool { return s.greet(waiting, "") != nil })
+	identity.HasRun, identity.FoundingDisks = false, []string{s.greet(waiting, "").GetDiskId()}
 	config := blank("n1", "a", "n1:1", "n2:1")
 	must(t, config.FS.MkdirAll(config.Dir, 0o700))
 	must(t, membership.SaveIdentity(config.FS, config.Dir, identity))
-	s.awaitSettled([]*process{s.start(config), s.start(blank("n2", "b", "n1:1"))})
+	s.awaitSettled([]*process{s.start(config), waiting})
 }
 
 func TestAWipedFirstNodeFoundsNothingAndComesBackAsANewIncarnation(t *testing.T) {

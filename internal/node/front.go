@@ -148,7 +148,7 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case path == "/healthz":
 		answerProbe(w, r, nil)
 	case path == "/readyz":
-		answerProbe(w, r, f.checkServing(running))
+		answerProbe(w, r, f.checkReady(running))
 	case strings.HasPrefix(path, profilePath):
 		f.serveProfile(w, r, running)
 	default:
@@ -254,7 +254,13 @@ func (f *front) found(ctx context.Context, request *varvepb.InitRequest) (*varve
 // recoverRoot goes through no door, since access keys are the root's.
 func (f *front) recoverRoot(w http.ResponseWriter, r *http.Request, running *running) {
 	if running == nil {
-		refuse(w, r, f.checkServing(nil))
+		api.Method(func(_ context.Context, request *varvepb.RecoverRootRequest) (*varvepb.RecoverRootResponse, error) {
+			// A disk that seems old may be all that is left. The client asks again.
+			if meant := r.Header.Get(varvepb.HeaderCluster); request.Force && (meant == "" || meant == f.newcomer.Identity().Former.GetClusterId()) {
+				f.newcomer.Recall()
+			}
+			return nil, f.checkServing(nil)
+		}).ServeHTTP(w, r)
 	} else if err := running.checkCluster(w, r); err != nil {
 		refuse(w, r, err)
 	} else {

@@ -75,7 +75,10 @@ func Run(ctx context.Context, config Config) (err error) {
 			}
 			continue
 		}
-		if errors.Is(err, store.ErrReopen) && !renew && renewals < maxRenewals {
+		if errors.Is(err, membership.ErrReinstated) {
+			config.Log.Warn("the node goes on as the incarnation that it was", "because", err)
+		}
+		if (errors.Is(err, store.ErrReopen) || errors.Is(err, membership.ErrReinstated)) && !renew && renewals < maxRenewals {
 			if rolledBack = nil; ctx.Err() != nil {
 				return nil
 			}

@@ -68,8 +68,7 @@ func (o *outage) growTo(nodes int) {
 // outgrow returns an image of n1 that lacks the group's other voters and a commit of theirs, and leaves n1 stopped.
 func (o *outage) outgrow() node.Config {
 	o.t.Helper()
-	image := o.stopSeen("n1")
-	o.run(copyOf(image))
+	image := o.image("n1")
 	o.growTo(3)
 	o.commit("n1")
 	o.await("both watchers know of the run", func() bool { return o.watchersKnow("n1") })
@@ -155,6 +154,21 @@ func TestAnImageOfALoneNodeThatIsCutOffServesNobodyAndAdmitsNobody(t *testing.T)
 			o.expectNoOldHead()
 		})
 	}
+}
+
+func TestAFounderThatRestartsBeforeAnyHasJoinedAdmitsTheDisksThatWereWaiting(t *testing.T) {
+	s := newSite(t)
+	s.partition(func(_, to string) bool { return to == "n1:1" })
+	var nodes []*process
+	for i, zone := range "abc" {
+		nodes = append(nodes, s.start(blank(fmt.Sprint("n", i+1), string(zone), "n1:1", "n2:1", "n3:1")))
+		s.await("the node listens", func() bool { return s.greet(nodes[i], "") != nil })
+	}
+	s.initAt(nodes[0], client.InitOptions{})
+	must(t, nodes[0].stop())
+	s.heal()
+	nodes[0] = s.start(nodes[0].Config)
+	s.awaitSettled(nodes)
 }
 
 // The setting says what is not so. The image then serves, and its map goes another way than the cluster's.

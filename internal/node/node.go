@@ -165,7 +165,7 @@ func (n *node) introduce(identity *membershippb.Identity, address string) (err e
 	n.record.Cores = uint32(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 	n.members = membership.Config{
 		FS: n.FS, Dir: n.Dir, Address: address, Join: n.Join, DownAfter: n.DownAfter, RepairAfter: n.RepairAfter, Dial: n.Dial, Log: n.Log,
-		Cores: n.record.Cores, Formats: Formats(),
+		Cores: n.record.Cores, Formats: Formats(), Reinstate: func() (bool, error) { return rollback.Reinstate(n.FS, n.Dir) },
 	}
 	return cluster.CheckNode(n.record)
 }
@@ -357,7 +357,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 func (n *node) startGuard(parts membership.Parts, fleet *admin.Fleet) *access.Guard {
 	guard := access.New(n.authority, parts.Maps, parts.Meta)
 	guard.Among(access.Gateways{
-		Ask:       func(ctx context.Context) (time.Time, bool) { return membership.AskGateways(ctx, parts.Net, parts.Maps) },
+		Ask:       func(ctx context.Context) membership.Hearsay { return membership.AskAround(ctx, parts.Net, parts.Maps) },
 		SavedWord: membership.LoadWord(n.members), SaveWord: func(at time.Time) { membership.SaveWord(n.members, at) },
 		Tell: func(ctx context.Context) ([]string, error) {
 			return fleet.TellGateways(ctx), membership.Deposit(ctx, parts.Net, parts.Maps.Map())

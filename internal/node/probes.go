@@ -24,6 +24,14 @@ func answerProbe(w http.ResponseWriter, r *http.Request, unfit error) {
 	}
 }
 
+// checkReady is stricter than the doors: a node that is cut off answers what it can, but any other is a better choice.
+func (f *front) checkReady(running *running) error {
+	if err := f.checkServing(running); err != nil {
+		return err
+	}
+	return running.member.CheckReached()
+}
+
 // allows answers the request itself unless the node can check the caller's key, and that passes.
 func (r *running) allows(w http.ResponseWriter, request *http.Request, unfit error, rule func(access.Caller) error) bool {
 	err := unfit

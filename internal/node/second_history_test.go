@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -42,9 +43,12 @@ func TestAnImageOfALoneNodeDoesNotGrowIntoASecondCluster(t *testing.T) {
 		config.SmallCluster = 1
 		o.run(config)
 	}
-	var ns client.Namespace
-	if o.answersSoon("n1") {
-		ns, _ = o.client(o.nodes["n1"]).GetNamespace(t.Context(), "tiles")
-	}
-	knownbug.ExpectSometimes(t, "image-grows-again", ns.Head == o.head-1, "it admits empty nodes, and serves without an acknowledged commit")
+	o.await("an empty node is told why it cannot join", func() bool {
+		if o.mapAt(o.nodes["n1"]).NodeNamed("n4") != nil {
+			t.Fatal("the image has admitted a node")
+		}
+		_, body := o.request("GET", o.nodes["n4"], "/readyz")
+		return strings.Contains(body, "an empty disk that it has not seen before")
+	})
+	o.wantRefusedAsLone("n1")
 }

@@ -37,17 +37,43 @@ func TestTheNewerDiskOfOneOfTwoOldVotersIsNotSetAsideThoughItSeemsOld(t *testing
 	o.stopSeen(newer.Name)
 	must(t, membership.SaveRecord(newer.FS, newer.Dir, "ledger", &witnesspb.Ledger{Behind: "an image has counted further"}))
 	o.run(newer)
-	o.await("it is refused, and says what to do", func() bool {
-		if o.mapAt(o.nodes[o.voters[2]]).NodeNamed(newer.Name).GetIncarnation() > 1 {
-			t.Fatal("the only disk with the last commit has been replaced")
-		}
-		_, said, err := o.tryRequest("GET", o.nodes[newer.Name], "/readyz")
-		return err == nil && strings.Contains(said, "delete the file `ledger`")
-	})
-	o.stopSeen(newer.Name)
-	must(t, newer.FS.Remove("/node/ledger"))
-	o.run(newer)
 	o.commit(o.voters[2])
+	if o.mapAt(o.nodes[o.voters[2]]).NodeNamed(newer.Name).GetIncarnation() > 1 {
+		t.Fatal("the only disk with the last commit has been replaced")
+	}
+}
+
+// restartSeemingOld returns once the node has been refused as a new incarnation, or has nobody to ask.
+func (s salvaging) restartSeemingOld(p *process, refusal string) *process {
+	must(s.t, membership.SaveRecord(p.FS, p.Dir, "ledger", &witnesspb.Ledger{Behind: "an image has counted further"}))
+	p = s.start(p.Config)
+	s.await("it waits", func() bool {
+		_, said, _ := s.tryRequest("GET", p, "/readyz")
+		return strings.Contains(said, refusal)
+	})
+	return p
+}
+
+func TestAForcedRecoveryOfTheRootGoesOnFromALastDiskThatSeemsOld(t *testing.T) {
+	s := newSalvaging(t, "abc", 3)
+	s.lose(s.nodes...)
+	c := s.client(s.restartSeemingOld(s.nodes[0], "not part of a cluster"))
+	s.await("the root is recovered", func() bool {
+		_, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
+		return err == nil
+	})
+}
+
+func TestAForcedRecoveryOfANamespaceGoesOnFromALastReplicaThatSeemsOld(t *testing.T) {
+	s := newSalvaging(t, "abcdefghijkl", 3, withoutBackup)
+	replicas := s.replicasAt(s.nodes[0])
+	via := without(s.nodes, replicas...)[0]
+	s.lose(replicas...)
+	if _, err := s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true}); client.Code(err) != client.Conflict {
+		must(t, err)
+	}
+	s.restartSeemingOld(replicas[0], "cannot join")
+	s.recoverWith(via, client.RecoverNamespaceOptions{Force: true})
 }
 
 func TestANamespaceWithTwoOldVotersSaysWhyItWaitsAndIsRecoveredWithNoVersionGivenTwice(t *testing.T) {

@@ -97,7 +97,9 @@ type Identity struct {
 	// It is empty if that could not be read.
 	Former *Identity `protobuf:"bytes,6,opt,name=former,proto3" json:"former,omitempty"`
 	// The level that the directory needs, if that is 2 or more. It also sets the format of this record.
-	Level         uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
+	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
+	// On the founder: the blank disks that were at its addresses to join when it founded the cluster.
+	FoundingDisks []string `protobuf:"bytes,8,rep,name=founding_disks,json=foundingDisks,proto3" json:"founding_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,13 @@ func (x *Identity) GetLevel() uint32 {
 	return 0
 }
 
+func (x *Identity) GetFoundingDisks() []string {
+	if x != nil {
+		return x.FoundingDisks
+	}
+	return nil
+}
+
 // Greeting asks any node over HTTP what it is. It serves those who cannot use links: a blank node,
 // and a member that has lost its map or its peers, or has moved.
 type Greeting struct {
@@ -188,11 +197,13 @@ type Greeting struct {
 	// From a blank node: the name that it wants.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// From a member: its cluster, the epoch of its map, and where it is.
-	ClusterId     string       `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Epoch         uint64       `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Caller        *Whereabouts `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string       `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Epoch     uint64       `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Caller    *Whereabouts `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`
+	// From a forced recovery that has found nothing: a disk of that name and this incarnation that seems old is to go on all the same.
+	RecalledIncarnation uint32 `protobuf:"varint,5,opt,name=recalled_incarnation,json=recalledIncarnation,proto3" json:"recalled_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -253,6 +264,13 @@ func (x *Greeting) GetCaller() *Whereabouts {
 	return nil
 }
 
+func (x *Greeting) GetRecalledIncarnation() uint32 {
+	if x != nil {
+		return x.RecalledIncarnation
+	}
+	return 0
+}
+
 // Standing answers a greeting.
 type Standing struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -272,6 +290,8 @@ type Standing struct {
 	LeadsSettledRoot bool `protobuf:"varint,9,opt,name=leads_settled_root,json=leadsSettledRoot,proto3" json:"leads_settled_root,omitempty"`
 	// From a blank node: the name that it wants.
 	Name string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
+	// It has the disk that was recalled.
+	Recalled bool `protobuf:"varint,21,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	// From a member: what its build stores and sends.
 	Formats       string `protobuf:"bytes,115,opt,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -376,6 +396,13 @@ func (x *Standing) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Standing) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
 }
 
 func (x *Standing) GetFormats() string {
@@ -816,7 +843,7 @@ var File_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1dmembershippb/membership.proto\x12\x10varve.membership\x1a\x17clusterpb/cluster.proto\"\xe8\x01\n" +
+	"\x1dmembershippb/membership.proto\x12\x10varve.membership\x1a\x17clusterpb/cluster.proto\"\x8f\x02\n" +
 	"\bIdentity\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\tR\x06diskId\x12\x1d\n" +
 	"\n" +
@@ -825,13 +852,15 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\afounder\x18\x04 \x01(\bR\afounder\x12\x17\n" +
 	"\ahas_run\x18\x05 \x01(\bR\x06hasRun\x122\n" +
 	"\x06former\x18\x06 \x01(\v2\x1a.varve.membership.IdentityR\x06former\x12\x14\n" +
-	"\x05level\x18\a \x01(\rR\x05level\"\x8a\x01\n" +
+	"\x05level\x18\a \x01(\rR\x05level\x12%\n" +
+	"\x0efounding_disks\x18\b \x03(\tR\rfoundingDisks\"\xbd\x01\n" +
 	"\bGreeting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x125\n" +
-	"\x06caller\x18\x04 \x01(\v2\x1d.varve.membership.WhereaboutsR\x06caller\"\xeb\x02\n" +
+	"\x06caller\x18\x04 \x01(\v2\x1d.varve.membership.WhereaboutsR\x06caller\x121\n" +
+	"\x14recalled_incarnation\x18\x05 \x01(\rR\x13recalledIncarnation\"\x87\x03\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -844,7 +873,8 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnodes_up\x18\b \x01(\rR\anodesUp\x12,\n" +
 	"\x12leads_settled_root\x18\t \x01(\bR\x10leadsSettledRoot\x12\x12\n" +
-	"\x04name\x18\x14 \x01(\tR\x04name\x12\x18\n" +
+	"\x04name\x18\x14 \x01(\tR\x04name\x12\x1a\n" +
+	"\brecalled\x18\x15 \x01(\bR\brecalled\x12\x18\n" +
 	"\aformats\x18s \x01(\tR\aformats\"]\n" +
 	"\vWhereabouts\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -48,8 +49,8 @@ type RootGroup interface {
 
 // Gateways is how a guard reaches the other gateways, and its own next process. Without them it takes itself for the only one.
 type Gateways struct {
-	// Ask is membership.AskGateways.
-	Ask func(context.Context) (lastWord time.Time, answered bool)
+	// Ask is membership.AskAround.
+	Ask func(context.Context) membership.Hearsay
 	// SavedWord is the last time that an earlier process gave to SaveWord, or zero.
 	SavedWord time.Time
 	SaveWord  func(time.Time)

@@ -55,13 +55,13 @@ func (n *news) lapsed() bool {
 // askGateways goes on from a start until there is word from the root, which as a rule comes before the first question.
 func (g *Guard) askGateways(ctx context.Context) {
 	for pause := stalePatience; ; pause = min(2*pause, askEvery) {
-		if background.Sleep(ctx, pause); ctx.Err() != nil || !g.LastWord().IsZero() {
+		if background.Sleep(ctx, pause); ctx.Err() != nil || g.news.heardAt.Load() != nil || g.news.whole.Load() && !g.LastWord().IsZero() {
 			return
 		}
-		if at, answered := g.gateways.Ask(ctx); !at.IsZero() {
-			g.news.relayedAt.Store(&at)
-		} else if answered {
-			g.news.compared.Store(true)
+		said := g.gateways.Ask(ctx)
+		g.news.compared.CompareAndSwap(false, said.Answered)
+		if g.news.whole.CompareAndSwap(false, said.Whole); !said.LastWord.IsZero() {
+			g.news.relayedAt.CompareAndSwap(nil, &said.LastWord)
 		}
 	}
 }
@@ -71,13 +71,17 @@ func (g *Guard) LastWord() time.Time {
 	return *cmp.Or(g.news.heardAt.Load(), g.news.relayedAt.Load(), new(time.Time))
 }
 
-// trustsFirstKey lets that key work after a restart while the root is down. Any revocation that has succeeded is known to a gateway
-// that has had word since its own start. One that has had none may be on an old disk too, so its map is taken only if
-// it shows no other admin, without whom the first key cannot be revoked, and only for the rest of the time that this node had.
-func (g *Guard) trustsFirstKey() bool {
+// trustsHearsay lets a key work after a restart while the root is down, for the rest of another gateway's time, if the map is known to
+// have every revocation. Else only the first key does, and only if the map shows no other admin, without whom that cannot be revoked.
+// If all gateways have restarted, that is for the rest of the time that this node had.
+func (g *Guard) trustsHearsay(accessKey string) bool {
 	since := g.LastWord()
 	otherAdmin := func(key *clusterpb.Key) bool { return key.Admin && key.AccessKey != trust.FirstAccessKey }
-	if since.IsZero() && g.news.compared.Load() && !slices.ContainsFunc(g.maps.Map().Keys(), otherAdmin) {
+	switch {
+	case g.news.whole.Load() && !since.IsZero():
+	case accessKey != trust.FirstAccessKey || !g.news.compared.Load() || slices.ContainsFunc(g.maps.Map().Keys(), otherAdmin):
+		return false
+	case since.IsZero():
 		since = g.gateways.SavedWord
 	}
 	return !since.IsZero() && !since.After(time.Now()) && !trust.HasLapsed(since, g.news.trustFor)
@@ -86,7 +90,7 @@ func (g *Guard) trustsFirstKey() bool {
 // checkWord refuses a key if the map is too old to say whether it holds.
 func (g *Guard) checkWord(ctx context.Context, accessKey string) error {
 	n := &g.news
-	trusted := func() bool { return !n.lapsed() || accessKey == trust.FirstAccessKey && g.trustsFirstKey() }
+	trusted := func() bool { return !n.lapsed() || g.trustsHearsay(accessKey) }
 	if trusted() {
 		return nil
 	}

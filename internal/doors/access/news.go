@@ -33,6 +33,8 @@ type news struct {
 	// Until there is one, relayedAt is that of another gateway, whose map this node has taken, or nil. compared says that any has answered.
 	relayedAt atomic.Pointer[time.Time]
 	compared  atomic.Bool
+	// whole says that the map has had every deposited change at some time since the start.
+	whole atomic.Bool
 
 	mu sync.Mutex
 	// current is under way, and next begins once it has ended. Either may be nil.

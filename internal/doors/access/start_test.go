@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -49,11 +50,12 @@ func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatew
 		wordAge             time.Duration
 		opensFor            time.Duration
 	}{
-		"no gateway answers":                         {},
-		"one has had word lately":                    {true, true, 20 * time.Minute, 40 * time.Minute},
-		"one has had word too long ago":              {true, false, 2 * time.Hour, 0},
-		"all have restarted, and it may be revoked":  {true, true, 0, 0},
-		"all have restarted, and it is the only one": {true, false, 0, 10 * time.Minute},
+		"no gateway answers":                          {},
+		"one has had word lately":                     {true, false, 20 * time.Minute, 40 * time.Minute},
+		"one has had word, but may have been removed": {true, true, 20 * time.Minute, 0},
+		"one has had word too long ago":               {true, false, 2 * time.Hour, 0},
+		"all have restarted, and it may be revoked":   {true, true, 0, 0},
+		"all have restarted, and it is the only one":  {true, false, 0, 10 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -68,11 +70,12 @@ func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatew
 				root.gateway.Merge(root.truth.Map().Since(0))
 				guard := New(authority, root.gateway, goneRoot{root})
 				guard.TrustFor(time.Hour)
-				guard.Among(Gateways{SavedWord: time.Now().Add(-50 * time.Minute), Ask: func(context.Context) (lastWord time.Time, answered bool) {
+				guard.Among(Gateways{SavedWord: time.Now().Add(-50 * time.Minute), Ask: func(context.Context) membership.Hearsay {
+					said := membership.Hearsay{Answered: c.answers}
 					if c.wordAge > 0 {
-						lastWord = time.Now().Add(-c.wordAge)
+						said.LastWord = time.Now().Add(-c.wordAge)
 					}
-					return lastWord, c.answers
+					return said
 				}})
 				go guard.KeepWord(ctx)
 

@@ -19,12 +19,12 @@ func (f *Fleet) CheckOutdated(ctx context.Context, node *clusterpb.Node) error {
 	for _, peer := range route.Fellows(m, cluster.Peer(node)) {
 		fellows = append(fellows, m.Current(peer))
 	}
-	needsIt := func(wait rollback.Wait) bool {
-		return wait.BehindNotes && holdsOneOf(m.Leaders(wait.Group), leavers{node})
+	waits := filter(rollback.AskWaits(ctx, f.net, fellows), func(wait rollback.Wait) bool { return holdsOneOf(m.Leaders(wait.Group), leavers{node}) })
+	switch {
+	case slices.ContainsFunc(waits, func(wait rollback.Wait) bool { return wait.BehindNotes }):
+		return errs.New(errs.Damaged, "the disk of node %s seems old, but may have commits that the other voters of a group lack", node.Name)
+	case slices.ContainsFunc(waits, func(wait rollback.Wait) bool { return wait.Early }):
+		return errs.New(errs.Unavailable, "the disk of node %s seems old, but a group has yet to learn whether it needs it", node.Name)
 	}
-	if !slices.ContainsFunc(rollback.AskWaits(ctx, f.net, fellows), needsIt) {
-		return nil
-	}
-	return errs.New(errs.Unavailable, "the disk of node %s seems old, but may have commits that the other voters of a group lack; "+
-		"stop the node, delete the file `ledger` in its directory, and start it again", node.Name)
+	return nil
 }

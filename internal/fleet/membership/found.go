@@ -27,7 +27,7 @@ func (n *Newcomer) Found(ctx context.Context, force bool) (clusterID string, err
 		defer n.mu.Unlock()
 		n.founding = false
 	}()
-	silent, err := n.lookAround(ctx)
+	blank, silent, err := n.lookAround(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -42,7 +42,7 @@ func (n *Newcomer) Found(ctx context.Context, force bool) (clusterID string, err
 			strings.Join(silent, ", "))
 	}
 	identity := &membershippb.Identity{
-		DiskId: n.identity.DiskId, ClusterId: randomID(), Node: cluster.FirstNode(n.describe()), Founder: true,
+		DiskId: n.identity.DiskId, ClusterId: randomID(), Node: cluster.FirstNode(n.describe()), Founder: true, FoundingDisks: blank,
 	}
 	if err := n.become(identity); err != nil {
 		return "", errs.New(errs.Unknown, "the cluster may or may not be founded; restart the node to find out: %v", err)
@@ -77,9 +77,9 @@ func (n *Newcomer) checkBlank() error {
 	return nil
 }
 
-// lookAround asks the addresses to join, and returns those of other nodes that are silent. First it gives a cluster that
+// lookAround asks the addresses to join, and returns the blank disks there, and the addresses that are silent. First it gives a cluster that
 // may know these addresses the time to call. That all of them are blank shows nothing, since they may have been lost together.
-func (n *Newcomer) lookAround(ctx context.Context) (silent []string, err error) {
+func (n *Newcomer) lookAround(ctx context.Context) (blank, silent []string, err error) {
 	// It counts steps, and only from now, so that no stall of this process, in which it could hear no call, uses the time up.
 	const step = redialTime / 10
 	for left := redialTime + n.config.round()*3/2; left > 0; left -= step {
@@ -94,15 +94,17 @@ func (n *Newcomer) lookAround(ctx context.Context) (silent []string, err error) 
 		case standing.DiskId == diskID:
 		case standing.ClusterId != "":
 			n.sight("%s is a member of cluster %s", n.config.Join[i], standing.ClusterId)
-			return nil, nil
+			return nil, nil, nil
 		case standing.Founding:
-			return nil, errs.New(errs.Conflict, "%s is being asked to found a cluster too; ask only one node", n.config.Join[i])
+			return nil, nil, errs.New(errs.Conflict, "%s is being asked to found a cluster too; ask only one node", n.config.Join[i])
+		default:
+			blank = append(blank, standing.DiskId)
 		}
 	}
 	if ctx.Err() != nil {
-		return nil, errs.New(errs.Unavailable, "no cluster was founded: %v", ctx.Err())
+		return nil, nil, errs.New(errs.Unavailable, "no cluster was founded: %v", ctx.Err())
 	}
-	return silent, nil
+	return blank, silent, nil
 }
 
 // FoundRoot gives a founder its replica of the root. A start that follows a crash may call it again.

@@ -109,20 +109,33 @@ func (m *Member) checkSuccession(ctx context.Context, join *clusterpb.Join) erro
 	}
 	current := m.Maps.Map()
 	holder := current.NodeNamed(node.GetName())
-	if holder == nil || holder.DiskId == node.DiskId || !holder.Down && holder.Address != node.Address || current.NeededBy(holder) != "" {
+	if holder == nil || holder.DiskId == node.DiskId || !holder.Down && holder.Address != node.Address {
+		return nil
+	}
+	if join.FormerIncarnation == holder.Incarnation {
+		if err := m.CheckOutdated(ctx, holder); err != nil {
+			return err
+		}
+	}
+	if current.NeededBy(holder) != "" {
 		return nil
 	}
 	if group := m.Meta.NeededNow(current, holder); group != "" {
 		return errs.New(errs.Unavailable, "node %s has an empty, old or damaged disk, but %s would lose its majority for good "+
 			"without the old one, unless nodes that do not answer return", holder.Name, group)
 	}
-	if join.FormerIncarnation == holder.Incarnation {
-		return m.CheckOutdated(ctx, holder)
-	}
 	if holder.Store && holder.Address != node.Address && join.FormerIncarnation == 0 {
 		return m.CheckReplaceable(ctx, holder)
 	}
 	return nil
+}
+
+// Recall has one of some nodes go on with a disk that seems old, and reports whether any was waiting to join.
+func (m *Member) Recall(ctx context.Context, nodes []*clusterpb.Node) bool {
+	return slices.ContainsFunc(nodes, func(node *clusterpb.Node) bool {
+		greeting := &membershippb.Greeting{ClusterId: m.Identity.ClusterId, Name: node.Name, RecalledIncarnation: node.Incarnation}
+		return m.greeter.GreetAll(ctx, []string{node.Address}, greeting)[0].GetRecalled()
+	})
 }
 
 // checkFormats is asked at both ends of a join, since the other may be a build that does not ask. Members differ only

@@ -10,7 +10,8 @@ import (
 )
 
 // checkNotOutgrown keeps an image of the root's only voter from taking in nodes, and so becoming a second cluster beside the one that it
-// has grown into. It asks for what a founding does: the addresses to join, which lie outside the image, must show no other cluster.
+// has grown into. The addresses to join lie outside the image, and each must show a disk that would know of that cluster:
+// a member's, or one that has been waiting since the founding. A new disk knows of nothing.
 func (m *Member) checkNotOutgrown(ctx context.Context) error {
 	if m.MayBeOutgrown == nil || !m.MayBeOutgrown() {
 		return nil
@@ -29,6 +30,8 @@ func (m *Member) checkNotOutgrown(ctx context.Context) error {
 			return refuse(m.Join[i] + " of its --join addresses does not answer")
 		case standing.ClusterId != "" && !slices.ContainsFunc(members, known):
 			return refuse(m.Join[i] + " of its --join addresses is a member that it does not know")
+		case standing.ClusterId == "" && !slices.Contains(m.Identity.FoundingDisks, standing.DiskId):
+			return refuse(m.Join[i] + " of its --join addresses has an empty disk that it has not seen before")
 		}
 		others++
 	}

@@ -57,6 +57,8 @@ type Config struct {
 	Cores uint32
 	// Formats names what this build stores and sends. Members serve together only if they agree on it.
 	Formats string
+	// Reinstate lets a directory that only the counter has found old go on as it was, and reports whether it is one.
+	Reinstate func() (bool, error)
 	// Dial is nil for TCP.
 	Dial Dial
 	Log  *slog.Logger
@@ -84,7 +86,8 @@ type Parts struct {
 	FenceStore func() error
 	// CheckReplaceable fails while a store that is down may hold the last copy of something.
 	CheckReplaceable func(context.Context, *clusterpb.Node) error
-	// CheckOutdated fails while a node's disk that seems old may have commits that its groups lack.
+	// CheckOutdated fails while a node's disk that seems old may have commits that its groups lack. If one is known to lack
+	// some, the code is errs.Damaged, by which the disk goes on as it was.
 	CheckOutdated func(context.Context, *clusterpb.Node) error
 	// RootSettled reports whether the root's replicas are where they should be. It comes with Host.
 	RootSettled func() bool
@@ -108,7 +111,9 @@ type Member struct {
 
 	mu      sync.Mutex
 	watched map[transport.Peer]*watched
-	rounds  uint64
+	// calledRound is the last in which another node's ping came.
+	calledRound uint64
+	rounds      uint64
 	// lonelyRounds counts the rounds since any ping was answered.
 	lonelyRounds int
 	graph        *graph

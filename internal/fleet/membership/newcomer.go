@@ -35,6 +35,9 @@ type RolledBack struct {
 
 func (u RolledBack) Error() string { return u.Reason }
 
+// ErrReinstated ends the join of a directory that seems old, and is needed as the incarnation that it was.
+var ErrReinstated = errors.New("this disk seems old, but a group has nothing newer")
+
 func randomID() string {
 	id := make([]byte, 16)
 	_, _ = rand.Read(id) // It never fails.
@@ -59,6 +62,8 @@ type Newcomer struct {
 	caller string
 	// obstacle is why the last join failed.
 	obstacle string
+	// recalled says that a recovery has asked for the directory as it was.
+	recalled bool
 }
 
 // NewNewcomer starts from a saved identity, blank or not. `describe` gives the record that the node asks for.
@@ -107,10 +112,37 @@ func (n *Newcomer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if greeting.ClusterId != "" {
 			n.sight("members of cluster %.64s have been calling it", greeting.ClusterId)
 		}
+		former := n.Identity().Former
+		recalled := former.GetNode() != nil && former.ClusterId == greeting.ClusterId && n.name == greeting.Name && former.Node.Incarnation == greeting.RecalledIncarnation
+		if recalled {
+			n.Recall()
+		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		return &membershippb.Standing{ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name}, nil
+		return &membershippb.Standing{ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name, Recalled: recalled}, nil
 	})
+}
+
+// Recall has a directory that seems old, and that the root does not admit, go on as it was. That is for a forced recovery.
+func (n *Newcomer) Recall() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.recalled = true
+}
+
+// reinstated reports whether the directory is to go on as it was, after a join that has ended so.
+func (n *Newcomer) reinstated(refusal error) bool {
+	n.mu.Lock()
+	wanted := n.identity.ClusterId == "" && n.identity.Former != nil && (n.recalled || errs.Is(refusal, errs.Damaged))
+	n.mu.Unlock()
+	if !wanted {
+		return false
+	}
+	done, err := n.config.Reinstate()
+	if err != nil {
+		n.config.Log.Warn("cannot go on with this disk", "error", err)
+	}
+	return done
 }
 
 func (n *Newcomer) sight(format string, args ...any) {
@@ -125,6 +157,9 @@ func (n *Newcomer) Join(ctx context.Context) error {
 	for retry := firstRetry; n.Identity().ClusterId == ""; retry = min(retry*5/4, n.config.round()) {
 		began := time.Now()
 		err := n.tryJoin(ctx)
+		if n.reinstated(err) {
+			return ErrReinstated
+		}
 		if errs.Is(err, errs.Conflict) && takenSince.IsZero() {
 			takenSince = time.Now()
 		}

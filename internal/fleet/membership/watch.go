@@ -17,6 +17,9 @@ import (
 // suspectRounds of silence are enough to wake the groups that a peer leads, since a false alarm costs little.
 const suspectRounds = 3
 
+// startGrace lets nodes that are started one after the other find each other.
+const startGrace = 20 * time.Second
+
 // watched is what a node knows of one of its peers. Only an answer to a ping counts as hearing,
 // so a peer that can send but not receive is silent.
 //
@@ -54,6 +57,24 @@ func (m *Member) watch(ctx context.Context) {
 		m.mu.Unlock()
 		pause(ctx, pulse.Next(m.round), nil)
 	}
+}
+
+// CheckReached fails once none of its peers has answered this node for so long that it would be marked down, or longer after a start.
+// So it does if it is marked down, and none calls it.
+func (m *Member) CheckReached() error {
+	current := m.Maps.Map()
+	othersUp := slices.ContainsFunc(current.Members(), func(node *clusterpb.Node) bool { return node.Id != m.self.Node && !node.Down })
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	lasted := func(rounds uint64) bool { return time.Duration(rounds)*m.round > m.DownAfter+startGrace }
+	neverHeard := uint64(m.lonelyRounds)+1 >= m.rounds
+	switch {
+	case othersUp && m.tooLong(m.lonelyRounds) && (!neverHeard || lasted(m.rounds)):
+		return errs.New(errs.Unavailable, "none of the nodes that watch this one answers it")
+	case current.Current(m.self).GetDown() && lasted(m.rounds-m.calledRound):
+		return errs.New(errs.Unavailable, "this node is marked down, and no other reaches it at %s", m.Address)
+	}
+	return nil
 }
 
 // peers brings the set of watched nodes up to date with the map, and returns it.
@@ -137,6 +158,9 @@ func (w *watched) hear(answer *membershippb.Ping) {
 func (m *Member) noteEcho(from transport.Peer, ping *membershippb.Ping) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if from != m.self {
+		m.calledRound = m.rounds
+	}
 	w := m.watched[from]
 	if w == nil || ping.Round == 0 {
 		return

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -13,13 +12,12 @@ import (
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
-// A revocation succeeds once every gateway has heard of it. So a gateway that may have restarted on an old disk, and cannot reach
-// the root, can learn of it from another gateway, though from no other node.
+// A gateway that may have restarted on an old disk, and cannot reach the root, must learn of revocations from other nodes. No one
+// node will do, not even a gateway, which may have been removed while it was cut off. But every answered change has been deposited.
 
 const (
-	wordFile      = "word"
-	gatewaysAsked = 16
-	wordPatience  = time.Second
+	wordFile     = "word"
+	wordPatience = time.Second
 )
 
 // SaveWord records when a gateway had word from the root, so that a restart does not begin its time of trust anew.
@@ -50,32 +48,45 @@ func ServeWord(net *transport.Net, maps *cluster.Cache, last func() time.Time) {
 	})
 }
 
-// AskGateways brings the map up to those of some other gateways, and reports whether any has answered. It returns the latest time
-// at which one of them had word from the root, or zero.
-func AskGateways(ctx context.Context, net *transport.Net, maps *cluster.Cache) (lastWord time.Time, answered bool) {
+// Hearsay is what other nodes have told a gateway in the root's place.
+type Hearsay struct {
+	// LastWord is the latest time at which another gateway had word from the root, or zero. Answered says that any gateway has answered.
+	LastWord time.Time
+	Answered bool
+	// Whole says that so many nodes have given their maps that one of them had each deposit.
+	Whole bool
+}
+
+// AskAround brings the map up to those of all other nodes that answer.
+func AskAround(ctx context.Context, net *transport.Net, maps *cluster.Cache) (said Hearsay) {
 	ctx, cancel := context.WithTimeout(ctx, wordPatience)
 	defer cancel()
-	others := slices.DeleteFunc(maps.Map().Members(), func(node *clusterpb.Node) bool { return !node.Gateway || node.Id == net.Self().Node })
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for _, node := range others[:min(len(others), gatewaysAsked)] {
+	heard := map[transport.Peer]bool{}
+	for _, node := range slices.DeleteFunc(maps.Map().Members(), func(node *clusterpb.Node) bool { return node.Id == net.Self().Node }) {
 		calls.Go(func() {
 			asked, word := time.Now(), &membershippb.Word{}
-			response, err := net.Call(ctx, cluster.Peer(node), transport.Calls, kindWord, transport.Raw(nil))
+			if node.Gateway {
+				if response, err := net.Call(ctx, cluster.Peer(node), transport.Calls, kindWord, transport.Raw(nil)); err != nil || word.UnmarshalVT(response) != nil {
+					word.Reset()
+				}
+			}
 			if FetchMap(ctx, net, maps, cluster.Peer(node)) != nil {
 				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if answered = true; err != nil || word.UnmarshalVT(response) != nil || word.Epoch == 0 || maps.Map().Epoch() < word.Epoch {
-				return
-			}
-			if at := asked.Add(-time.Duration(max(word.AgeMs, 0)) * time.Millisecond); at.After(lastWord) {
-				lastWord = at
+			heard[cluster.Peer(node)], said.Answered = true, said.Answered || node.Gateway
+			at := asked.Add(-time.Duration(max(word.AgeMs, 0)) * time.Millisecond)
+			if word.Epoch != 0 && maps.Map().Epoch() >= word.Epoch && at.After(said.LastWord) {
+				said.LastWord = at
 			}
 		})
 	}
 	calls.Wait()
-	return lastWord, answered
+	outside := depositaries(maps.Map(), net.Suspect)
+	needed := depositsNeeded(len(outside))
+	said.Whole = len(slices.DeleteFunc(outside, func(node *clusterpb.Node) bool { return heard[cluster.Peer(node)] })) < needed
+	return said
 }

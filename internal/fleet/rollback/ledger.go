@@ -28,6 +28,17 @@ func Forget(files vfs.FS, dir string) error {
 	return nil
 }
 
+// Reinstate takes back the finding that a directory is behind, and reports whether there was one. Its counter begins a new lineage,
+// since its watchers have another disk's. Its replicas are recovered as at any start.
+func Reinstate(files vfs.FS, dir string) (bool, error) {
+	ledger := &pb.Ledger{}
+	if err := membership.LoadRecord(files, dir, ledgerFile, ledger); err != nil || ledger.Behind == "" {
+		return false, err
+	}
+	err := membership.SaveRecord(files, dir, ledgerFile, &pb.Ledger{Lineage: rand.Uint64() | 1, Watched: ledger.Watched})
+	return err == nil, err
+}
+
 func (w *Witness) load() error {
 	w.ledger = &pb.Ledger{}
 	err := membership.LoadRecord(w.FS, w.Dir, ledgerFile, w.ledger)

@@ -1,0 +1,110 @@
+package node_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+)
+
+// revokeBesideARemovedGateway has a gateway that heard of the first key's revocation return on an old disk, behind a cut with one
+// that did not and was removed. It reports whether the key then works there.
+func revokeBesideARemovedGateway(t *testing.T, successorKnown bool) (works bool) {
+	l := newLocked(t)
+	config, disk := l.newcomer("gateway", "gateway"), disktest.New()
+	config.FS = disk
+	var key client.Key
+	if successorKnown {
+		key = l.newKey("successor", client.KeyOptions{Admin: true})
+	}
+	far, gateway := l.startBareGateway(l.first), l.start(config)
+	const request = "GET /tiles?location"
+	l.await("the gateway takes the key", func() bool { return l.send(l.first, gateway, request, nil).status == http.StatusOK })
+	l.await("the other knows of it", func() bool { nodes, _ := l.clientWith(l.first, far).ListNodes(t.Context()); return len(nodes) == 5 })
+	l.await("it has saved its map", func() bool { return len(membership.LoadMap(disk, config.Dir, l.id, gateway.Log).Map().Members()) == 5 })
+	l.cutOffTogether(far.Advertise)
+	config.FS = disk.PowerLoss(0, 1)
+	must(t, config.FS.RemoveAll("/node/ledger")) // Now no watcher can tell that it is old.
+	if !successorKnown {
+		key = l.newKey("successor", client.KeyOptions{Admin: true})
+	}
+	successor := l.clientWith(key, l.nodes[0])
+	l.await("the other is removed", func() bool {
+		_, err := successor.RemoveNode(t.Context(), far.Name, client.RemoveOptions{})
+		return err == nil
+	})
+	l.await("every gateway has heard", func() bool { return successor.RevokeKey(t.Context(), "admin") == nil })
+	must(t, gateway.stop())
+
+	l.cutOffTogether(far.Advertise, gateway.Advertise)
+	gateway = l.start(config)
+	l.await("it serves", func() bool {
+		return l.send(l.first, gateway, "POST /v1/Status", strings.NewReader("{}")).status == http.StatusOK
+	})
+	// The namespace lies beyond the cut, so a request that the guard lets pass fails too, in other words.
+	for began := time.Now(); !works && time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
+		works = !strings.Contains(l.send(l.first, gateway, request, nil).body, "has restarted")
+	}
+	for _, listing := range []string{"POST /v1/ListNamespaces", "POST /v1/ListKeys"} {
+		if a := l.send(l.first, gateway, listing, strings.NewReader("{}")); a.status != http.StatusServiceUnavailable {
+			t.Errorf("%s gives %d %s", listing, a.status, a.body)
+		}
+	}
+	return works
+}
+
+func TestAGatewayOnAnOldDiskTakesNoRevokedFirstKeyOnTheWordOfARemovedGateway(t *testing.T) {
+	if revokeBesideARemovedGateway(t, true) {
+		t.Error("the revoked key works")
+	}
+}
+
+func TestAGatewayOnADiskFromBeforeThereWasASecondAdminTakesNoRevokedFirstKey(t *testing.T) {
+	knownbug.ExpectSometimes(t, "old-gateway-takes-an-unheard-gateways-word", revokeBesideARemovedGateway(t, false), "the revoked key works for as long as at the removed gateway")
+}
+
+func TestAGatewayThatRestartsWhileTheRootIsDownTakesTheKeysThatTheOtherNodesVouchFor(t *testing.T) {
+	l := newLocked(t)
+	for i := range 6 {
+		l.start(l.newcomer(fmt.Sprint("s", i), "store"))
+	}
+	_, err := l.admin.Publish(t.Context(), "tiles", []client.Change{client.Put("a", client.Bytes(nil))}, client.PublishOptions{})
+	must(t, err)
+	_, err = l.admin.CreateSnapshot(t.Context(), "tiles", "", "paper")
+	must(t, err)
+	rights := client.KeyOptions{Rights: map[string]client.Right{"tiles": client.ReadRight}}
+	lab, former := l.newKey("lab", rights), l.newKey("former", rights)
+	config, disk := l.newcomer("gateway", "gateway"), disktest.New()
+	config.FS = disk
+	gateway := l.start(config)
+	l.await("the gateway knows the key", func() bool { return l.send(former, gateway, "GET /tiles", nil).status == http.StatusOK })
+	l.await("all have joined", func() bool {
+		nodes, _ := l.clientWith(l.first, gateway).ListNodes(t.Context())
+		return len(nodes) == 10
+	})
+	must(t, gateway.stop())
+	old := config
+	old.FS = disk.PowerLoss(0, 1)
+	must(t, old.FS.RemoveAll("/node/ledger")) // Now no watcher can tell that it is old.
+	gateway = l.start(config)
+	l.await("every gateway has heard", func() bool { return l.admin.RevokeKey(t.Context(), "former") == nil })
+	for _, p := range []*process{gateway, l.nodes[1], l.nodes[2]} {
+		must(t, p.stop())
+	}
+
+	gateway = l.start(old)
+	read := func(key client.Key) error {
+		_, err := l.clientWith(key, gateway).Stat(t.Context(), client.Address{Namespace: "tiles", Ref: "paper", Path: "a"})
+		return err
+	}
+	must(t, read(lab))
+	if err := read(former); client.Code(err) != client.Denied {
+		t.Errorf("the revoked key gives %v", err)
+	}
+}
