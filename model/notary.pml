@@ -11,6 +11,10 @@
  * is passed over, two faults lose nothing: OTHER_LOSER is rolled back as well, or EMPTIED is known to have lost its disk, or with
  * EMPTIED_NOTARY the notary is, and counts as one that has noted nothing. With ENDED the era ends while all voters are stopped.
  * With VOTERS=5 two more only vote and follow, and SECOND_LOSER may go back to the beginning. That is too slow to be listed here.
+ *
+ * All that is level 1. With SILENT=k the set is a strict one: the voters and two notaries, each a disk of its own. A decision needs k + 3
+ * holders, be they voters that have promised or notaries that have noted, and a restart does without any k. Then two faults lose nothing,
+ * whoever is silent. With ALWAYS_NOTED each set is again one notary, which stands for a sound holder that a restart meets (quorum.pml).
  * The search starts with voter 1 leading term 1, and its first entry on no other disk.
  *
  * check: holds -DLOSER=0
@@ -27,6 +31,17 @@
  * check: holds -DLOSER=1 -DEMPTIED=0 -DTERMS=2 -DNO_SILENCE
  * check: holds -DEMPTIED=1 -DEMPTIED_NOTARY -DTERMS=2 -DNO_SILENCE -DCRASHES=1
  * check: holds -DENDED -DTERMS=2
+ * check: holds -DSILENT=0 -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2
+ * check: holds -DSILENT=1 -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2
+ * check: holds -DSILENT=1 -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2
+ * check: holds -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2
+ * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED_NOTARY -DTERMS=2
+ * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED=1 -DTERMS=2
+ * check: holds -DSILENT=0 -DLOSER=0 -DEMPTIED=2 -DTERMS=2
+ * check: holds -DALWAYS_NOTED -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2 -DRENAME
+ * check: neverGoesOn -DSILENT=1 -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
+ * check: nothingLost -DSILENT=1 -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
+ * check: nothingLost -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2 -DFAULTY=1
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_FLOOR_REACHED
  * check: nothingLost -DLOSER=0 -DEMPTIED=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
@@ -127,7 +142,9 @@ hidden byte i, t;
 #else
 #define FORMER 1
 #endif
-#if defined(REMOVE)
+#if defined(SILENT)
+#define inForce 3
+#elif defined(REMOVE)
 #define inForce 1
 #elif defined(NO_FORMER_SET)
 #define inForce (holdsNaming(self) -> 2 : FORMER)
@@ -135,7 +152,9 @@ hidden byte i, t;
 #define inForce (me.applied -> 2 : (holdsNaming(self) -> 2 | FORMER : FORMER))
 #endif
 #define knowsApplied (me.applied || me.toldApplied)
-#if defined(REMOVE)
+#if defined(SILENT)
+#define toAsk 3
+#elif defined(REMOVE)
 #define toAsk 1
 #elif defined(NO_NAMED_SET)
 #define toAsk (knowsApplied -> 2 : FORMER)
@@ -160,7 +179,24 @@ hidden byte i, t;
 #define stays true
 #endif
 
-#define backed(s) (within(voters, me.backers[s]) || count(me.backers[s] & voters) >= MAJORITY && within(inForce, me.noted[s]))
+#ifndef FAULTY
+#define FAULTY 2
+#endif
+#if (defined(SILENT) || defined(ALWAYS_NOTED)) && !defined(ALL_VOTERS_WILL_DO)
+#define needsNoNote(s) false
+#else
+#define needsNoNote(s) within(voters, me.backers[s])
+#endif
+#ifdef SILENT
+/* A disk that is known to be lost counts as a holder, since it might as well have been lost just afterwards. */
+#define holders(s) (count(me.backers[s] | (emptied -> 1 << EMPTIED : 0)) + count(me.noted[s] | notaryEmptied))
+#define held(s) (holders(s) > SILENT + FAULTY)
+#define askedEnough (VOTERS - 1 - count(me.heard) + 2 - count(me.asked) <= SILENT)
+#else
+#define held(s) within(inForce, me.noted[s])
+#define askedEnough within(toAsk, me.asked)
+#endif
+#define backed(s) (needsNoNote(s) || count(me.backers[s] & voters) >= MAJORITY && held(s))
 #ifdef NO_NOTED_COMMIT
 #define commits(s) (count(me.backers[s]) >= MAJORITY)
 #else
@@ -271,7 +307,7 @@ inline checkLeaders() {
 
 /* Notary x notes what two voters have promised, unless it knows of a later start. Then it says so. */
 #define NOTE(x, s) \
-	:: d_step { has(inForce & ~me.noted[s], x) && count(me.backers[s]) >= MAJORITY && !within(voters, me.backers[s]) && !fenced(x) && !notaryEmptied -> \
+	:: d_step { has(inForce & ~me.noted[s], x) && count(me.backers[s]) >= MAJORITY && !needsNoNote(s) && !fenced(x) && !(notaryEmptied && x == 0) -> \
 		w[x].term = most(w[x].term, me.term); \
 		w[x].mark = (me.role == LEADER -> most(w[x].mark, me.log & through(first(me.term) << s)) : w[x].mark); \
 		me.noted[0] = me.noted[0] | 1 << x; me.noted[s] = me.noted[s] | 1 << x }
@@ -305,9 +341,9 @@ proctype voter(byte self) {
 	VISIT(0) VISIT(1)
 	COMMIT(0) COMMIT(1)
 
-	:: d_step { me.recovering && count(me.heard) == VOTERS - 1 && (!me.toldUnsettled || within(toAsk, me.asked) && reached) -> endRecovery() }
+	:: d_step { me.recovering && count(me.heard) == VOTERS - 1 && (!me.toldUnsettled || askedEnough && reached) -> endRecovery() }
 #ifndef NO_SILENCE
-	:: d_step { me.recovering && count(me.heard) == MAJORITY - 1 && stays && hasNotaries && within(toAsk, me.asked) && reached ->
+	:: d_step { me.recovering && count(me.heard) == MAJORITY - 1 && stays && hasNotaries && askedEnough && reached ->
 #ifdef SHOW_PROGRESS
 		promise(neverGoesOn, false);
 #endif

@@ -4,15 +4,25 @@
  *
  * Each of NOTARIES is in any of four zones, took the note or did not, and answers or is silent. Up to OLD of them have
  * gone back and forgotten it. The restarted voter's own notary is one of those.
+ * A restart does without any NODES of them, or a zone and BESIDE more. With BESIDE=-1 zones do not count.
  *
  * check: holds -DNOTARIES=12 -DOLD=1
  * check: holds -DNOTARIES=15 -DOLD=2
+ * check: holds -DNOTARIES=12 -DOLD=2 -DBESIDE=0
+ * check: holds -DNOTARIES=9 -DOLD=2 -DNODES=2 -DBESIDE=-1
+ * check: holds -DNOTARIES=6 -DOLD=2 -DNODES=0 -DBESIDE=-1
  * check: noteIsSeen -DNOTARIES=12 -DOLD=1 -DNO_SPARE
  * check: noteIsSeen -DNOTARIES=12 -DOLD=1 -DNO_COUNT
  * check: noteIsSeen -DNOTARIES=12 -DOLD=1 -DNO_SPREAD
  */
 #include "promise.h"
 
+#ifndef NODES
+#define NODES 3
+#endif
+#ifndef BESIDE
+#define BESIDE 1
+#endif
 #define ZONES 4
 #define sum(a) (a[0] + a[1] + a[2] + a[3])
 #define beyondAZone(a) (sum(a) - most(most(a[0], a[1]), most(a[2], a[3])))
@@ -25,14 +35,14 @@
 #ifdef NO_COUNT
 #define manyEnough true
 #else
-#define manyEnough (sum(took) > 3 + SPARE)
+#define manyEnough (sum(took) > NODES + SPARE)
 #endif
 #ifdef NO_SPREAD
 #define spreadEnough true
 #else
-#define spreadEnough (beyondAZone(took) > 1 + SPARE)
+#define spreadEnough (BESIDE < 0 || beyondAZone(took) > BESIDE + SPARE)
 #endif
-#define passesOver (sum(silent) <= 3 || beyondAZone(silent) <= 1)
+#define passesOver (sum(silent) <= NODES || beyondAZone(silent) <= BESIDE)
 
 byte took[ZONES], silent[ZONES], zone, placed, forgot;
 bool seen;
