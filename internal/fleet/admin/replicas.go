@@ -156,14 +156,20 @@ func (f *Fleet) jammedNotaries(ctx context.Context, t turnout) map[transport.Pee
 	return consensus.TryNotaries(ctx, f.net, notaries)
 }
 
-// keepsNotaries reports whether a group would have every voter, or else enough notaries to do without some.
+// keepsNotaries reports whether a group would have enough voters and notaries to hold what it decides.
 func (t turnout) keepsNotaries(group uint64, leaves func(node uint32) bool, jammed map[transport.Peer]error) bool {
 	leader := t.leader(group)
 	lacks := func(voter uint64) bool {
 		return leaves(peerOf(voter).Node) || !slices.Contains(leader.GetCaughtUp(), voter)
 	}
 	stays := func(notary transport.Peer) bool { return !leaves(notary.Node) && jammed[notary] == nil }
-	return !slices.ContainsFunc(leader.GetVoters(), lacks) || consensus.NotariesFromWire(leader.GetNotaries()).CanNote(stays)
+	set := consensus.NotariesFromWire(leader.GetNotaries())
+	if !set.Strict() {
+		return !slices.ContainsFunc(leader.GetVoters(), lacks) || set.CanNote(stays)
+	}
+	return set.CanNote(func(peer transport.Peer) bool {
+		return stays(peer) || slices.ContainsFunc(leader.GetVoters(), func(voter uint64) bool { return peerOf(voter) == peer && !lacks(voter) })
+	})
 }
 
 // crampedBy reports whether a stop would cost a group its room. One that takes none of its running voters changes nothing.

@@ -80,7 +80,7 @@ func (f *Fleet) judgeStop(ctx context.Context, m *cluster.Map, stopping map[uint
 	}
 	why.addIfAny("groups would lack a majority of voters that keep pace and are not in recovery", stalled)
 	why.addIfAny("groups would lack a majority of voters that reach each other", f.splitGroups(ctx, m, t, stopping))
-	why.addIfAny("groups would lack both a voter and most of the notaries that stand in for it", unnoted)
+	why.addIfAny("groups would have too few voters and notaries to hold a commit", unnoted)
 	why.addIfAny("groups would refuse writes, since they would depend on voters whose disks are full or nearly so", cramped)
 	if !slices.ContainsFunc(m.Members(), func(node *clusterpb.Node) bool { return node.Gateway && !away(node.Id) }) {
 		why = append(why, "no gateway would be left")

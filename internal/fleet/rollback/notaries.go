@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
@@ -56,17 +57,19 @@ func (w *Witness) nameNotaries(ctx context.Context, host *consensus.Host) {
 	var pool *notaryPool
 	for {
 		changed := w.Maps.Changed()
-		next := w.poolAfter(pool)
+		var next *notaryPool
+		w.withPool(func(p *notaryPool) { next = p })
 		for _, group := range w.takeUnnamed(host, next != pool) {
 			status, _ := host.Status(group)
-			set, due := next.betterFor(status)
-			if !due || status.Leader != status.Self {
-				w.lacking.Delete(group)
+			if status.Leader != status.Self {
+				continue
+			}
+			set, due := w.betterFor(status)
+			if !due {
 				continue
 			}
 			namings.Go(func() error {
-				err := host.NameNotaries(ctx, group, set)
-				if w.noteNaming(group, err); err != nil {
+				if err := host.NameNotaries(ctx, group, set); err != nil {
 					w.Log.Debug("cannot name a group's notaries yet", "group", group, "error", err)
 					time.AfterFunc(nameAgainAfter, func() { w.Leads(group) })
 				}
@@ -83,41 +86,57 @@ func (w *Witness) nameNotaries(ctx context.Context, host *consensus.Host) {
 	}
 }
 
-func (w *Witness) noteNaming(group uint64, err error) {
-	if errs.Is(err, errs.Unavailable) {
-		w.lacking.Store(group, true)
-	} else {
-		w.lacking.Delete(group)
+// LackingNotaries returns the groups that this node leads and has yet to name better notaries for, and those whose voter here
+// has yet to hear of any. They may not bear a loss that they should.
+func (w *Witness) LackingNotaries() []uint64 {
+	host := w.hostIfAny()
+	if host == nil {
+		return nil
 	}
+	return slices.DeleteFunc(host.Groups(), func(group uint64) bool {
+		status, _ := host.Status(group)
+		if status.Stopped != nil || !slices.Contains(status.Voters, status.Self) || status.Leader != status.Self && len(status.Notaries) > 0 {
+			return true
+		}
+		_, due := w.betterFor(status)
+		return !due
+	})
 }
 
-// LackingNotaries returns the groups that this node leads, and has failed to reach better notaries for. They may not bear a loss that they should.
-func (w *Witness) LackingNotaries() (groups []uint64) {
-	for group := range w.lacking.Range {
-		groups = append(groups, group.(uint64))
-	}
-	slices.Sort(groups)
-	return groups
-}
-
-func (w *Witness) poolAfter(pool *notaryPool) *notaryPool {
+func (w *Witness) withPool(use func(*notaryPool)) {
+	w.poolMu.Lock()
+	defer w.poolMu.Unlock()
 	w.mu.Lock()
 	jammed := w.jammed
 	w.mu.Unlock()
-	return pool.follow(w.Maps.Map(), jammed)
+	w.pool = w.pool.follow(w.Maps.Map(), jammed)
+	use(w.pool)
+}
+
+func (w *Witness) betterFor(status consensus.Status) (set consensus.Notaries, due bool) {
+	w.withPool(func(p *notaryPool) { set, due = p.betterFor(status) })
+	return set, due
+}
+
+// PresumedNotaries is that of consensus.Directory. The root presumes none, since a node that it has just admitted may need it in order to start.
+func (w *Witness) PresumedNotaries(group uint64, voters []consensus.ReplicaID) (set consensus.Notaries) {
+	if group != cluster.RootGroup {
+		w.withPool(func(p *notaryPool) { set, _ = p.betterStrict(convert(voters, consensus.ReplicaID.Peer), nil) })
+	}
+	return set
 }
 
 // StillANotary reports whether a learner must not vote yet, since its group is about to name notaries that suit it better then.
-func (w *Witness) StillANotary(status consensus.Status, learner consensus.ReplicaID) bool {
-	pool, voters := w.poolAfter(nil), append(convert(status.Voters, consensus.ReplicaID.Peer), learner.Peer())
-	if len(status.Notaries) == 0 || pool.suits(status.Notaries, voters) {
-		return false
-	}
-	_, due := pool.betterFor(status)
+func (w *Witness) StillANotary(status consensus.Status, learner consensus.ReplicaID) (due bool) {
+	voters := append(convert(status.Voters, consensus.ReplicaID.Peer), learner.Peer())
+	w.withPool(func(p *notaryPool) {
+		if named := consensus.Notaries(status.Notaries); len(named) > 0 && !named.Strict() && !p.suits(named, voters) {
+			_, due = p.betterFor(status)
+		}
+	})
 	return due
 }
 
-// takeUnnamed also returns those that have left this node since, so that they cease to count as lacking.
 func (w *Witness) takeUnnamed(host *consensus.Host, all bool) (groups []uint64) {
 	w.mu.Lock()
 	groups = slices.Collect(maps.Keys(w.unnamed))

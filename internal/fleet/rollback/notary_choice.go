@@ -8,10 +8,12 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// Which nodes are a group's notaries is only policy: the group's log records the choice, and with any, one old disk loses nothing.
+// Which nodes are a group's notaries is only policy: the group's log records the choice, and any is safe. From level 2 on sets are strict
+// (notary_strict.go). The plain and wide ones here are for a cluster whose upgrade is not finished.
 
 const (
 	maxVoters, maxPlain = 5, 5
@@ -24,30 +26,46 @@ type notaryPool struct {
 	m      *cluster.Map
 	fit    []transport.Peer
 	jammed []transport.Peer
-	chosen map[[maxVoters]transport.Peer]consensus.Notaries // by voters
+	chosen map[votersKey]consensus.Notaries
+	// fit are a part of able, which has those that drain too, and that of all.
+	able, all []transport.Peer
+	strict    bool
 }
+
+type votersKey [consensus.MaxNotaries]transport.Peer
 
 // follow returns the same pool unless other nodes are fit. A gateway alone keeps nothing that must last.
 func (p *notaryPool) follow(m *cluster.Map, jammed []transport.Peer) *notaryPool {
-	if p != nil && p.m.NodesEpoch() == m.NodesEpoch() && slices.Equal(p.jammed, jammed) && slices.Equal(p.m.Root(), m.Root()) {
+	next := &notaryPool{m: m, jammed: jammed, strict: m.ClusterLevel() >= level.Two}
+	alike := p != nil && p.strict == next.strict && slices.Equal(p.jammed, jammed) && slices.Equal(p.m.Root(), m.Root())
+	if alike && p.m.NodesEpoch() == m.NodesEpoch() {
 		return p
 	}
-	var fit []transport.Peer
 	for _, node := range m.Members() {
-		if (node.Meta || node.Store) && !node.Down && !node.Draining && !node.StoreDead {
-			fit = append(fit, cluster.Peer(node))
+		if !node.Meta && !node.Store {
+			continue
+		}
+		if next.all = append(next.all, cluster.Peer(node)); node.Down || node.StoreDead {
+			continue
+		}
+		if next.able = append(next.able, cluster.Peer(node)); !node.Draining {
+			next.fit = append(next.fit, cluster.Peer(node))
 		}
 	}
-	if p != nil && slices.Equal(p.fit, fit) && slices.Equal(p.jammed, jammed) && slices.Equal(p.m.Root(), m.Root()) {
+	if alike && slices.Equal(p.fit, next.fit) && slices.Equal(p.able, next.able) && slices.Equal(p.all, next.all) {
 		p.m = m
 		return p
 	}
-	return &notaryPool{m: m, fit: fit, jammed: jammed, chosen: map[[maxVoters]transport.Peer]consensus.Notaries{}}
+	next.chosen = map[votersKey]consensus.Notaries{}
+	return next
 }
 
 // better returns other notaries, if those that a group has are unfit or too few. Four voters are mostly three of which one
 // is moving, so they keep what they have for as long as that is fit, and suits them as well as any.
 func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
+	if p.strict || named.Strict() {
+		return p.betterStrict(voters, named)
+	}
 	has := convert(named, consensus.ReplicaID.Peer)
 	lapsed := func(peer transport.Peer) bool {
 		return (!slices.Contains(p.fit, peer) || slices.Contains(p.jammed, peer)) && (!named.Wide() || !slices.Contains(voters, peer))
@@ -81,7 +99,7 @@ func (p *notaryPool) apart(peers []transport.Peer) bool {
 
 // chosenFor remembers what choose returns.
 func (p *notaryPool) chosenFor(voters []transport.Peer) consensus.Notaries {
-	var key [maxVoters]transport.Peer
+	var key votersKey
 	copy(key[:], voters)
 	set, known := p.chosen[key]
 	if !known {
@@ -93,6 +111,9 @@ func (p *notaryPool) chosenFor(voters []transport.Peer) consensus.Notaries {
 
 // choose gives groups with the same voters the same notaries, so that their notes share messages and syncs.
 func (p *notaryPool) choose(voters []transport.Peer) consensus.Notaries {
+	if p.strict {
+		return p.chooseStrict(voters)
+	}
 	others := p.others(voters)
 	if wide := p.chooseWide(voters, others); wide != nil {
 		return wide

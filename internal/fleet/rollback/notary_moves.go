@@ -16,7 +16,7 @@ func (p *notaryPool) betterFor(status consensus.Status) (set consensus.Notaries,
 		set = status.Notaries
 	}
 	grown := slices.Concat(voters, learners)
-	if len(set) == 0 || len(learners) == 0 || p.suits(set, grown) {
+	if len(set) == 0 || set.Strict() || len(learners) == 0 || p.suits(set, grown) {
 		return set, due
 	}
 	if slices.ContainsFunc(learners, func(learner transport.Peer) bool { return cannotSpare(set, learner) }) {

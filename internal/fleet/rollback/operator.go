@@ -142,7 +142,7 @@ func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.
 	reply(waits, nil)
 }
 
-// wouldWaitFor returns the voters that a group with a majority lacks, if it lacks its notaries too. One that is idle has not noticed.
+// wouldWaitFor returns those that a group with a majority lacks, if too few are left to decide. One that is idle has not noticed.
 func wouldWaitFor(host *consensus.Host, group uint64, away map[uint32]bool) []transport.Peer {
 	absent := func(ids []consensus.ReplicaID) []transport.Peer {
 		return slices.DeleteFunc(convert(ids, consensus.ReplicaID.Peer), func(peer transport.Peer) bool { return !away[peer.Node] })
@@ -154,6 +154,9 @@ func wouldWaitFor(host *consensus.Host, group uint64, away map[uint32]bool) []tr
 	voters, present := absent(status.Voters), func(peer transport.Peer) bool { return !away[peer.Node] }
 	if 2*len(voters) >= len(status.Voters) || consensus.Notaries(status.Notaries).CanNote(present) {
 		return nil
+	}
+	if consensus.Notaries(status.Notaries).Strict() {
+		return absent(status.Notaries)
 	}
 	return voters
 }

@@ -103,7 +103,9 @@ type Witness struct {
 	// jammed are the notaries that have told this node that they cannot save their notes.
 	jammed []transport.Peer
 
-	lacking sync.Map // the groups whose last naming has failed for want of answers
+	// The host's loop takes poolMu, so the host is not called under it.
+	poolMu sync.Mutex
+	pool   *notaryPool
 }
 
 // Open reads the ledger, and answers other nodes from then on. It fails with a membership.RolledBack if the disk is

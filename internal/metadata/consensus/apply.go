@@ -249,6 +249,9 @@ func (r *replica) finishBatch(o *outcome) {
 	r.applies.end(r.host.loop.ticks, len(o.responses)) // Each of Raft's requests has one response.
 	for _, change := range o.changes {
 		r.raft.ApplyConfChange(change)
+		if change.GetType() == raftpb.ConfChangeAddNode && ReplicaID(change.GetNodeId()) != r.id {
+			r.backing.promoted, r.backing.promotedAt = ReplicaID(change.GetNodeId()), r.last
+		}
 		if change.GetType() == raftpb.ConfChangeRemoveNode {
 			r.forget(ReplicaID(change.GetNodeId()))
 			r.voidPromise(ReplicaID(change.GetNodeId()))

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -11,16 +10,13 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// What a bare majority has decided is lost if one of them comes back old while the rest are silent. So in a group that
-// has notaries, a vote, an acknowledgement or the echo of a read counts only once it is backed:
+// What a bare majority has decided is lost if some of them come back old while the rest are silent. So in a group that has notaries,
+// a vote, an acknowledgement or the echo of a read counts only once it is backed: a majority has given the same, and enough disks
+// hold it (holders.go). Where the voters' own are too few, notaries note it, unless they know of a later start of any voter.
 //
-//   - every voter has given the same, so that it stands whoever forgets it; or
-//   - a majority has, and the notaries have noted that, and know of no later start of any voter.
-//
-// A sound group takes the first way, at no cost in messages or syncs. A restarted voter can then learn from the notaries
-// all that a silent one could tell it (passover.go). model/notary.pml checks this.
+// A restarted voter can then learn from the rest all that the silent could tell it (passover.go). model/notary.pml checks this.
 const (
-	// unnotedTicks without the notaries' word are reported as a wait for the voters that are missing.
+	// unnotedTicks without the notaries' word are reported as a wait for those that are missing.
 	unnotedTicks = 4 * electionTicks
 )
 
@@ -47,8 +43,7 @@ type backing struct {
 	waitedTicks int
 	givenUp     []transport.Peer // by an operator, for this wait
 	awaited     []ReplicaID
-	listed      bool                    // in loop.late
-	quickest    map[transport.Peer]bool // the notaries that made the last note count
+	listed      bool // in loop.late
 }
 
 // pledges are for one role in one term.
@@ -61,6 +56,12 @@ type pledges struct {
 	errand  *errand
 	noting  extent // of the last errand
 
+	// presumed are the notaries of a group that has named none.
+	presumed []uint64
+	// promoted may not know of its vote until it has an entry after promotedAt.
+	promoted   ReplicaID
+	promotedAt uint64
+
 	round uint64 // the last of fresh reads that has begun
 }
 
@@ -71,6 +72,7 @@ func (r *replica) forgetPledges(last uint64) {
 	if b.pledges = (pledges{}); r.leads() {
 		b.backed.index = last
 	}
+	r.presumeNotaries()
 }
 
 // withholds takes a response, and reports whether Raft must not hear it yet.
@@ -122,13 +124,20 @@ func (r *replica) back() {
 	b.promises = slices.DeleteFunc(b.promises, func(p promise) bool {
 		return p.from != r.id && (p.start < r.host.starts.of(p.from.Peer()) || len(b.promises) > maxAsked)
 	})
-	all, most := r.countPromises(nil)
+	all, most := r.countPromises()
 	// Reads need backing too: a voter's paused process may echo for a leader that the voter's next start has passed over.
-	if !r.notarised() {
-		all = extent{r.last, most.read}
+	held := extent{r.last, most.read}
+	if r.notarised() {
+		held = r.heldWithoutNotes(most, nobody)
 	}
-	if !b.backed.covers(all) {
-		r.progress(all)
+	if !held.covers(b.noting) && r.isNoted(nobody) {
+		held = held.join(b.noting)
+		r.host.loop.late.needless--
+		b.errand.succeed()
+		b.errand = nil
+	}
+	if !b.backed.covers(held) {
+		r.progress(held)
 	}
 	if b.waitedTicks >= unnotedTicks {
 		r.backWithoutTheGone(most)
@@ -147,7 +156,7 @@ func (r *replica) back() {
 	}
 	switch {
 	case b.backed.covers(most) || b.errand != nil:
-	case b.overdue || all.index < b.noting.index || r.lacksSuspect(most):
+	case b.overdue || all.index < b.noting.index || r.lacksSuspect(most) || r.votersAreTooFew():
 		r.sendNote(most)
 	default:
 		r.host.loop.awaitLate(r)
@@ -173,24 +182,20 @@ func (r *replica) promised(id ReplicaID) (e extent) {
 	return e
 }
 
-// countPromises returns what every voter has given, but for those that are excused, and what a majority has.
-func (r *replica) countPromises(excused func(ReplicaID) bool) (all, most extent) {
+// countPromises returns what every voter has given, and what a majority has.
+func (r *replica) countPromises() (all, most extent) {
 	if len(r.seen.Voters) == 0 {
 		return all, most
 	}
 	var indexRoom, readRoom [8]uint64
 	indexes, reads := indexRoom[:0], readRoom[:0]
-	all = extent{math.MaxUint64, math.MaxUint64}
 	for _, id := range r.seen.Voters {
 		e := r.promised(ReplicaID(id))
-		if indexes, reads = append(indexes, e.index), append(reads, e.read); excused == nil || !excused(ReplicaID(id)) {
-			all = extent{min(all.index, e.index), min(all.read, e.read)}
-		}
+		indexes, reads = append(indexes, e.index), append(reads, e.read)
 	}
 	slices.Sort(indexes)
 	slices.Sort(reads)
-	most = extent{indexes[(len(indexes)-1)/2], reads[(len(reads)-1)/2]}
-	return extent{min(all.index, most.index), min(all.read, most.read)}, most
+	return extent{indexes[0], reads[0]}, extent{indexes[(len(indexes)-1)/2], reads[(len(reads)-1)/2]}
 }
 
 func (r *replica) releaseBacked() {
@@ -239,32 +244,32 @@ func (r *replica) sendNote(most extent) {
 	}
 	b.noting = most
 	b.errand = r.newErrand(note, r.notarySets(), func(answer *consensuspb.Note) {
-		noted := b.errand.enough(b.errand.hasAgreed)
-		if noted {
-			h.loop.late.needless--
-			b.quickest = b.errand.agreed
-			r.progress(most)
-		}
-		if noted || len(answer.Starts) > 0 {
+		if len(answer.Starts) > 0 {
 			b.errand.drop()
 			b.errand = nil
 		}
 	})
 	b.errand.relays = slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return id == r.id || r.promised(id) == extent{} })
-	b.errand.sendFirstTo(b.quickest)
+	b.errand.sendToFew(func(noted func(transport.Peer) bool) bool { return r.isHeld(most, b.errand.sets, noted, nobody) })
 }
 
-// backWithoutTheGone is the way out for a group that has lost both a voter and its notaries. A voter whose disk is gone
-// for good is never among the majority that passes over another, so the word of all the rest is as good as that of all.
+// backWithoutTheGone is the way out for a group whose holders are too few since disks are gone for good. Such a disk is a faulty one,
+// and might as well have been lost just after it took the decision. So it counts as a holder.
 func (r *replica) backWithoutTheGone(most extent) {
-	b, directory := &r.backing, r.host.config.Directory
-	rest, _ := r.countPromises(func(id ReplicaID) bool { return r.gone(id) || id != r.id && slices.Contains(b.givenUp, id.Peer()) })
+	b := &r.backing
+	excused := func(id ReplicaID) bool {
+		return r.gone(id) || id.Peer() != r.id.Peer() && slices.Contains(b.givenUp, id.Peer())
+	}
+	rest := r.heldWithoutNotes(most, excused)
+	if r.isNoted(excused) {
+		rest = rest.join(b.noting)
+	}
 	if b.backed.covers(rest) {
 		return
 	}
-	for _, id := range r.missing(rest) {
-		if !r.gone(id) {
-			directory.DoneWithout(id.Peer())
+	for _, peer := range b.givenUp {
+		if r.countsOn(peer) && !r.holdsInItsLog(peer, rest) && (b.errand == nil || !b.errand.hasAgreed(peer)) {
+			r.host.config.Directory.DoneWithout(peer)
 		}
 	}
 	if b.backed = b.backed.join(rest); b.backed.covers(most) {
@@ -272,8 +277,9 @@ func (r *replica) backWithoutTheGone(most extent) {
 	}
 }
 
+// gone takes a voter, or a notary as an ID of generation 0.
 func (r *replica) gone(id ReplicaID) bool {
-	return id != r.id && (r.host.config.Directory.LostDisk(r.group, id) || r.left(id))
+	return id != r.id && (r.host.config.Directory.LostDisk(r.group, id) || id.Generation() > 0 && r.left(id))
 }
 
 func (b *backing) giveUp(peer transport.Peer) {
@@ -285,13 +291,14 @@ func (b *backing) giveUp(peer transport.Peer) {
 func (r *replica) tickBacking() {
 	b := &r.backing
 	r.askForEchoes()
+	r.presumeNotaries()
 	switch {
 	case b.errand != nil:
 		b.errand.send()
 		if b.waitedTicks++; b.waitedTicks >= unnotedTicks {
-			r.publishAwaited(slices.DeleteFunc(r.missing(b.noting), func(id ReplicaID) bool { return id == r.id }))
+			r.publishAwaited(r.awaitedHolders())
 			// Another may reach the voter that it lacks. But one that is only catching up needs this leader's snapshot to arrive.
-			if r.leads() && b.lacksNotaries() && slices.ContainsFunc(r.missing(b.noting), r.awaitedInVain) {
+			if r.leads() && r.lacksNotaries() && slices.ContainsFunc(r.missing(b.noting), r.awaitedInVain) {
 				r.stepDown()
 			}
 		}
@@ -303,7 +310,10 @@ func (r *replica) tickBacking() {
 }
 
 // lacksNotaries reports whether too many have failed for the note that is out to count. Those that are only slow are waited for.
-func (b *backing) lacksNotaries() bool { return b.errand != nil && !b.errand.enough(b.errand.mayReach) }
+func (r *replica) lacksNotaries() bool {
+	b := &r.backing
+	return b.errand != nil && !r.isHeld(b.noting, b.errand.sets, b.errand.mayReach, nobody)
+}
 
 // awaitedInVain reports whether a leader can neither do without a voter nor hear it.
 func (r *replica) awaitedInVain(id ReplicaID) bool {

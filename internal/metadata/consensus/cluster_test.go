@@ -73,6 +73,7 @@ type testNode struct {
 
 // directory is what a test lets a node know from outside its groups.
 type directory struct {
+	presumed   atomic.Pointer[Notaries]
 	unsure     atomic.Bool
 	unchecked  atomic.Bool
 	voters     atomic.Pointer[[]ReplicaID]
@@ -84,8 +85,15 @@ func (d *directory) Left(_ uint64, id ReplicaID) bool     { return d.left[id.Pee
 func (d *directory) LostDisk(_ uint64, id ReplicaID) bool { return d.lost[id.Peer().Node].Load() }
 func (d *directory) Checked() bool                        { return !d.unchecked.Load() }
 func (d *directory) Current() (bool, []transport.Peer)    { return true, nil }
-func (d *directory) DoneWithout(transport.Peer)           {}
-func (d *directory) Leads(uint64)                         {}
+func (d *directory) PresumedNotaries(uint64, []ReplicaID) Notaries {
+	if set := d.presumed.Load(); set != nil {
+		return *set
+	}
+	return nil
+}
+
+func (d *directory) DoneWithout(transport.Peer) {}
+func (d *directory) Leads(uint64)               {}
 
 func (d *directory) Voters(uint64) []ReplicaID {
 	if voters := d.voters.Load(); voters != nil {

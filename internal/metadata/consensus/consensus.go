@@ -131,7 +131,7 @@ type Status struct {
 	Term, Applied    uint64
 	Commit           uint64 // no peer has been told of a higher one
 	Voters, Learners []ReplicaID
-	Notaries         []ReplicaID // nodes, as IDs of generation 0
+	Notaries         []ReplicaID // a Notaries
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool

@@ -91,10 +91,14 @@ type loop struct {
 	late     late
 	desks    map[way]*desk
 	notesDue bool
+	quickest map[setKey][]transport.Peer // the notaries that made each set's last note count
 }
 
 func newLoop(h *Host) loop {
-	return loop{host: h, awake: map[*replica]struct{}{}, peers: map[transport.Peer]*peer{}, desks: map[way]*desk{}}
+	return loop{
+		host: h, awake: map[*replica]struct{}{}, peers: map[transport.Peer]*peer{}, desks: map[way]*desk{},
+		quickest: map[setKey][]transport.Peer{},
+	}
 }
 
 func (l *loop) run() {

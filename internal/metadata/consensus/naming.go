@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -14,8 +15,8 @@ import (
 )
 
 // A group names its notaries in its own log. A set is in force from when its entry is appended until the next such entry
-// is applied, so the former notaries hear of the change, unless every voter does. An old image that asks them then
-// finds that it is behind. A group that has applied no naming has no notes of its commits, and passes over nobody.
+// is applied, so the former set holds the change too. An old image that asks that one then finds that it is behind.
+// A group that has no set goes by the one that it would name, and passes over no voter, since another replica may presume another.
 
 const (
 	// entryNaming holds a Naming. Like entryCheckpoint, it is no type of Raft's.
@@ -32,10 +33,7 @@ type naming struct {
 // NameNotaries is for the leader, and fails as Propose does. The group will depend on these nodes at once, so
 // it is refused unless enough of them answer.
 func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) error {
-	named := &consensuspb.Naming{Format: namingFormat}
-	for _, id := range set {
-		named.Notaries = append(named.Notaries, uint64(id))
-	}
+	named := &consensuspb.Naming{Format: namingFormat, Notaries: set.toWire()}
 	data, err := named.MarshalVT()
 	if err == nil {
 		_, err = readNaming(data)
@@ -128,12 +126,32 @@ func (r *replica) namingsToWire() map[uint64]*consensuspb.Naming {
 
 // notarised reports whether the group's decisions need backing, as far as this replica knows. Empty sets ask for none.
 func (r *replica) notarised() bool {
-	return len(r.seen.Notaries) > 0 || slices.ContainsFunc(r.unappliedNamings(), func(n naming) bool { return len(n.notaries) > 0 })
+	return len(r.seen.Notaries)+len(r.backing.presumed) > 0 ||
+		slices.ContainsFunc(r.unappliedNamings(), func(n naming) bool { return len(n.notaries) > 0 })
+}
+
+// presumeNotaries follows the directory, so that a set which was never named cannot stop the group for good.
+func (r *replica) presumeNotaries() {
+	var presumed []uint64
+	if len(r.seen.Notaries) == 0 && (r.leads() || r.role == raft.StateCandidate) {
+		presumed = r.presumedFor(r.seen.Voters)
+	}
+	if b := &r.backing; !slices.Equal(presumed, b.presumed) {
+		b.errand.drop()
+		b.presumed, b.errand = presumed, nil
+	}
+}
+
+func (r *replica) presumedFor(voters []uint64) []uint64 {
+	return r.host.config.Directory.PresumedNotaries(r.group, replicaIDs(voters)).toWire()
 }
 
 // notarySets returns those that are in force. Some may be empty.
 func (r *replica) notarySets() [][]uint64 {
 	sets := [][]uint64{r.seen.Notaries}
+	if len(r.seen.Notaries) == 0 {
+		sets[0] = r.backing.presumed
+	}
 	for _, n := range r.unappliedNamings() {
 		sets = append(sets, n.notaries)
 	}

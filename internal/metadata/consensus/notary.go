@@ -91,7 +91,7 @@ func RunNotary(ctx context.Context, config NotaryConfig) {
 }
 
 // TryNotaries has nodes save their notes, and returns the failures: errs.Full where the disk refuses them, for whatever reason.
-// A sound group calls no notary, so nothing else shows that one could not.
+// A sound group calls only some notaries, or none, so nothing else shows that one could not.
 func TryNotaries(ctx context.Context, net *transport.Net, peers []transport.Peer) map[transport.Peer]error {
 	failures := map[transport.Peer]error{}
 	var mu sync.Mutex
@@ -242,7 +242,7 @@ func (n *notary) learn(starts []*consensuspb.Start) (later []*consensuspb.Start)
 	return later
 }
 
-// save writes all the notes at once, to one file. There are a few thousand, and they change only while some voter is late.
+// save writes all the notes at once, to one file. There are a few thousand.
 func (n *notary) save() {
 	n.mu.Lock()
 	if len(n.noted) > n.sweepAt {

@@ -7,22 +7,55 @@ import (
 )
 
 // Whichever nodes may decide behind a cut, a restart must wait for while they are silent, since it cannot tell that
-// cut from their death. So a wide set of notaries says which losses a restart must bear, and lets any nodes decide that
-// are more than such a loss. model/quorum.pml checks that a restart then hears of every note.
+// cut from their death. So a set of notaries says which silence a restart must bear, and lets any nodes decide that
+// are more than that, even without the disks that may go back. model/quorum.pml checks that a restart then hears of every decision.
 const (
 	// MaxNotaries is the size of the widest set.
 	MaxNotaries = 15
-	// A restart bears the silence of any three nodes, as a 6+3 stripe does, or of a whole zone and one node more.
-	bearableNodes, bearableBesideAZone = 3, 1
+	// FaultyDisks of a strict set may be old, emptied or damaged, and hide nothing.
+	FaultyDisks = 2
 
-	zoneBits = 4
+	// The generation of each ID in a set has these fields.
+	zoneField, oldDisksField, nodesField, zoneAndField, strictField = 0, 1, 2, 3, 4
+	fieldBits                                                       = 4
 )
 
-// Notaries is a set that a group has named, in the order of its IDs. A plain set goes by halves. A wide one has the
-// group's voters in it too, and each ID holds, in place of a generation, a number for its zone and how many old disks the set bears.
+// Notaries is a set that a group has named, in the order of its IDs. Each ID holds, in place of a generation, a number for its zone and the set's rule.
+//
+// From level 2 on sets are strict: nothing is decided unless enough of the set hold it. Those of level 1 are needed only in the
+// place of a voter. Of these a plain one goes by halves, and a wide one bears WidestSilence.
 type Notaries []ReplicaID
 
-// PlainNotaries is for a group with too few nodes around it for a wide set.
+// Silence is the part of a set that a restart can do without.
+type Silence struct {
+	// Nodes may be silent, wherever they are.
+	Nodes int
+	// With Zone, so may a whole zone instead, and Beside more nodes.
+	Zone   bool
+	Beside int
+}
+
+// WidestSilence is that of any three nodes, which a 6+3 stripe bears too, or of a zone and one node more.
+func WidestSilence() Silence { return Silence{Nodes: 3, Zone: true, Beside: 1} }
+
+// exceededBy says by how many nodes some are too many.
+func (s Silence) exceededBy(count, besideAZone int) int {
+	if s.Zone {
+		return min(count-s.Nodes, besideAZone-s.Beside)
+	}
+	return count - s.Nodes
+}
+
+// StrictNotaries takes up to MaxNotaries peers, each on a machine of its own.
+func StrictNotaries(peers []transport.Peer, bears Silence, zoneOf func(transport.Peer) string) Notaries {
+	rule := 1<<(strictField*fieldBits) | FaultyDisks<<(oldDisksField*fieldBits) | bears.Nodes<<(nodesField*fieldBits)
+	if bears.Zone {
+		rule |= (bears.Beside + 1) << (zoneAndField * fieldBits)
+	}
+	return ruledNotaries(peers, rule, zoneOf)
+}
+
+// PlainNotaries is for a group of level 1 with too few nodes around it for a wide set.
 func PlainNotaries(peers []transport.Peer) (set Notaries) {
 	for _, peer := range peers {
 		set = append(set, NewReplicaID(peer, 0))
@@ -33,34 +66,69 @@ func PlainNotaries(peers []transport.Peer) (set Notaries) {
 
 // WideNotaries takes up to MaxNotaries peers, of which oldDisks, at least one, may go back unnoticed.
 func WideNotaries(peers []transport.Peer, oldDisks int, zoneOf func(transport.Peer) string) Notaries {
+	return ruledNotaries(peers, oldDisks<<(oldDisksField*fieldBits), zoneOf)
+}
+
+func ruledNotaries(peers []transport.Peer, rule int, zoneOf func(transport.Peer) string) Notaries {
 	set := PlainNotaries(peers)
 	for i, id := range set {
 		zone := slices.IndexFunc(set, func(other ReplicaID) bool { return zoneOf(other.Peer()) == zoneOf(id.Peer()) })
-		set[i] = NewReplicaID(id.Peer(), uint32(oldDisks<<zoneBits|zone))
+		set[i] = NewReplicaID(id.Peer(), uint32(rule|zone))
 	}
 	return set
 }
 
 // NotariesFromWire reads a set as rows and messages hold it.
-func NotariesFromWire(ids []uint64) Notaries { return replicaIDs(ids) }
+func NotariesFromWire(ids []uint64) Notaries {
+	set := make(Notaries, 0, MaxNotaries) // This can stay on the caller's stack.
+	for _, id := range ids {
+		set = append(set, ReplicaID(id))
+	}
+	return set
+}
 
-// Wide reports whether WideNotaries made the set.
-func (n Notaries) Wide() bool { return n.oldDisks() > 0 }
+func (n Notaries) toWire() (ids []uint64) {
+	for _, id := range n {
+		ids = append(ids, uint64(id))
+	}
+	return ids
+}
 
-func (n Notaries) oldDisks() int {
+func (r ReplicaID) field(number int) int {
+	return int(r.Generation()) >> (number * fieldBits) % (1 << fieldBits)
+}
+
+func (n Notaries) field(number int) int {
 	if len(n) == 0 {
 		return 0
 	}
-	return int(n[0].Generation() >> zoneBits)
+	return n[0].field(number)
 }
 
-// CanNote reports whether a note counts once these have it.
-func (n Notaries) CanNote(has func(transport.Peer) bool) bool {
+// Strict reports whether StrictNotaries made the set.
+func (n Notaries) Strict() bool { return n.field(strictField) > 0 }
+
+// Wide reports whether the set is not a plain one.
+func (n Notaries) Wide() bool { return n.field(oldDisksField) > 0 }
+
+// Bears is for a set that is not plain.
+func (n Notaries) Bears() Silence {
+	if !n.Strict() {
+		return WidestSilence()
+	}
+	return Silence{Nodes: n.field(nodesField), Zone: n.field(zoneAndField) > 0, Beside: max(n.field(zoneAndField)-1, 0)}
+}
+
+// CanNote reports whether a decision counts once these hold it.
+func (n Notaries) CanNote(has func(transport.Peer) bool) bool { return n.Spare(has) >= 0 }
+
+// Spare returns how many of these, whichever they are, a decision can do without. It is negative if they are too few.
+func (n Notaries) Spare(has func(transport.Peer) bool) int {
 	count, besideAZone := n.count(has)
 	if !n.Wide() {
-		return 2*count >= len(n)
+		return count - (len(n)+1)/2
 	}
-	return !bearable(count-n.oldDisks(), besideAZone-n.oldDisks())
+	return n.Bears().exceededBy(count, besideAZone) - n.field(oldDisksField) - 1
 }
 
 // CanAnswer reports whether one of those who answer a restarted voter has each note that counts. Its own disk may be old.
@@ -69,19 +137,15 @@ func (n Notaries) CanAnswer(self transport.Peer, answers func(transport.Peer) bo
 		count, _ := n.count(func(peer transport.Peer) bool { return peer != self && answers(peer) })
 		return 2*count > len(n)
 	}
-	return bearable(n.count(func(peer transport.Peer) bool { return peer != self && !answers(peer) }))
-}
-
-func bearable(count, besideAZone int) bool {
-	return count <= bearableNodes || besideAZone <= bearableBesideAZone
+	return n.Bears().exceededBy(n.count(func(peer transport.Peer) bool { return peer != self && !answers(peer) })) <= 0
 }
 
 // count returns how many pass the test, and how many of those are not in the zone that has most of them.
 func (n Notaries) count(test func(transport.Peer) bool) (count, besideAZone int) {
-	var byZone [1 << zoneBits]int
+	var byZone [1 << fieldBits]int
 	for _, id := range n {
 		if test(id.Peer()) {
-			byZone[id.Generation()%(1<<zoneBits)]++
+			byZone[id.field(zoneField)]++
 			count++
 		}
 	}

@@ -27,7 +27,7 @@ func TestARestartHearsOfEveryNoteThatCounts(t *testing.T) {
 				continue
 			}
 			for noting := range uint(1) << len(set) {
-				if bits.OnesCount(noting&answering&^1) < max(1, set.oldDisks()) && set.CanNote(among(noting)) {
+				if bits.OnesCount(noting&answering&^1) < max(1, set.field(oldDisksField)) && set.CanNote(among(noting)) {
 					t.Fatalf("of %v, %b answer for a note that %b have", set, answering, noting)
 				}
 			}

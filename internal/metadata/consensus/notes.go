@@ -13,6 +13,8 @@ const (
 	notePatience = 20 * time.Second
 	// maxNotesInACall keep it small when all of a node's groups ask at once.
 	maxNotesInACall = 16 << 10
+	// maxSetsRemembered is far more than the homes that one node leads in.
+	maxSetsRemembered = 1024
 )
 
 // errand is a note on its way to notaries, be it a leader's or the question of a replica in recovery.
@@ -66,13 +68,47 @@ func (r *replica) newErrand(note *consensuspb.Note, sets [][]uint64, heard func(
 // send queues it for those that neither have it nor are being asked. So it may be called again and again.
 func (e *errand) send() { e.sendTo(func(transport.Peer) bool { return true }) }
 
-// sendFirstTo spares the rest of a wide set a call and a sync, if these are enough. The next tick sends it to all.
-func (e *errand) sendFirstTo(some map[transport.Peer]bool) {
-	if among := func(notary transport.Peer) bool { return some[notary] }; len(e.sets) == 1 && NotariesFromWire(e.sets[0]).Wide() && e.enough(among) {
-		e.sendTo(among)
-	} else {
-		e.send()
+// sendToFew spares the rest of a set a call and its syncs. It asks those that made the set's last note count, be that another group's,
+// and as many more as it takes. The next tick sends it to all.
+func (e *errand) sendToFew(enough func(noted func(transport.Peer) bool) bool) {
+	l := &e.replica.host.loop
+	few := slices.Clip(l.quickest[keyOf(e.sets[0])])
+	among := func(notary transport.Peer) bool { return slices.Contains(few, notary) }
+	if set := NotariesFromWire(e.sets[0]); len(e.sets) == 1 && len(few) > 0 && set.Wide() && set.Bears().Nodes > 0 {
+		for _, id := range set {
+			if enough(among) {
+				e.sendTo(among)
+				return
+			}
+			if peer := id.Peer(); e.replica.voterOn(peer) == 0 && !among(peer) {
+				few = append(few, peer)
+			}
+		}
 	}
+	e.send()
+}
+
+type setKey [MaxNotaries]uint64
+
+func keyOf(set []uint64) (key setKey) {
+	copy(key[:], set)
+	return key
+}
+
+// succeed ends an errand whose note counts.
+func (e *errand) succeed() {
+	l := &e.replica.host.loop
+	if len(l.quickest) >= maxSetsRemembered {
+		clear(l.quickest)
+	}
+	agreed := make([]transport.Peer, 0, len(e.agreed))
+	for _, id := range e.sets[0] {
+		if peer := ReplicaID(id).Peer(); e.agreed[peer] && e.replica.voterOn(peer) == 0 {
+			agreed = append(agreed, peer)
+		}
+	}
+	l.quickest[keyOf(e.sets[0])] = agreed
+	e.drop()
 }
 
 func (e *errand) sendTo(wanted func(notary transport.Peer) bool) {
@@ -121,11 +157,6 @@ func (e *errand) notaries(test func(notary transport.Peer) bool) []ReplicaID {
 		}
 	}
 	return slices.Compact(PlainNotaries(peers))
-}
-
-// enough reports whether the note would count in each set, if those had it that pass the test.
-func (e *errand) enough(test func(notary transport.Peer) bool) bool {
-	return !slices.ContainsFunc(e.sets, func(set []uint64) bool { return !NotariesFromWire(set).CanNote(test) })
 }
 
 // flushNotes ends each turn.

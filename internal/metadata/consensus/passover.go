@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// A promise that a replica has forgotten was counted only with backing (backing.go). If all voters gave the same, it stands
-// without this one. Otherwise the notaries have a note of it, or once they have heard of this start, will never take one.
+// A promise that a replica has forgotten was counted only with backing (backing.go). So other voters have it too,
+// or the notaries have a note of it, or once they have heard of this start, will never take one.
 // So a replica need not hear from a silent minority, if it takes the notaries' term, and those who answer hold what they noted.
 //
 // That all have answered is not enough either, if one of them may have forgotten the same promise, or has lost its disk. So the
@@ -57,6 +57,11 @@ func (p *passing) soundlyAnswers(notary transport.Peer) bool {
 func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaited []ReplicaID) {
 	q, now := r.inquiry, r.host.loop.ticks
 	sets := slices.DeleteFunc(r.setsToAsk(), func(set []uint64) bool { return len(set) == 0 })
+	if len(sets) == 0 {
+		if presumed := r.presumedFor(r.members().Voters); len(presumed) > 0 {
+			sets = append(sets, presumed)
+		}
+	}
 	if len(sets) == 0 || r.othersAreSettled() {
 		return true, nil
 	}
@@ -64,7 +69,9 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 		return q.errand.hasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))
 	}
 	if !r.askNotaries(sets, nil, hasNoMoreToTell) {
-		awaited = q.errand.notaries(func(notary transport.Peer) bool { return notary != r.id.Peer() && !hasNoMoreToTell(notary) })
+		awaited = q.errand.notaries(func(notary transport.Peer) bool {
+			return notary != r.id.Peer() && !r.hasToldAll(notary, nil)
+		})
 		for _, id := range awaited {
 			q.heardAt[id] = q.askedAt + silenceTicks // Until then it waits even for those that it can do without.
 		}
@@ -171,8 +178,36 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(n
 	return !slices.ContainsFunc(sets, func(ids []uint64) bool {
 		set := NotariesFromWire(ids)
 		enough := set.CanAnswer(self, counts) || halfWillDo && !set.Wide() && set.CanNote(counts)
+		if set.Strict() {
+			enough = r.strictSetAnswers(set, silent)
+		}
 		return !enough || slices.ContainsFunc(ids, awaited)
 	})
+}
+
+// strictSetAnswers counts a disk that is known to be faulty as one of the two that the set bears, so it is not waited for. This
+// replica's may be the other. More are done without only if no voter is silent, since then nobody is left to wait for.
+func (r *replica) strictSetAnswers(set Notaries, silent []ReplicaID) bool {
+	q, excuses := r.inquiry, FaultyDisks-1
+	return set.CanAnswer(r.id.Peer(), func(peer transport.Peer) bool {
+		if !r.hasToldAll(peer, silent) {
+			return false
+		}
+		lostItsLog := func(id ReplicaID) bool { return id.Peer() == peer && r.lostDisk(id) }
+		if len(silent) == 0 || q.soundlyAnswers(peer) && !slices.ContainsFunc(r.voters(), lostItsLog) {
+			return true
+		}
+		excuses--
+		return excuses >= 0
+	})
+}
+
+// hasToldAll reports whether a member of a set has no more to tell. A voter's log is a part of that. One that has left the group
+// has dropped its log, which is moot only to those who know of its removal from their own.
+func (r *replica) hasToldAll(peer transport.Peer, silent []ReplicaID) bool {
+	untold := func(id ReplicaID) bool { return id.Peer() == peer && (slices.Contains(silent, id) || r.left(id)) }
+	return r.lostDisk(NewReplicaID(peer, 0)) ||
+		r.inquiry.errand.hasAnswered(peer) && !slices.ContainsFunc(slices.Concat(silent, replicaIDs(r.members().Voters)), untold)
 }
 
 // newestOfThoseWhoAnswer counts only logs that could lead, and whose namings were told. If the notaries have noted more,

@@ -186,8 +186,8 @@ func (r *replica) mayPropose() error {
 		return r.notLeader()
 	}
 	// Callers had better be refused than left in doubt.
-	if r.inOutage() && r.backing.lacksNotaries() {
-		return errs.New(errs.Unavailable, "the notaries of group %x do not answer, and one of its voters has yet to catch up", r.group)
+	if r.inOutage() && r.lacksNotaries() {
+		return errs.New(errs.Unavailable, "too few of the voters and notaries of group %x answer", r.group)
 	}
 	if r.last-r.seen.Index > maxUnapplied || r.lagsTooFar() {
 		return errs.New(errs.Overloaded, "the group is far behind its log")

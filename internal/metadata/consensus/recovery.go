@@ -43,6 +43,8 @@ type Directory interface {
 	DoneWithout(peer transport.Peer)
 	// Leads hears that a replica has begun to lead, or leads other members or notaries than before.
 	Leads(group uint64)
+	// PresumedNotaries returns the strict set that a group with these voters would name, if any.
+	PresumedNotaries(group uint64, voters []ReplicaID) Notaries
 }
 
 // noDirectory is that of a host whose owner knows nothing.
@@ -56,6 +58,8 @@ func (noDirectory) Checked() bool                     { return true }
 func (noDirectory) Current() (bool, []transport.Peer) { return true, nil }
 func (noDirectory) DoneWithout(transport.Peer)        {}
 func (noDirectory) Leads(uint64)                      {}
+
+func (noDirectory) PresumedNotaries(uint64, []ReplicaID) Notaries { return nil }
 
 // GiveUp takes an operator's word that a peer is gone and has stopped, for a group that may be waiting for it.
 // The word serves that one wait, and is void as soon as the peer is heard from. The Directory is told if it is used.

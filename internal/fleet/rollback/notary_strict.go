@@ -1,0 +1,88 @@
+package rollback
+
+import (
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+)
+
+// The more silence a restart bears, the more disks each commit needs, and the fewer losses a running group bears.
+// Running comes first (journal/bug-old-voter-old-notary.md). A strict set serves whichever of its members vote, so a move needs no care.
+const (
+	leastHolders = consensus.FaultyDisks + 1
+	// leastStrict machines can lose one. Fewer have no notaries.
+	leastStrict = leastHolders + 1
+	usualStrict = 12
+	// A running group bears the loss of a voter and two copies, or from stripeMachines on of a voter and three shards.
+	lossesWithCopies, lossesWithStripes, stripeMachines = 3, 4, 9
+)
+
+// betterStrict leaves a set alone while this node's map is from before the upgrade. A lone voter that has none is about to grow.
+func (p *notaryPool) betterStrict(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
+	if !p.strict || len(voters) == 0 || len(voters) == 1 && len(named) == 0 {
+		return nil, false
+	}
+	set = p.chosenFor(voters)
+	return set, !slices.Equal(set, named)
+}
+
+func (p *notaryPool) chooseStrict(voters []transport.Peer) consensus.Notaries {
+	machines := p.machinesAmong(p.able, voters)
+	if len(machines) < leastStrict {
+		// Any that returns can then take the place of the next that fails.
+		if machines = p.oneOnEachMachine(machines, p.all, voters); len(machines) < leastStrict {
+			return nil
+		}
+		return consensus.StrictNotaries(machines[:min(len(machines), sizeFor(0))], consensus.Silence{}, p.zone)
+	}
+	// Those that drain are left out only if they can be spared.
+	staying := p.machinesAmong(p.fit, voters)
+	if len(staying) >= leastHolders+lossesWithCopies && p.outsideAZone(staying) >= min(leastHolders, p.outsideAZone(machines)) {
+		machines = staying
+	}
+	for _, bears := range []consensus.Silence{consensus.WidestSilence(), {Nodes: 3, Zone: true}, {Nodes: 3}, {Nodes: 2}, {Nodes: 1}} {
+		for size := min(len(machines), sizeFor(bears.Nodes)); size <= len(machines); size++ {
+			if set := consensus.StrictNotaries(machines[:size], bears, p.zone); p.runsOn(set) {
+				return set
+			}
+		}
+	}
+	return consensus.StrictNotaries(machines[:min(len(machines), sizeFor(0))], consensus.Silence{}, p.zone)
+}
+
+// sizeFor keeps a set small if a restart can do without few of it.
+func sizeFor(silent int) int { return min(leastHolders+lossesWithStripes+2*silent, usualStrict) }
+
+func (p *notaryPool) outsideAZone(peers []transport.Peer) int {
+	return len(peers) - p.mostInAZone(peers)
+}
+
+// machinesAmong returns the voters that are up, whose logs serve as notes, and then the best of the nodes that can save one.
+func (p *notaryPool) machinesAmong(nodes, voters []transport.Peer) []transport.Peer {
+	up := slices.DeleteFunc(slices.Clone(voters), func(peer transport.Peer) bool { return !p.up(peer) })
+	saving := slices.DeleteFunc(slices.Clone(nodes), func(peer transport.Peer) bool { return slices.Contains(p.jammed, peer) })
+	return p.oneOnEachMachine(p.oneOnEachMachine(nil, up, voters), saving, voters)
+}
+
+// oneOnEachMachine extends a choice as far as a set can go. An image of a machine takes back all of its nodes.
+func (p *notaryPool) oneOnEachMachine(chosen, others, voters []transport.Peer) []transport.Peer {
+	chosen = p.addBest(chosen, others, voters, consensus.MaxNotaries)
+	for !p.apart(chosen) {
+		chosen = chosen[:len(chosen)-1]
+	}
+	return chosen
+}
+
+// runsOn reports whether a set decides after the losses that its blocks bear, after any that a restart bears, and without any zone that leaves enough disks.
+func (p *notaryPool) runsOn(set consensus.Notaries) bool {
+	losses, bears := lossesWithCopies, set.Bears()
+	if len(set) >= stripeMachines {
+		losses = lossesWithStripes
+	}
+	return set.Spare(func(transport.Peer) bool { return true }) >= losses && !slices.ContainsFunc(set, func(lost consensus.ReplicaID) bool {
+		outside := func(peer transport.Peer) bool { return p.zone(peer) != p.zone(lost.Peer()) }
+		inside := slices.DeleteFunc(convert(set, consensus.ReplicaID.Peer), outside)
+		return (bears.Zone || len(set)-len(inside) >= leastHolders) && set.Spare(outside) < bears.Beside
+	})
+}
