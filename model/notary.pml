@@ -10,7 +10,7 @@
  * A voter that hears all the others asks the notaries too, unless each of those has recovered and reached its floor. So where no voter
  * is passed over, two faults lose nothing: OTHER_LOSER is rolled back as well, or EMPTIED is known to have lost its disk, or with
  * EMPTIED_NOTARY the notary is, and counts as one that has noted nothing. With ENDED the era ends while all voters are stopped.
- * With VOTERS=5 two more only vote and follow, and SECOND_LOSER may go back to the beginning. That is too slow to be listed here.
+ * SECOND_LOSER may go back to the beginning. With VOTERS=5 two more only vote and follow, which is too slow to be listed here.
  *
  * All that is level 1. With SILENT=k the set is a strict one: the voters and two notaries, each a disk of its own. A decision needs k + 3
  * holders, be they voters that have promised or notaries that have noted, and a restart does without any k. Then two faults lose nothing,
@@ -31,16 +31,16 @@
  * check: holds -DLOSER=1 -DEMPTIED=0 -DTERMS=2 -DNO_SILENCE
  * check: holds -DEMPTIED=1 -DEMPTIED_NOTARY -DTERMS=2 -DNO_SILENCE -DCRASHES=1
  * check: holds -DENDED -DTERMS=2
- * check: holds -DSILENT=0 -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2
- * check: holds -DSILENT=1 -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2
- * check: holds -DSILENT=1 -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2
+ * check: holds -DSILENT=0 -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2
+ * check: holds -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2
+ * check: holds -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED_NOTARY -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED=1 -DTERMS=2
  * check: holds -DSILENT=0 -DLOSER=0 -DEMPTIED=2 -DTERMS=2
- * check: holds -DALWAYS_NOTED -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2 -DRENAME
+ * check: holds -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DRENAME
  * check: neverGoesOn -DSILENT=1 -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
- * check: nothingLost -DSILENT=1 -DLOSER=0 -DOTHER_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
+ * check: nothingLost -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2 -DFAULTY=1
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_FLOOR_REACHED
