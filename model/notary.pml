@@ -15,6 +15,7 @@
  * All that is level 1. With SILENT=k the set is a strict one: the voters and two notaries, each a disk of its own. A decision needs k + 3
  * holders, be they voters that have promised or notaries that have noted, and a restart does without any k. Then two faults lose nothing,
  * whoever is silent. With ALWAYS_NOTED each set is again one notary, which stands for a sound holder that a restart meets (quorum.pml).
+ * A search of either with SECOND_LOSER takes minutes, so journal/bug-old-voter-old-notary.md has those.
  * The search starts with voter 1 leading term 1, and its first entry on no other disk.
  *
  * check: holds -DLOSER=0
@@ -31,14 +32,10 @@
  * check: holds -DLOSER=1 -DEMPTIED=0 -DTERMS=2 -DNO_SILENCE
  * check: holds -DEMPTIED=1 -DEMPTIED_NOTARY -DTERMS=2 -DNO_SILENCE -DCRASHES=1
  * check: holds -DENDED -DTERMS=2
- * check: holds -DSILENT=0 -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2
- * check: holds -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2
- * check: holds -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED_NOTARY -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED=1 -DTERMS=2
  * check: holds -DSILENT=0 -DLOSER=0 -DEMPTIED=2 -DTERMS=2
- * check: holds -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DRENAME
  * check: neverGoesOn -DSILENT=1 -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2 -DFAULTY=1

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -32,5 +31,7 @@ func TestStatusIsNotOkWhileAGroupHasYetToNameItsNotaries(t *testing.T) {
 			seen = seen || status.Health == "ok" && strings.Contains(metrics, "\nvarve_replicas_without_notaries 1\n")
 		}
 	}
-	knownbug.ExpectSometimes(t, "status-ok-while-naming", seen, "health is ok while a replica has no notaries")
+	if seen {
+		t.Error("health is ok while a replica has no notaries")
+	}
 }

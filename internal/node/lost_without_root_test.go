@@ -18,7 +18,7 @@ func TestLostNamesTheFilesOfSilentStoresWhileTheRootIsDown(t *testing.T) {
 	w.add("m5", "m5", "meta", nil)
 	w.until("the root has five voters", func(s client.Status) bool { return len(s.RootReplicas) == 5 && s.Health == "ok" })
 	// These are the notaries with which two of the namespace's voters go on.
-	spares := []string{"m6", "m7", "m8"}
+	spares := []string{"m6", "m7", "m8", "m9"}
 	for _, name := range spares {
 		w.add(name, name, "meta", nil)
 	}

@@ -12,7 +12,7 @@ func notaryMetrics(figure func(read func(membership.Parts) uint64) func() float6
 			Name: "varve_replicas_without_notaries", Help: "Replicas on this node that would wait for a silent voter after a restart, since their groups have no notaries.",
 		}, figure(withoutNotaries)),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{
-			Name: "varve_notary_calls_total", Help: "Calls that this node's replicas have made to notaries, since a voter was late or away.",
+			Name: "varve_notary_calls_total", Help: "Calls that this node's replicas have made to notaries.",
 		}, figure(notaryCalls)),
 	}
 }

@@ -17,11 +17,10 @@ func (o *outage) inZone(zone string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(o.nodes)), func(name string) bool { return o.nodes[name].Zone != zone })
 }
 
-func TestNoGroupStopsWithTheZoneThatHasTheOnlyNodeBesideItsVoters(t *testing.T) {
-	o := newOutage(t, "abca")
+func TestNoGroupOfFiveMachinesStopsWithAZone(t *testing.T) {
+	o := newOutage(t, "abcab")
 	o.end(true, o.inZone("a")...)
 	o.commit("n2")
-	// Once the marks are made, two nodes are too few for a new namespace, so the root is given another change.
 	o.await("the root marks both down", func() bool {
 		m := o.mapAt(o.nodes["n2"])
 		return m.NodeNamed("n1").GetDown() && m.NodeNamed("n4").GetDown()
@@ -35,14 +34,19 @@ func TestNoGroupStopsWithTheZoneThatHasTheOnlyNodeBesideItsVoters(t *testing.T) 
 	})
 }
 
-func TestAfterAPowerCutAGroupGoesOnWithoutOneOfTheTwoNodesOfThatZone(t *testing.T) {
+// A commit on the two that are left would not bear two faulty disks.
+func TestFourMachinesWaitForAZoneOfTwoUntilEitherReturns(t *testing.T) {
+	t.Parallel()
 	o := newOutage(t, "abca")
-	voter := o.voters[slices.IndexFunc(o.voters, func(name string) bool { return o.nodes[name].Zone == "a" })]
+	o.orderVoters("abc")
+	notary := o.end(true, o.nonVoters()[0], o.voters[0])[0]
+	o.expectNoAnswer("n2")
+	o.await("status names both", func() bool {
+		said := o.problem(o.client(o.nodes["n2"]), "GROUP_WAITING")
+		return strings.Contains(said, "tiles for ") && strings.Contains(said, "rm n1`") && strings.Contains(said, "rm n4`")
+	})
+	o.run(notary)
 	o.commit("n2")
-	o.awaitRootCommit("n2", "earlier")
-	o.run(slices.DeleteFunc(o.end(true, o.everyone()...), func(disk node.Config) bool { return disk.Name == voter })...)
-	o.commit("n2")
-	o.awaitRootCommit("n2", "later")
 }
 
 func TestAnImageOfAWholeMachineOfThreeLosesNoCommit(t *testing.T) {

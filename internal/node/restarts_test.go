@@ -1,13 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -51,7 +51,7 @@ func (o *outage) commitUnseen(keeper, victim, laggard string, disks ...node.Conf
 
 func TestAfterAPowerCutEveryGroupGoesOnWithoutANodeThatNeverReturns(t *testing.T) {
 	t.Parallel()
-	for _, zones := range []string{"abcd", "abcab", "abcabcab"} {
+	for _, zones := range []string{"abcabca", "abcabcab"} {
 		t.Run(zones, func(t *testing.T) {
 			o := newOutage(t, zones)
 			o.commit(o.voters[0])
@@ -61,6 +61,46 @@ func TestAfterAPowerCutEveryGroupGoesOnWithoutANodeThatNeverReturns(t *testing.T
 			o.awaitRootCommit(o.voters[1], "later")
 		})
 	}
+}
+
+// The node that is away may be the only one of three that still has a commit.
+func TestAfterAPowerCutASmallClusterWaitsForANodeUntilItReturnsOrIsRemoved(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		zones          string
+		votes, returns bool
+	}{{"abcd", true, false}, {"abca", false, true}, {"abcab", true, true}, {"abcabc", false, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			o := newOutage(t, c.zones)
+			o.awaitRootCommit(o.voters[0], "earlier")
+			away, via := o.nonVoters()[0], o.voters[1]
+			if c.votes {
+				away = o.voters[0]
+			}
+			disks := o.end(true, o.everyone()...)
+			o.run(slices.DeleteFunc(slices.Clone(disks), func(disk node.Config) bool { return disk.Name == away })...)
+			o.expectNoAnswer(via)
+			o.awaitWaitFor("tiles", away)
+			if c.returns {
+				o.run(*diskOf(disks, away))
+			} else {
+				_, err := o.client(o.nodes[via]).RemoveNode(t.Context(), away, client.RemoveOptions{})
+				must(t, err)
+			}
+			o.commit(via)
+			o.awaitRootCommit(via, "later")
+		})
+	}
+}
+
+func TestTwoOldVotersLoseNoCommitThatAllThreeTook(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, "abcabca")
+	images := []node.Config{o.image(o.voters[1]), o.image(o.voters[2])}
+	o.commit(o.voters[0])
+	o.end(true, o.voters...)
+	o.run(images...)
+	o.expectNoAnswer(o.nonVoters()[0])
 }
 
 func (o *outage) awaitRootCommit(via, namespace string) {
@@ -186,43 +226,43 @@ func TestAVoterThatJoinedAfterAnotherRunDoesNotGoOnWithAnImageFromBeforeIt(t *te
 	o.expectNoAnswer(fresh)
 }
 
-// Of the three nodes that are no voters, two have each note.
-func TestTwoImagesFromTheSameBackupOfAStoppedClusterLoseNoCommit(t *testing.T) {
-	o := newOutage(t, "abcabc")
-	o.expectNoAnswer(o.goBackToABackupOfAVoterAndANotary())
+func TestImagesOfAVoterAndOfANotaryLoseNoCommit(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []string{"abcd", "abcabc"} {
+		t.Run(zones, func(t *testing.T) {
+			o := newOutage(t, zones)
+			o.goBackToImagesOfAVoterAnd(o.nonVoters()[0])
+			o.expectNoAnswer(o.voters[2])
+		})
+	}
 }
 
-// The three nodes that answer hold just what they would if the keeper had never come back from the stop.
-func TestImagesOfAVoterAndOfItsGroupsOnlyNotaryLoseNoCommit(t *testing.T) {
-	o := newOutage(t, "abcd")
-	via := o.goBackToABackupOfAVoterAndANotary()
-	o.expectNamespace(o.nodes[via], "tiles")
-	ns, err := o.client(o.nodes[via]).GetNamespace(t.Context(), "tiles")
-	must(t, err)
-	knownbug.Expect(t, "old-voter-old-notary", ns.Head == o.head-1, "the group goes on without an acknowledged commit that only a silent voter has")
-}
-
-// goBackToABackupOfAVoterAndANotary returns the voter that was away for the last commit. The only one that has it is cut off.
-func (o *outage) goBackToABackupOfAVoterAndANotary() (laggard string) {
-	keeper, victim, laggard, notary := o.voters[0], o.voters[1], o.voters[2], o.nonVoters()[0]
-	disks := o.end(false, o.everyone()...)
-	backup := []node.Config{copyOf(*diskOf(disks, victim)), copyOf(*diskOf(disks, notary)), *diskOf(disks, laggard)}
-	o.run(slices.DeleteFunc(disks, func(disk node.Config) bool { return disk.Name == laggard })...)
+// goBackToImagesOfAVoterAnd has the third voter away for a commit, which the second then forgets. The first is left cut off.
+func (o *outage) goBackToImagesOfAVoterAnd(notary string) {
+	keeper, victim := o.voters[0], o.voters[1]
+	disks := append(o.end(false, o.voters[2]), o.image(victim), o.image(notary))
 	o.commit(keeper)
 	o.end(false, victim, notary)
 	o.cutOff(keeper)
-	o.run(backup...)
-	return laggard
+	o.run(disks...)
 }
 
 func TestWithAVoterAwayAnotherRestartsAndTheGroupGoesOn(t *testing.T) {
-	o := newOutage(t, "abcab")
-	away := o.end(true, o.voters[0])[0]
-	o.commit(o.voters[1])
-	o.run(o.stopSeen(o.voters[1]))
-	o.commit(o.voters[1])
-	o.run(away)
-	o.commit(o.voters[0])
+	t.Parallel()
+	for _, zones := range []string{"abcab", "abcabca"} {
+		t.Run(zones, func(t *testing.T) {
+			o := newOutage(t, zones)
+			away := o.end(true, o.voters[0])[0]
+			if len(zones) < 7 {
+				o.awaitLeftOut(o.voters[0])
+			}
+			o.commit(o.voters[1])
+			o.run(o.stopSeen(o.voters[1]))
+			o.commit(o.voters[1])
+			o.run(away)
+			o.commit(o.voters[0])
+		})
+	}
 }
 
 func TestAStoreIsCheckedAfterACleanRestartToo(t *testing.T) {

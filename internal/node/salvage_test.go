@@ -268,11 +268,11 @@ func TestAChangeOfNamesIsNotAcknowledgedWhileOnlyTheRootHasIt(t *testing.T) {
 	must(t, err)
 }
 
-func TestARootThatHasLostAVoterAndItsNotariesIsRecoveredByForce(t *testing.T) {
+func TestARootThatHasLostTwoVotersAndItsNotariesIsRecoveredByForce(t *testing.T) {
 	s := newSalvaging(t, "abcdefg", 7)
 	voters, notaries := s.byRoot(s.nodes)
 	s.awaitRootNotaries(voters[0], notaries)
-	gone := append(notaries, voters[0])
+	gone := append(notaries, voters[0], voters[2])
 	s.partition(func(from, to string) bool {
 		return slices.ContainsFunc(gone, func(p *process) bool { return p.Advertise == from || p.Advertise == to })
 	})

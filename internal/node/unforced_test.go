@@ -52,8 +52,17 @@ func (s *site) awaitReplicated(via *process) {
 }
 
 // awaitNotaries waits until the leader of the namespace has these among its notaries.
+func tilesIn(m *cluster.Map) (id uint64, voters []uint64) {
+	return m.Namespace("tiles").Id, m.Namespace("tiles").Replicas
+}
+
+// awaitLeftOut returns once the namespace has named a set without a node.
+func (o *outage) awaitLeftOut(name string) {
+	o.awaitNaming(o.nodes[o.voters[1]], []string{name}, false, tilesIn)
+}
+
 func (o *outage) awaitNotaries(via string, names []string) {
-	o.awaitNotariesOf(o.nodes[via], names, func(m *cluster.Map) (uint64, []uint64) { return m.Namespace("tiles").Id, m.Namespace("tiles").Replicas })
+	o.awaitNaming(o.nodes[via], names, true, tilesIn)
 }
 
 func (s *site) awaitRootNotaries(via *process, notaries []*process) {
@@ -61,10 +70,10 @@ func (s *site) awaitRootNotaries(via *process, notaries []*process) {
 	for _, p := range notaries {
 		names = append(names, p.Name)
 	}
-	s.awaitNotariesOf(via, names, func(m *cluster.Map) (uint64, []uint64) { return cluster.RootGroup, m.Root() })
+	s.awaitNaming(via, names, true, func(m *cluster.Map) (uint64, []uint64) { return cluster.RootGroup, m.Root() })
 }
 
-func (s *site) awaitNotariesOf(via *process, names []string, groupIn func(*cluster.Map) (id uint64, voters []uint64)) {
+func (s *site) awaitNaming(via *process, names []string, among bool, groupIn func(*cluster.Map) (id uint64, voters []uint64)) {
 	net, maps := s.linkFromOutside(via)
 	s.await("the notaries are named", func() bool {
 		maps.Merge(s.greet(via, s.id).GetDelta())
@@ -76,7 +85,7 @@ func (s *site) awaitNotariesOf(via *process, names []string, groupIn func(*clust
 			return err == nil && answer.UnmarshalVT(response) == nil && slices.ContainsFunc(answer.Replicas, func(r *fleetpb.Replica) bool {
 				return r.Group == group && !slices.ContainsFunc(names, func(name string) bool {
 					node := m.NodeNamed(name)
-					return node == nil || !slices.ContainsFunc(r.Notaries, func(id uint64) bool { return consensus.ReplicaID(id).Peer() == cluster.Peer(node) })
+					return node == nil || among != slices.ContainsFunc(r.Notaries, func(id uint64) bool { return consensus.ReplicaID(id).Peer() == cluster.Peer(node) })
 				})
 			})
 		})

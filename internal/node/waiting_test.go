@@ -164,7 +164,12 @@ func (o *outage) expectWait(group string) {
 
 func (o *outage) awaitNamedWait(group string) {
 	o.t.Helper()
-	c, name := o.client(o.nodes[o.voters[1]]), o.voters[0]
+	o.awaitWaitFor(group, o.voters[0])
+}
+
+func (o *outage) awaitWaitFor(group, name string) {
+	o.t.Helper()
+	c := o.client(o.nodes[o.voters[1]])
 	o.await("status names the wait", func() bool {
 		status, _ := c.Status(o.t.Context())
 		return slices.ContainsFunc(status.Problems, func(p client.Problem) bool {

@@ -145,24 +145,11 @@ func TestTwoImagesFromTheSameBackupOfFourNodesInThreeZonesLoseNoCommit(t *testin
 			o.orderVoters(order)
 			keeper, victim, laggard, notary := o.voters[0], o.voters[1], o.voters[2], o.nonVoters()[0]
 			_, outsideRoot := o.byRoot([]*process{o.nodes[victim], o.nodes[notary]})
-			disks := o.end(false, o.everyone()...)
-			backup := []node.Config{copyOf(*diskOf(disks, victim)), copyOf(*diskOf(disks, notary)), *diskOf(disks, laggard)}
-			o.run(*diskOf(disks, keeper), *diskOf(disks, victim), *diskOf(disks, notary))
-			// Only the voter that shares its zone can be passed over.
-			if o.nodes[laggard].Zone == "a" {
-				o.commit(keeper)
-			} else {
-				o.expectNoAnswer(keeper)
-			}
-			o.end(false, victim, notary)
-			o.cutOff(keeper)
-			o.run(backup...)
-			if o.nodes[keeper].Zone != "a" {
-				o.expectNoAnswer(laggard)
-				o.heal()
-				if len(outsideRoot) == 0 {
-					o.recoverRootIfBothAreFoundOut(keeper, victim, notary)
-				}
+			o.goBackToImagesOfAVoterAnd(notary)
+			o.expectNoAnswer(laggard)
+			o.heal()
+			if len(outsideRoot) == 0 {
+				o.recoverRootIfBothAreFoundOut(keeper, victim, notary)
 			}
 			o.commit(laggard)
 		})
@@ -196,6 +183,8 @@ func TestStatusNamesNoWaitWhileARestartedVoterPassesOverADeadOne(t *testing.T) {
 	o.commit(o.voters[1])
 	c := o.client(o.nodes[o.voters[2]])
 	o.await("it is marked down", func() bool { return o.hasProblem(c, "NODE_DOWN", o.voters[0]) })
+	o.awaitLeftOut(o.voters[0])
+	o.commit(o.voters[1])
 	o.run(o.stopSeen(o.voters[1]))
 	served := make(chan error, 1)
 	go func() {

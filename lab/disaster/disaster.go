@@ -48,8 +48,6 @@ type run struct {
 	dice   *rand.Rand
 	loads  []*load
 	counts map[string]int
-	// entries are the namespaces as this round found them.
-	entries []client.NamespaceEntry
 	// disksTaken are the nodes that have been wiped, or put back on an image.
 	disksTaken []string
 	// restarted says that a survivor has in this round. Nothing else excuses a root that waits.

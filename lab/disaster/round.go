@@ -84,9 +84,7 @@ func (r *run) round(ctx context.Context) error {
 	}
 	restart := []func(string) error{r.crash, r.site.Start}
 	var imaged time.Time
-	if r.Harsh && (r.hidesALoss(nil, survivors) || fate.name == "wiped" && r.hidesALoss(victims, survivors)) {
-		r.counts["images left out"]++
-	} else if r.Harsh { // The survivor's watchers may not be able to tell so recent an image.
+	if r.Harsh { // The survivor's watchers may not be able to tell so recent an image.
 		r.counts["images taken"]++
 		imaged = time.Now()
 		err = errors.Join(err, each(survivors, r.site.Image))
@@ -123,17 +121,6 @@ func (r *run) round(ctx context.Context) error {
 	return cmp.Or(fate.undo(victims), r.awaitWhole(ctx))
 }
 
-// hidesALoss reports whether a namespace that needs no recovery would have an old disk beside an emptied one, or a majority of old ones.
-// No rule can tell that from fewer faults (docs/limits.md).
-func (r *run) hidesALoss(emptied, old []string) bool {
-	return slices.ContainsFunc(r.entries, func(e client.NamespaceEntry) bool {
-		among := func(nodes []string) int {
-			return len(slices.DeleteFunc(slices.Clone(e.Replicas), func(node string) bool { return !slices.Contains(nodes, node) }))
-		}
-		return 2*among(old) > len(e.Replicas) || among(old) > 0 && among(emptied) > 0 && 2*among(emptied) < len(e.Replicas)
-	})
-}
-
 func (r *run) rootWaits(ctx context.Context, victims []string) bool {
 	status, err := r.client(r.nodesBut(victims...)).Status(ctx)
 	r.Log.Info("status", "problems", status.Problems, "error", err)
@@ -150,7 +137,6 @@ func (r *run) aim(ctx context.Context, group string) (victims, survivors []strin
 	if err = cmp.Or(err, listErr); err != nil {
 		return nil, nil, err
 	}
-	r.entries = entries
 	voters := status.RootReplicas
 	if i := slices.IndexFunc(entries, func(e client.NamespaceEntry) bool { return e.Name == group }); i >= 0 {
 		voters = slices.Clone(entries[i].Replicas)

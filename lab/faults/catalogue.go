@@ -54,6 +54,7 @@ func catalogue(traits Traits) []entry {
 		{"empty-disk", "old-disks", 2, returnEmpty},
 		{"old-image", "old-disks", 2, returnOld},
 		{"forgetful-voter", "old-disks", 5, forgetfulVoter},
+		{"forgetful-voter-and-notary", "old-disks", 2, forgetfulVoterAndNotary},
 		{"restart-all-and-lose-one", "old-disks", 1, restartAllAndLoseOne},
 
 		{"flip-bits", "rot", 3, flipBits},

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,48 @@ func (s *scene) holdCarryingOn(length time.Duration, out ...string) {
 		}
 	}
 	s.sleep(length)
+}
+
+// holdAfterRestart waits while one node is out and others have restarted. Where a restart cannot do without a node, the unharmed
+// namespaces must carry on, whose majorities have kept running. Each of the rest must do so too, or else say whom it waits for.
+func (s *scene) holdAfterRestart(unharmed []string, out ...string) {
+	if !s.alone || len(out) == 0 || s.restartsBearSilence() {
+		s.holdCarryingOn(s.markedDown(), out...)
+		return
+	}
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	through := s.others(out...)
+	s.say(s.name, "probe that %v carry on, and that the rest do or wait for %v", unharmed, out)
+	for _, name := range s.watch.Namespaces() {
+		probes.Go(func() {
+			if (slices.Contains(unharmed, name) || !s.waitsFor(name, out[0])) && len(through) >= s.widest {
+				s.probe(name, check.ExpectSuccess, through)
+			}
+		})
+	}
+	s.sleep(s.markedDown())
+}
+
+// restartsBearSilence follows docs/design/metadata.md: it takes seven machines, and no zone whose loss leaves just three.
+func (s *scene) restartsBearSilence() bool {
+	nodes := s.where(present)
+	return len(nodes) >= 7 && !slices.ContainsFunc(nodes, func(node string) bool {
+		zone := s.look(node).Zone
+		return len(s.where(func(m *member) bool { return present(m) && m.Zone != zone })) == 3
+	})
+}
+
+// waitsFor returns once status says that a namespace waits for the node, or that namespace answers.
+func (s *scene) waitsFor(namespace, node string) (waits bool) {
+	s.await(namespace+" to answer, or to wait for "+node, func() error {
+		status, err := s.status(s.others(node)...)
+		if waits = names(status, "GROUP_WAITING", namespace+" for "+node); waits || s.locateWithin(namespace, s.DownAfter) {
+			return nil
+		}
+		return errors.Join(err, fmt.Errorf("the problems are %v", status.Problems))
+	})
+	return waits
 }
 
 // holdRefusing waits while some gateways cannot count on the nodes that are out. If those are most of the group, they must refuse.

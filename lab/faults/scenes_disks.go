@@ -1,6 +1,12 @@
 package faults
 
 import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-imaging/varve/lab/rig"
 )
 
@@ -95,6 +101,58 @@ func forgetfulVoter(s *scene) {
 	rejoin()
 	s.up(node)
 	s.holdRefusing(s.election()+s.markedDown(), append([]string{node}, keepers...), behind)
+}
+
+// forgetfulVoterAndNotary has two disks go back while the keepers of a commit are out of reach, and few notaries have heard of it.
+// Of the second disk only the notes go back, which no counter shows, and which costs no other group its majority.
+func forgetfulVoterAndNotary(s *scene) {
+	node, found := s.victim(true, s.shuffled(s.voters))
+	notaries := s.shuffled(s.others(s.voters...))
+	if !found || len(s.voters) < 3 || len(notaries) == 0 || len(s.claim(1, notaries[:1])) == 0 {
+		return
+	}
+	s.takeImage(node)
+	restoreNotes := s.keepNotes(notaries[0])
+	rest := without(s.voters, node)
+	keepers, behind := rest[:s.majority()-1], rest[s.majority()-1:]
+	unaware := notaries[1+s.IntN(len(notaries)):]
+	rejoin := s.split(slices.Concat(behind, unaware), append([]string{node}, keepers...), rig.Link{Refused: true})
+	s.acknowledge()
+	s.split(keepers, s.others(keepers...), rig.Link{Refused: true})
+	s.down(s.crash(), node, notaries[0])
+	s.restore(node)
+	restoreNotes()
+	rejoin()
+	s.up(node, notaries[0])
+	s.sleep(s.election() + 2*s.markedDown())
+}
+
+// keepNotes copies a notary's files. What it returns puts them back, once the node is down.
+func (s *scene) keepNotes(node string) (restore func()) {
+	names, kept := []string{"notes-0", "notes-1"}, map[string][]byte{}
+	files, dir := s.site.Files(node)
+	for _, name := range names {
+		if f, err := files.Open(files.PathJoin(dir, name)); err == nil { // A disk that was just wiped has none.
+			kept[name], err = io.ReadAll(f)
+			s.must(errors.Join(err, f.Close()))
+		}
+	}
+	return func() {
+		s.say(s.name, "restore the notes of %s", node)
+		files, dir := s.site.Files(node)
+		for _, name := range names {
+			path := files.PathJoin(dir, name)
+			if _, err := files.Stat(path); err != nil || kept[name] == nil {
+				continue
+			}
+			f, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			if err == nil {
+				_, err = f.WriteAt(kept[name], 0)
+				err = errors.Join(err, f.Sync(), f.Close())
+			}
+			s.must(err)
+		}
+	}
 }
 
 func restartAllAndLoseOne(s *scene) {

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/lab/rig"
@@ -60,7 +61,7 @@ func (s *scene) restartAll(how ending) {
 	s.upInAnyOrder(nodes)
 }
 
-// restartAllButOne leaves a voter dead, after another may have fallen behind. Every group must go on without it.
+// restartAllButOne leaves a voter dead, after another may have fallen behind.
 func restartAllButOne(s *scene) {
 	nodes, order := s.claimAll(), s.shuffled(s.voters)
 	dead := pick(s.dice, s.voters[:min(1, len(s.voters))], order[:min(1, len(order))])
@@ -74,15 +75,19 @@ func restartAllButOne(s *scene) {
 	heal()
 	s.sleep(s.blink())
 	s.upInAnyOrder(without(nodes, dead...))
-	s.holdCarryingOn(s.markedDown(), dead...)
+	s.holdAfterRestart(nil, dead...)
 }
 
-// restartBesideTheDead restarts one voter while another is dead or paused, which must hold no group up for long.
+// restartBesideTheDead restarts one voter while another is dead or paused.
 func restartBesideTheDead(s *scene) {
 	nodes := s.claim(2, s.shuffled(s.voters))
 	if len(nodes) < 2 {
 		return
 	}
+	unharmed := slices.DeleteFunc(slices.Clone(s.watch.Namespaces()), func(name string) bool {
+		voters := s.locate(name)
+		return 2*len(without(voters, nodes...)) <= len(voters)
+	})
 	if s.oneIn(3) {
 		s.freeze(nodes[0])
 	} else {
@@ -92,7 +97,7 @@ func restartBesideTheDead(s *scene) {
 	s.acknowledge()
 	s.down(s.anyEnding(), nodes[1])
 	s.up(nodes[1])
-	s.holdCarryingOn(s.markedDown(), nodes[0])
+	s.holdAfterRestart(unharmed, nodes[0])
 }
 
 func (s *scene) claimAll() []string {

@@ -1,36 +1,32 @@
 package rollback
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
-// The replica moves from node 1 to node 4. The zone is lost before the naming that follows the removal of node 1.
-func TestNoLostZoneStopsAGroupWhoseMoveHasJustEnded(t *testing.T) {
+// The replica moves from node 1 to node 4. Any set that is named on the way may be in force when the zone is lost.
+func TestNoLostZoneLeavesAGroupTooFewNotariesDuringOrAfterAMove(t *testing.T) {
 	ids := consensus.PlainNotaries
-	var stopped []string
 	for _, zones := range slices.Concat(layouts(5), layouts(6), layouts(7)) {
-		pool := poolOf(zones, func(*clusterpb.Node) {})
-		named, _ := pool.better(nodes(1, 2, 3), nil)
-		rename := func(voters, learners []transport.Peer) {
-			if set, due := pool.betterFor(consensus.Status{Voters: ids(voters), Learners: ids(learners), Notaries: named}); due {
-				named = set
+		for _, draining := range []bool{false, true} {
+			pool := poolAt(level.Two, zones, func(n *clusterpb.Node) { n.Draining = draining && n.Id == 1 })
+			var named consensus.Notaries
+			for _, step := range [][2][]transport.Peer{{nodes(1, 2, 3)}, {nodes(1, 2, 3), nodes(4)}, {nodes(1, 2, 3, 4)}, {nodes(2, 3, 4)}} {
+				if set, due := pool.betterFor(consensus.Status{Voters: ids(step[0]), Learners: ids(step[1]), Notaries: named}); due {
+					named = set
+				}
+				for _, lost := range []byte("abc") {
+					if !named.Strict() || !named.CanNote(func(peer transport.Peer) bool { return zones[peer.Node-1] != lost }) {
+						t.Fatalf("%s, draining %v: zone %c stops %v with the notaries %v", zones, draining, lost, step, named)
+					}
+				}
 			}
 		}
-		rename(nodes(1, 2, 3), nodes(4))
-		rename(nodes(1, 2, 3, 4), nil)
-		fault := stoppedBy(zones, nodes(2, 3, 4), named)
-		if rename(nodes(2, 3, 4), nil); strings.HasPrefix(fault, "the loss of zone") && stoppedBy(zones, nodes(2, 3, 4), named) == "" {
-			stopped = append(stopped, zones)
-		}
 	}
-	knownbug.Expect(t, "zone-lost-after-a-move", len(stopped) > 0,
-		fmt.Sprintf("until the next naming, one zone's loss stops a group with its majority in %d layouts, such as %v", len(stopped), stopped[:min(3, len(stopped))]))
 }

@@ -11,12 +11,17 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 // poolOf has a node in each of the zones, numbered from 1, and a root on the first three.
 func poolOf(zones string, adjust func(*clusterpb.Node)) *notaryPool {
-	delta := &clusterpb.Delta{Epoch: 1}
+	return poolAt(level.One, zones, adjust)
+}
+
+func poolAt(clusterLevel uint32, zones string, adjust func(*clusterpb.Node)) *notaryPool {
+	delta := &clusterpb.Delta{Epoch: 1, Level: clusterLevel}
 	for i, zone := range zones {
 		node := &clusterpb.Node{Id: uint32(i + 1), Incarnation: 1, Epoch: 1, Zone: string(zone), Meta: true, Store: true}
 		if adjust(node); i < 3 {

@@ -217,7 +217,7 @@ func TestALeaderWhoseNotariesAreDeadRefusesRatherThanLeaveCallersInDoubt(t *test
 }
 
 // With no ticks nobody is ever late.
-func TestASoundGroupNeedsNoNotary(t *testing.T) {
+func TestASoundGroupOfLevel1NeedsNoNotary(t *testing.T) {
 	s, o := newNotarisedStage(t, 3, Config{Tick: time.Hour})
 	s.stop(o.node)
 	s.commit(1, 50, 0)
