@@ -36,7 +36,6 @@ func TestNoGroupOfFiveMachinesStopsWithAZone(t *testing.T) {
 
 // A commit on the two that are left would not bear two faulty disks.
 func TestFourMachinesWaitForAZoneOfTwoUntilEitherReturns(t *testing.T) {
-	t.Parallel()
 	o := newOutage(t, "abca")
 	o.orderVoters("abc")
 	notary := o.end(true, o.nonVoters()[0], o.voters[0])[0]
@@ -47,6 +46,17 @@ func TestFourMachinesWaitForAZoneOfTwoUntilEitherReturns(t *testing.T) {
 	})
 	o.run(notary)
 	o.commit("n2")
+}
+
+func TestAGroupGoesOnWithoutAVoterAndAllThatItsProtectionCovers(t *testing.T) {
+	t.Parallel()
+	for zones, covered := range map[string]int{"abcabc": 2, "abcabcabc": 3} {
+		t.Run(zones, func(t *testing.T) {
+			o := newOutage(t, zones)
+			o.end(true, append(o.nonVoters()[:covered], o.voters[0])...)
+			o.commit(o.voters[1])
+		})
+	}
 }
 
 func TestAnImageOfAWholeMachineOfThreeLosesNoCommit(t *testing.T) {

@@ -94,7 +94,6 @@ func TestAfterAPowerCutASmallClusterWaitsForANodeUntilItReturnsOrIsRemoved(t *te
 }
 
 func TestTwoOldVotersLoseNoCommitThatAllThreeTook(t *testing.T) {
-	t.Parallel()
 	o := newOutage(t, "abcabca")
 	images := []node.Config{o.image(o.voters[1]), o.image(o.voters[2])}
 	o.commit(o.voters[0])

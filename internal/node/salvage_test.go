@@ -282,6 +282,10 @@ func TestARootThatHasLostTwoVotersAndItsNotariesIsRecoveredByForce(t *testing.T)
 	s.expectConflict(err, "--force")
 	_, err = c.RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
+	for _, p := range gone {
+		_, err = c.RemoveNode(t.Context(), p.Name, client.RemoveOptions{Force: true})
+		must(t, err)
+	}
 	_, err = c.CreateNamespace(t.Context(), "later", copiesOn(2))
 	must(t, err)
 }

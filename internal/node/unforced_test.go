@@ -83,7 +83,7 @@ func (s *site) awaitNaming(via *process, names []string, among bool, groupIn fun
 			answer := &fleetpb.Replicas{}
 			response, err := net.Call(s.t.Context(), consensus.ReplicaID(voter).Peer(), transport.Calls, transport.KindFleet, nil)
 			return err == nil && answer.UnmarshalVT(response) == nil && slices.ContainsFunc(answer.Replicas, func(r *fleetpb.Replica) bool {
-				return r.Group == group && !slices.ContainsFunc(names, func(name string) bool {
+				return r.Group == group && len(r.Notaries) > 0 && !slices.ContainsFunc(names, func(name string) bool {
 					node := m.NodeNamed(name)
 					return node == nil || among != slices.ContainsFunc(r.Notaries, func(id uint64) bool { return consensus.ReplicaID(id).Peer() == cluster.Peer(node) })
 				})
