@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 
-from lib import VARVE, Cluster, brief, say, until, verdict
+from lib import VARVE, Cluster, say, until
 
 CONTROL = "control" in sys.argv
 BINARY = next((os.path.abspath(f".tools/old/{a[8:]}/varve") for a in sys.argv if a.startswith("release=")), VARVE)
@@ -110,27 +110,3 @@ def commit_just_after_images(c, via, ns, imaged, stop):
         resume(c, *stop)
         time.sleep(random.random() * 2)
     raise SystemExit("set-up: no commit fell within a second of the images")
-
-
-def judge(c, via, ns, path, version, limit=45):
-    """The group may refuse, or go on with the file. Only the control must go on."""
-    t = time.time()
-    while time.time() - t < limit:
-        try:
-            status, body = c.http(via, "GET", f"/v1/files/{ns}/{path}", timeout=10)
-        except OSError:
-            status = 0
-        if status == 200:
-            verdict(body == b"acknowledged", f"{path} reads after {time.time() - t:.0f} s")
-        if status == 404:
-            took, again = time.time() - t, []
-            until(lambda: again.append(touch(c, via, ns, "other")) or again[-1], 20)
-            verdict(
-                False,
-                f"{path} was acknowledged as version {version}, and is not_found after {took:.0f} s; the next commit got "
-                f"version {again[-1]}; status: {brief(c, '--endpoint', c.addr(via))}",
-            )
-        time.sleep(0.5)
-    health, codes = brief(c, "--endpoint", c.addr(via))
-    says_so = any(word in code for code in codes for word in ("WAITING", "NO_MAJORITY", "UNAVAILABLE"))
-    verdict(not CONTROL and says_so, f"the namespace refused for {limit} s; status: {health, codes}")
