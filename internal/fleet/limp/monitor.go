@@ -35,6 +35,9 @@ const (
 	period, idlePeriod, probeEvery = 200 * time.Millisecond, time.Second, 20 * time.Millisecond
 	// A delay below leastDelay is never held against a node. Above it, it must be slowerFactor times a peer's as well.
 	leastDelay, slowerFactor = 20 * time.Millisecond, 3
+	// Peers that are short of cores stall so long that even a process which hardly runs is not three times as slow. There
+	// crowdedFactor will do, if it lasts for a second window.
+	crowdedFactor = 2
 	// A mark lasts up to so many times Config.Hold.
 	longestHolds = 8
 )
@@ -73,8 +76,10 @@ type Monitor struct {
 	outpaced mark
 	hunger   hunger
 	starved  mark
-	changed  chan struct{}
-	heard    map[transport.Peer]heard
+	// behind counts the periods in a row in which the process was slower by crowdedFactor.
+	behind  int
+	changed chan struct{}
+	heard   map[transport.Peer]heard
 	// quickest is the shortest round trip that has ended in this period, or 0.
 	quickest time.Duration
 	corePool string
@@ -191,8 +196,11 @@ func (m *Monitor) judge(s sample) (worried bool) {
 			w.add(s[c], now)
 		}
 		worried = worried || w.fresh(now) && w.worrying()
-		if s[c] > 0 && m.mostAreQuicker(c, w.low(), now) {
+		if s[c] > 0 && m.mostAreQuicker(c, (w.low()-leastDelay)/slowerFactor, now) {
 			m.marks[c].renew(now, m.Hold)
+		}
+		if c == process {
+			m.judgeAmongCrowded(w.low(), now)
 		}
 		if m.marks[c].holds(now) {
 			slowness |= 1 << c
@@ -232,14 +240,23 @@ func (m *Monitor) announce(was, slowness cluster.Slowness) {
 	}
 }
 
-// mostAreQuicker needs two peers at least, since of two nodes neither can tell whose link is slow.
-func (m *Monitor) mostAreQuicker(c cause, own time.Duration, now time.Time) bool {
+func (m *Monitor) judgeAmongCrowded(own time.Duration, now time.Time) {
+	if m.behind++; !m.mostAreQuicker(process, min(own/crowdedFactor, own-2*leastDelay), now) {
+		m.behind = 0
+	}
+	if m.behind >= windowPeriods {
+		m.marks[process].renew(now, m.Hold)
+	}
+}
+
+// mostAreQuicker reports whether their delays are within a bound. It needs two peers at least, since of two nodes neither can tell whose link is slow.
+func (m *Monitor) mostAreQuicker(c cause, bound time.Duration, now time.Time) bool {
 	known, quicker := 0, 0
 	for peer, h := range m.heard {
 		if now.Sub(h.at) > freshFor {
 			delete(m.heard, peer)
 		} else if h.delays[c] > 0 {
-			if known++; own >= leastDelay+slowerFactor*h.delays[c] {
+			if known++; h.delays[c] <= bound {
 				quicker++
 			}
 		}

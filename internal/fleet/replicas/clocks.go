@@ -15,8 +15,10 @@ const (
 	stallDowns = 3
 	// shunDowns is how long its node is then passed over. That doubles, up to maxShunDowns, while it fails again.
 	shunDowns, maxShunDowns = 10, 320
-	// slowDowns is how long a move counts against the limits of its nodes, at least.
+	// slowDowns is how long a move counts against the limits of its nodes, though it is stuck.
 	slowDowns = 5
+	// unledDowns is how long an empty learner waits for a leader, before it leaves its place on its node to another group's.
+	unledDowns = 20
 )
 
 // hotMemory is how long a home that was hot keeps its room. A move is dear, and loads that pause come back (journal 69).

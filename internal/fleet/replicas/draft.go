@@ -59,7 +59,7 @@ func newDraft(m *cluster.Map, f facts) *draft {
 		h.homes, at.occupied = append(h.homes, at), f.occupied[record.Id]
 	}
 	for id, replicaSet := range m.ReplicaSets {
-		h.count(replicaSet, f.slowEpoch)
+		h.count(id, replicaSet, f.slowEpoch)
 		if at := h.home(replicaSet.Home); at != nil {
 			at.add(f.loads[id], 1)
 			h.countHeld(at, replicaSet)
@@ -77,14 +77,14 @@ func (h *draft) hostOf(replica uint64) *host {
 	return nil
 }
 
-func (h *draft) count(replicaSet *clusterpb.ReplicaSet, slowEpoch uint64) {
+func (h *draft) count(id uint64, replicaSet *clusterpb.ReplicaSet, slowEpoch uint64) {
 	for _, replica := range replicaSet.Replicas {
 		on := h.hostOf(replica.Id)
 		if on == nil || replica.Lost || replica.Stage == cluster.Leaving {
 			continue
 		}
-		// A move that is large, or whose group is stuck, must not hold up all the others for ever.
-		if replica.ListedEpoch <= slowEpoch {
+		// A move whose group has no majority takes nothing of its nodes, and must not hold up the others. One that is only slow does.
+		if replica.ListedEpoch <= slowEpoch && (replica.Stage != cluster.Learner || !h.group(id, replicaSet).works()) {
 			continue
 		}
 		if replica.Stage != cluster.Voter {

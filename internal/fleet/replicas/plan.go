@@ -59,7 +59,8 @@ func plan(m *cluster.Map, f facts) *clusterpb.ChangeReplicas {
 		}
 	}
 	slices.SortStableFunc(p.needy, func(a, b *group) int {
-		return cmp.Or(compareBools(a.id != cluster.RootGroup, b.id != cluster.RootGroup), cmp.Compare(a.margin(member.live), b.margin(member.live)))
+		return cmp.Or(compareBools(a.id != cluster.RootGroup, b.id != cluster.RootGroup), cmp.Compare(a.margin(member.live), b.margin(member.live)),
+			cmp.Compare(a.Epoch, b.Epoch))
 	})
 	for _, g := range p.needy {
 		if !p.full() && !p.mend(g) && g.margin(member.live) == g.margin(anyone) {

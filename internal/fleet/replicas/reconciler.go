@@ -59,6 +59,8 @@ type charge struct {
 	// The newcomer that was last ready for its vote, and since when.
 	ready   consensus.ReplicaID
 	readyAt time.Time
+	// unledSince is when it was first seen as an empty learner that knows no leader.
+	unledSince time.Time
 }
 
 // hold is a wait that doubles.
@@ -216,7 +218,13 @@ func (u *reconciler) checkReplica(replica *clusterpb.Replica, c *charge, status 
 	runs := status.Self == c.id && status.Stopped == nil
 	// Only a founder and a learner may be yet to be made.
 	made := c.id.Generation() > cluster.FirstGeneration && replica.Stage != cluster.Learner
+	unled := runs && replica.Stage == cluster.Learner && status.Leader == 0 && status.Applied == 0
+	if !unled || c.unledSince.IsZero() {
+		c.unledSince = time.Now()
+	}
 	switch {
+	case unled && time.Since(c.unledSince) > unledDowns*u.DownAfter:
+		return step{report, c.id, clusterpb.Act_ACT_STRIKE}
 	case runs && replica.Lost && (replica.Stage == cluster.Voter || replica.Stage == cluster.Leaving):
 		return step{report, c.id, clusterpb.Act_ACT_FIND}
 	case replica.Stage == cluster.Leaving:
