@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -69,12 +70,32 @@ func (s *Salvage) RecoverNamespace(ctx context.Context, r *varvepb.RecoverNamesp
 // checkLost refuses a recovery that is not needed, or cannot be made.
 func (s *Salvage) checkLost(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace, found findings, force bool) error {
 	if running := found.majority(m.Leaders(ns.Id)); !m.BetweenEras(ns.Id) && (running != nil || s.Meta.FindsLeader(ctx, ns.Id)) {
-		return errs.New(errs.Conflict, "a majority of the replicas of %s answers, so it needs no recovery; if it does not serve, `varve status` says why", ns.Name)
+		return errs.New(errs.Conflict, "a majority of the replicas of %s answers, so it needs no recovery; if it does not serve, `varve status` says why%s",
+			ns.Name, s.retell(ctx, ns))
 	}
 	if unmarked := found.where(func(f finding) bool { return silent(f) && !f.node.Down }); len(unmarked) > 0 {
 		return errs.New(errs.Unavailable, "there is no answer from %v, which other nodes may still hear; a recovery does without only those that are marked down", unmarked)
 	}
 	return s.findBackups(ctx, m, ns.Id, found.where(answered).nodes()).check(ns.Name, found.where(survives), force)
+}
+
+// retell is for the repeat of a recovery that ended without its report.
+func (s *Salvage) retell(ctx context.Context, ns *clusterpb.Namespace) string {
+	if ns.ReplicaSet.GetEraGeneration() == 0 {
+		return ""
+	}
+	answer, _, _ := s.Meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}}) // Without an answer it assumes a loss.
+	last := &varvepb.RecoverNamespaceResponse{}
+	switch report(last, answer.GetDescription().GetRecoveries()); {
+	case last.Recovery == nil:
+		return ". It has been recovered before, which may have lost commits; `varve ns show` will say"
+	case !last.Recovery.Complete:
+		last.Notes = slices.Insert(last.Notes, 0, fmt.Sprintf("it has been recovered already, which may have lost what was acknowledged after version %d, "+
+			"snapshots too; see `varve ns show` and `varve lost`", last.Recovery.LastVersion))
+	case len(last.Notes) == 0:
+		return ""
+	}
+	return ". But " + strings.Join(last.Notes, "; and ")
 }
 
 // awaitHeir waits for as long as the heir is being read back from a backup, and then a while more.
