@@ -9,7 +9,7 @@ import varve
 from varve._downloads import _Saver
 
 client = varve.Client()
-path = client.create_namespace("local-names").name + "/a"
+path = client.create_namespace("local-" + os.urandom(6).hex()).name + "/a"
 client.put(path, b"old")
 fetch, actions = _Saver._fetch_whole, []
 

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -18,6 +17,8 @@ func TestALocalNameFromACacheIsThereWhenItIsNeeded(t *testing.T) {
 		"overtaken": "a write through the cache has overtaken its download",
 		"refetched": "a neighbour with check_files is fetching the file again",
 	} {
-		knownbug.Expect(t, "open-local-name-gone", strings.Contains(string(output), name+" False\n"), "the name from open_local is missing if "+when)
+		if !strings.Contains(string(output), name+" True\n") {
+			t.Errorf("the name from open_local is missing if %s", when)
+		}
 	}
 }

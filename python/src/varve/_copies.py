@@ -4,10 +4,13 @@ A lock would make downloads wait for each other, and a finalizer could wait for 
 tries again. And the writes of each path are counted, so that one who was overtaken brings no copy.
 """
 
+import atexit
 import hashlib
 import os
 import shutil
+import sys
 import threading
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -16,7 +19,7 @@ from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
-from fsspec.core import get_compression
+from fsspec.core import get_compression, open_local
 from fsspec.implementations import cached
 from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem
 
@@ -90,6 +93,7 @@ def _bring(local: str, copy: str, writes: int) -> bool:
 
 
 def _keep_unless_overtaken(fs: Any, copy: str, writes: int) -> None:
+    _free_retired(copy)
     if count_writes(copy) != writes:
         remove(copy)
     elif (varve := varve_beneath(fs))._intrans:  # What it holds may never be committed.
@@ -106,6 +110,34 @@ def _porch(copy: str) -> str:
     return _tally(copy) + "-porch"
 
 
+def _retire(copy: str) -> None:
+    """Makes it no copy any more, but leaves its name, which `open_local` may have given out. A second name marks that file."""
+    try:
+        os.link(copy, mark := name_beside(copy))
+        os.replace(mark, _retired(copy))
+        remove(mark)  # It stays if both are one file.
+    except FileNotFoundError:
+        pass
+    except OSError:
+        remove(copy)
+
+
+def _is_retired(copy: str) -> bool:
+    with suppress(FileNotFoundError):
+        return os.path.samefile(_retired(copy), copy)
+    return False
+
+
+def _retired(copy: str) -> str:
+    return _tally(copy) + "-retired"
+
+
+def _free_retired(copy: str) -> None:
+    with suppress(OSError):
+        if os.stat(_retired(copy)).st_nlink == 1:
+            remove(_retired(copy))
+
+
 def _copy_of(cache: Any, path: str) -> str:
     return os.path.join(cache.storage[-1], str(cache._mapper(path)))
 
@@ -119,7 +151,7 @@ class _Looks:
     fetched: dict[str, int] = field(default_factory=dict)
     #: For a cache that checks its files: whether the path still has the file that it had before the download.
     unchanged: dict[str, Callable[[], bool]] = field(default_factory=dict)
-    #: Whether to fetch a file again if it has not. What is set aside does not outlast the call, as `open_local` needs.
+    #: Whether to fetch a file again if it has not.
     patient: bool = False
     last_missed: bool = False
     #: Downloads that were overtaken, by the copy that they were to be. All the call's attempts may read them, and nobody else.
@@ -134,6 +166,8 @@ class _Looks:
     def place(self, copy: str, download: str) -> None:
         # Or it would pass for the newer file that another reader has noted, and this reader would never be done.
         current = copy not in self.unchanged or self.unchanged[copy]()
+        if not current and _is_retired(copy):
+            remove(copy)  # fsspec would open it next.
         if not current and self.patient:
             return remove(download)
         with suppress(FileNotFoundError):
@@ -181,6 +215,8 @@ def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
         found = look(cache, path)
         if (looks := getattr(_thread, "looks", None)) is not None and varve_beneath(cache):
             looks.copies.add(copy := os.path.abspath(_copy_of(cache, path := cache._strip_protocol(path))))
+            if found and _is_retired(copy):
+                found = None
             if own := written_in_transaction(cache, path):
                 looks.copies.add(os.path.abspath(found := own.fn))
             if not found and (aside := looks.aside.get(copy)):  # Or busy writers could overtake every attempt.
@@ -189,9 +225,9 @@ def _noting(look: Callable[[Any, str], Any]) -> Callable[[Any, str], Any]:
             looks.last_missed = not found
             if not found:
                 looks.fetched.setdefault(copy, count_writes(copy))
-                # A neighbour's copy, which nothing says is old, stays: `open_local` may have given out its name.
+                # A neighbour's copy, which nothing says is old, stays one.
                 if not isinstance(cache, SimpleCacheFileSystem) and (cache.check_files or cache._metadata.check_file(path, None)):
-                    remove(copy)  # It would pass for the new one, which `filecache::` notes before it has it.
+                    _retire(copy)  # It would pass for the new one, which `filecache::` notes before it has it.
                 if cache.check_files and copy not in looks.unchanged:
                     key = _key_of(cache, path)
                     looks.unchanged[copy] = lambda: bool(_key_of(cache, path) == key)
@@ -210,7 +246,10 @@ def repeating(read: Callable[..., Any]) -> Callable[..., Any]:
             return _repeat(cache, partial(read, cache, *arguments, **options), aside)
         finally:
             for local in aside.values():
-                remove(local)
+                if any(frame.f_code is open_local.__code__ for frame, _ in traceback.walk_stack(sys._getframe())):
+                    atexit.register(remove, local)  # Its name is given out.
+                else:
+                    remove(local)
 
     return repeated
 

@@ -328,6 +328,8 @@ def _finish(fd: int, file: Wanted) -> None:
 
 def _open_if_sized(folder: int, file: Wanted) -> int | None:
     """Opens the local file, if there is a plain one of the right size."""
+    if file.place is not None:  # A cache's old copy counts only once it has been replaced.
+        return None
     with suppress(OSError):
         if stat.S_ISREG((status := os.lstat(file.name, dir_fd=folder)).st_mode) and status.st_size == file.size:
             return os.open(file.name, os.O_RDONLY | os.O_NOFOLLOW, dir_fd=folder)
