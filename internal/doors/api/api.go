@@ -150,7 +150,12 @@ func methodUpTo[Req, Resp any, In message[Req], Out message[Resp]](maxBytes int6
 			return nil
 		}
 		contentType, body := encode(wantsBinary(r), response)
-		return d.replies.Send(r.Context(), caller.Name(), w, body, func() { beginMessage(w, http.StatusOK, contentType, body) })
+		size := len(body)
+		err = d.replies.Send(r.Context(), caller.Name(), w, body, func() { beginMessage(w, http.StatusOK, contentType, body) })
+		if files, is := any(request).(*varvepb.ReadFilesRequest); is && err != nil {
+			return d.sendFirstInTurn(access.While(ctx, permit), w, wantsBinary(r), files, size)
+		}
+		return err
 	}
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"net/http"
 
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -22,4 +23,17 @@ func (d *door) readFiles(ctx context.Context, r *varvepb.ReadFilesRequest) (*var
 		}
 	}
 	return reply, nil
+}
+
+// sendFirstInTurn follows a reply that found no room. One file cannot end early, so its reader waits, and keeps only its path.
+func (d *door) sendFirstInTurn(ctx context.Context, w http.ResponseWriter, binary bool, r *varvepb.ReadFilesRequest, bytes int) error {
+	r.Paths, r.Versions = []string{r.Paths[0]}, r.Versions[:min(len(r.Versions), 1)]
+	return d.replies.SendInTurn(ctx, admit.CallerOf(ctx), w, bytes, func() ([]byte, func(), error) {
+		reply, err := d.readFiles(ctx, r)
+		if err != nil {
+			return nil, nil, err
+		}
+		contentType, body := encode(binary, reply)
+		return body, func() { beginMessage(w, http.StatusOK, contentType, body) }, nil
+	})
 }

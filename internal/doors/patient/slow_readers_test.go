@@ -1,7 +1,6 @@
 package patient
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // slowClient takes 128 KiB a second, and never stalls.
@@ -30,7 +28,12 @@ func TestTwoHundredSlowReadersOfSmallFilesAreAllServed(t *testing.T) {
 		var refused atomic.Int32
 		for range 200 {
 			readers.Go(func() {
-				if err := replies.Send(t.Context(), "", slowClient{httptest.NewRecorder()}, file, func() {}); errs.Is(err, errs.Overloaded) {
+				w := slowClient{httptest.NewRecorder()}
+				err := replies.Send(t.Context(), "", w, file, func() {})
+				if err != nil { // So the door goes on for ReadFiles.
+					err = replies.SendInTurn(t.Context(), "", w, len(file), func() ([]byte, func(), error) { return file, func() {}, nil })
+				}
+				if errs.Is(err, errs.Overloaded) {
 					refused.Add(1)
 				} else if err != nil {
 					t.Error(err)
@@ -38,6 +41,8 @@ func TestTwoHundredSlowReadersOfSmallFilesAreAllServed(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		knownbug.Expect(t, "slow-readers-refused", refused.Load() > 0, fmt.Sprintf("a door that has nothing else to do refuses %d of them", refused.Load()))
+		if refused.Load() > 0 {
+			t.Errorf("a door that has nothing else to do refuses %d of them", refused.Load())
+		}
 	})
 }

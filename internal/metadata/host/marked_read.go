@@ -98,6 +98,9 @@ func (r *markedRead) answer() (encoded []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if scratch.WasCostly() {
+		r.server.shares.noteCostly(r.motion.Group)
+	}
 	// Each replica reads the times of old versions at its own pace, so one that is not done yet disagrees with nobody.
 	later = later || r.query.GetCheckDate() != nil && answer.Error.GetInProgress()
 	r.wait = takeWait(answer)

@@ -13,6 +13,8 @@ import (
 // and the room for waiting is shared by the same rule.
 type workerShares struct {
 	workers *workers
+	// costly has a time for each group whose brief jobs have not been so. Until then they count as long ones.
+	costly sync.Map
 
 	mu              sync.Mutex
 	groups          map[uint64]*workerShare
@@ -39,7 +41,7 @@ func newWorkerShares(w *workers) *workerShares {
 
 // add never blocks.
 func (s *workerShares) add(group uint64, j job, brief bool, allowed time.Duration) {
-	if brief {
+	if brief && !s.isCostly(group) {
 		s.workers.add(j, true, allowed)
 		return
 	}
@@ -49,6 +51,18 @@ func (s *workerShares) add(group uint64, j job, brief bool, allowed time.Duratio
 	} else if passes {
 		s.workers.add(shared, false, allowed)
 	}
+}
+
+const costlyFor = 5 * time.Second
+
+func (s *workerShares) noteCostly(group uint64) { s.costly.Store(group, time.Now().Add(costlyFor)) }
+
+func (s *workerShares) isCostly(group uint64) bool {
+	until, found := s.costly.Load(group)
+	if found && time.Now().After(until.(time.Time)) {
+		return !s.costly.CompareAndDelete(group, until)
+	}
+	return found
 }
 
 func (s *workerShares) enter(j *sharedJob) (passes bool, err error) {

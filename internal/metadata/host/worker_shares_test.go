@@ -51,3 +51,24 @@ func TestOneGroupsLongJobsLeaveWorkersForOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestCostlyLookupsLeaveWorkersForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shares := newWorkerShares(newWorkers())
+		for range queryWorkers {
+			go shares.workers.work()
+		}
+		defer shares.workers.close()
+		letGo := make(chan struct{})
+		costly := &stuckJobs{letGo: letGo}
+		shares.noteCostly(1)
+		for range 100 {
+			shares.add(1, costly, true, time.Hour)
+		}
+		if time.Sleep(2 * costlyFor); costly.began.Load() != queryWorkers/2 || shares.isCostly(1) {
+			t.Errorf("%d began, and later the group is costly: %v", costly.began.Load(), shares.isCostly(1))
+		}
+		close(letGo)
+		synctest.Wait()
+	})
+}

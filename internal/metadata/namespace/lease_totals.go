@@ -22,6 +22,8 @@ type totals struct {
 	// uploading is what uploads have staged for each transaction. It may outlast that.
 	// parts is what of it has arrived, and lies in multipart uploads.
 	uploading, parts map[uint64]uint64
+	// uploadsInto has the multipart uploads by the ref that they are to end in.
+	uploadsInto map[string]map[uint64]bool
 	// These have the transactions that have written bytes, and those that have written or reserved any.
 	written, writtenOrReserved ordered
 	byHolder                   map[string]*holderTotals
@@ -55,7 +57,7 @@ type holderTotals struct {
 func totalsOf(open []*pb.Lease) *totals {
 	t := &totals{
 		counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, parts: map[uint64]uint64{},
-		byHolder: map[string]*holderTotals{}, activity: activities{},
+		byHolder: map[string]*holderTotals{}, activity: activities{}, uploadsInto: map[string]map[uint64]bool{},
 	}
 	for _, lease := range open {
 		t.recount(lease.Id, lease)
@@ -139,6 +141,7 @@ func (t *totals) add(c counted, in bool) {
 		if txn.Branch {
 			t.branches += one
 		}
+		t.noteUpload(txn.Upload.GetTransaction(), lease.Id, in)
 	}
 	if name := holderOf(lease); name != "" {
 		holder := t.byHolder[name]
@@ -149,6 +152,20 @@ func (t *totals) add(c counted, in bool) {
 		if holder.add(c, in); holder.leases == 0 {
 			delete(t.byHolder, name)
 		}
+	}
+}
+
+func (t *totals) noteUpload(into string, id uint64, in bool) {
+	switch uploads := t.uploadsInto[into]; {
+	case into == "":
+	case !in:
+		if delete(uploads, id); len(uploads) == 0 {
+			delete(t.uploadsInto, into)
+		}
+	case uploads == nil:
+		t.uploadsInto[into] = map[uint64]bool{id: true}
+	default:
+		uploads[id] = true
 	}
 }
 

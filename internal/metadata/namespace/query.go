@@ -196,8 +196,7 @@ func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 	if err := check(q.GetPath()); err != nil {
 		return nil, err
 	}
-	t.arena = &scratch.arena
-	file := t.file(q.Path)
+	file, fileEtag := scratch.fileIn(t, q.Path)
 	if file == nil {
 		return nil, errNoSuchPath(q.Path)
 	}
@@ -209,7 +208,7 @@ func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 	}
 	found.File, found.At, found.Offset = t.stampInto(&room.file, q.Path, file), t.at, min(q.Offset, file.Size)
 	found.Expires = t.header.Settings.GetKeepVersions() > 0 || t.header.Settings.GetKeepForMs() > 0
-	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), etag(file)
+	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), fileEtag
 	if headers := file.Object.GetHeaders(); len(headers) > 0 {
 		found.File.S3Headers = metadataMap(headers)
 	}

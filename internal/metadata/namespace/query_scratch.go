@@ -22,7 +22,45 @@ type QueryScratch struct {
 	found  arena.Slab[foundRoom]
 	places arena.Lists[blockpb.Place]
 	many   arena.Slab[*pb.Located]
+	// large has the files of many blocks that it has read, and largeBlocks is how many those have.
+	large       map[fileAt]taggedFile
+	largeBlocks int
 }
+
+// A file's whole row is read, and hashed for its etag, whatever range is asked for.
+const largeFileBlocks, costlyBlocks = 32, 4096
+
+type fileAt struct {
+	path    string
+	version uint64
+}
+
+type taggedFile struct {
+	file *pb.File
+	etag string
+}
+
+// fileIn reads a large file once, however many readers share the query. It is nil if there is none.
+func (s *QueryScratch) fileIn(t tree, path string) (*pb.File, string) {
+	found, again := s.large[fileAt{path, t.at}]
+	if again {
+		return found.file, found.etag
+	}
+	t.arena = &s.arena
+	if found.file = t.file(path); found.file != nil {
+		found.etag = etag(found.file)
+	}
+	if blocks := len(found.file.GetBlocks()); blocks >= largeFileBlocks {
+		if s.large == nil {
+			s.large = map[fileAt]taggedFile{}
+		}
+		s.large[fileAt{path, t.at}], s.largeBlocks = found, s.largeBlocks+blocks
+	}
+	return found.file, found.etag
+}
+
+// WasCostly reports whether the files that were located had so many blocks that it was no brief look.
+func (s *QueryScratch) WasCostly() bool { return s.largeBlocks >= costlyBlocks }
 
 type foundRoom struct {
 	located pb.Located
@@ -37,6 +75,7 @@ func TakeQueryScratch() *QueryScratch { return queryScratches.Get().(*QueryScrat
 // GiveBack ends the life of the answer.
 func (s *QueryScratch) GiveBack() {
 	s.answer, s.header.Header, s.watch = pb.Answer{}, pb.Header{}, watch{}
+	s.large, s.largeBlocks = nil, 0
 	s.arena.Reset()
 	s.blocks.reset()
 	s.found.Reset()

@@ -48,3 +48,17 @@ func TestASiblingsLaterAttemptLetsNoCopyOfTheFirstIn(t *testing.T) {
 	b.commit(put("a", "another's"))
 	b.wantVersion(attempt("20270109T120000Z"), 2)
 }
+
+func TestAnUploadExpiresWithItsTransaction(t *testing.T) {
+	b := newRig(t)
+	aborted, open := b.beginWith(&pb.Begin{LifeMs: maxTransactionLifeMs}), b.beginWith(&pb.Begin{LifeMs: maxTransactionLifeMs})
+	idle := map[string]bool{b.openUpload("", aborted, 1<<20): true, b.openUpload("", open, 1<<20): false}
+	b.wantCode(b.endWithAbort(aborted), "")
+	b.must(b.machine.leases.checkTotals())
+	b.restart()
+	for _, lease := range b.machine.leases.open {
+		if Idle(lease, lease.RenewedMs+1) != idle[lease.Transaction.GetRef()] {
+			t.Errorf("a millisecond later there is %v", lease)
+		}
+	}
+}

@@ -234,6 +234,7 @@ func (s step) discard(lease *pb.Lease, reason *errs.Error) {
 func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	t := lease.Transaction
 	s.dismissWaiter(t)
+	s.expireUploadsInto(t.Ref)
 	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
 		if t.Branch && !s.loggedBefore(format4) {
 			s.noteEnd(fate, lease.Id)

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -58,6 +59,19 @@ func (s step) complete(o *pb.Object, version uint64) {
 		Error:     errs.New(errs.NotFound, "it was completed"),
 		Completed: &pb.Completion{Upload: &pb.Upload{Path: u.Path, Transaction: u.Transaction}, Object: o, Version: version},
 	})
+}
+
+// expireUploadsInto comes before a transaction's end. Its uploads can never be completed, and would keep their parts staged for
+// the rest of its life, which may be a month.
+func (s step) expireUploadsInto(ref string) {
+	if s.header.Level < level.Two || len(s.leases.uploadsInto[ref]) == 0 {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.leases.uploadsInto[ref])) {
+		upload := s.leases.open[id]
+		upload.LifeMs = 1
+		s.leases.renew(upload, upload.RenewedMs)
+	}
 }
 
 // jobFor returns the lease of the transaction that an upload, which may be nil, is a part of; or else 0. One into a branch is a job of its own.
