@@ -1,0 +1,47 @@
+/*
+ * A replica that has restarted, and cannot recover, serves no snapshot whose removal is acknowledged.
+ *
+ * A removal is recorded on some of MACHINES, the replica is told of it in its memory, and then it is acknowledged. The replica's rows
+ * never have it. At any moment the replica restarts, and asks the machines one by one. Two of them may forget.
+ *
+ * check: holds -DMACHINES=4
+ * check: holds -DMACHINES=5
+ * check: holds -DMACHINES=7
+ * check: staysRemoved -DMACHINES=5 -DNO_SPARE
+ * check: staysRemoved -DMACHINES=5 -DNO_ORDER
+ */
+#include "promise.h"
+
+#define RECORDERS (MACHINES / 2 + 2)
+#ifdef NO_SPARE
+#define CONFIRMERS (MACHINES - RECORDERS + 2)
+#else
+#define CONFIRMERS (MACHINES - RECORDERS + 3)
+#endif
+#ifdef NO_ORDER
+#define mayTell true
+#else
+#define mayTell (recorded >= RECORDERS)
+#endif
+
+byte recorded, forgot, asked, answers;
+bool told, warned;
+
+mtype = { staysRemoved }
+
+active [MACHINES] proctype machine() {
+	bool heard, keeps;
+	do
+	:: d_step { !heard -> heard = true; keeps = true; recorded++ }
+	:: d_step { keeps && forgot < 2 -> keeps = false; forgot++ }
+	:: d_step { !has(asked, _pid) -> asked = asked | 1 << _pid; answers++; warned = warned || keeps }
+	od
+}
+
+active proctype replica() {
+	do
+	:: d_step { mayTell && !told -> told = true; warned = true }
+	:: d_step { warned = false; asked = 0; answers = 0 }
+	:: d_step { answers >= CONFIRMERS && !warned -> promise(staysRemoved, !told || recorded < RECORDERS) }
+	od
+}
