@@ -821,7 +821,14 @@ type Note struct {
 	// To a notary: the starts that the note rests on. From one: the later starts for which it refuses the note.
 	Starts []*Start `protobuf:"bytes,5,rep,name=starts,proto3" json:"starts,omitempty"`
 	// From a notary: it cannot save, so it only tells what it knows, and promises nothing.
-	Unsaved       bool `protobuf:"varint,6,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	Unsaved bool `protobuf:"varint,6,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// No removal of a snapshot, or of the namespace, that the notary was told of lies after this entry.
+	Removed uint64 `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The strict sets that were in force with `last_index`. They are an encoded Sets, which a notary tells only if it is asked to.
+	Sets     []byte `protobuf:"bytes,8,opt,name=sets,proto3" json:"sets,omitempty"`
+	AsksSets bool   `protobuf:"varint,9,opt,name=asks_sets,json=asksSets,proto3" json:"asks_sets,omitempty"`
+	// Only in the file, in place of `sets`: an earlier note's group, which has the same.
+	SetsOf        uint64 `protobuf:"fixed64,10,opt,name=sets_of,json=setsOf,proto3" json:"sets_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +905,79 @@ func (x *Note) GetUnsaved() bool {
 	return false
 }
 
+func (x *Note) GetRemoved() uint64 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
+}
+
+func (x *Note) GetSets() []byte {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+func (x *Note) GetAsksSets() bool {
+	if x != nil {
+		return x.AsksSets
+	}
+	return false
+}
+
+func (x *Note) GetSetsOf() uint64 {
+	if x != nil {
+		return x.SetsOf
+	}
+	return 0
+}
+
+// Sets are those of which a group's next decision needs one at least.
+type Sets struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sets          []*Naming              `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sets) Reset() {
+	*x = Sets{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sets) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sets) ProtoMessage() {}
+
+func (x *Sets) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sets.ProtoReflect.Descriptor instead.
+func (*Sets) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Sets) GetSets() []*Naming {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
 // Notes are sent to a notary, which answers each with what it holds of that group. They are also its file.
 type Notes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -916,7 +996,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1008,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1021,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -981,18 +1061,20 @@ func (x *Notes) GetEvenUnsaved() bool {
 
 // Members are the voters as of a committed entry.
 type Members struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Voters        []uint64               `protobuf:"fixed64,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Departed      uint64                 `protobuf:"fixed64,3,opt,name=departed,proto3" json:"departed,omitempty"`
-	Notaries      []uint64               `protobuf:"fixed64,4,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Voters   []uint64               `protobuf:"fixed64,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Departed uint64                 `protobuf:"fixed64,3,opt,name=departed,proto3" json:"departed,omitempty"`
+	Notaries []uint64               `protobuf:"fixed64,4,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
+	// As in Applied.
+	Incoming      uint64 `protobuf:"fixed64,5,opt,name=incoming,proto3" json:"incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1086,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1099,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Members) GetIndex() uint64 {
@@ -1048,6 +1130,13 @@ func (x *Members) GetNotaries() []uint64 {
 	return nil
 }
 
+func (x *Members) GetIncoming() uint64 {
+	if x != nil {
+		return x.Incoming
+	}
+	return 0
+}
+
 // Entry is an entry of a Raft log. Its index follows from its place in the message.
 type Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1060,7 +1149,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1161,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1174,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1120,14 +1209,17 @@ type Applied struct {
 	// The voter that the last change of members removed, if it did that.
 	Departed uint64 `protobuf:"fixed64,15,opt,name=departed,proto3" json:"departed,omitempty"`
 	// As in Naming.
-	Notaries      []uint64 `protobuf:"fixed64,16,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
+	Notaries []uint64 `protobuf:"fixed64,16,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
+	// Two of the voters, of which the first is to replace the second. They share one vote.
+	Incoming      uint64 `protobuf:"fixed64,17,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing      uint64 `protobuf:"fixed64,18,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1231,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1244,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Applied) GetReplica() uint64 {
@@ -1204,6 +1296,20 @@ func (x *Applied) GetNotaries() []uint64 {
 	return nil
 }
 
+func (x *Applied) GetIncoming() uint64 {
+	if x != nil {
+		return x.Incoming
+	}
+	return 0
+}
+
+func (x *Applied) GetOutgoing() uint64 {
+	if x != nil {
+		return x.Outgoing
+	}
+	return 0
+}
+
 // Paired is the row that says that the tables have had a log beside them.
 type Paired struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1213,7 +1319,7 @@ type Paired struct {
 
 func (x *Paired) Reset() {
 	*x = Paired{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1331,7 @@ func (x *Paired) String() string {
 func (*Paired) ProtoMessage() {}
 
 func (x *Paired) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1344,7 @@ func (x *Paired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paired.ProtoReflect.Descriptor instead.
 func (*Paired) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 // Disputed is the row that says that a replica differs from another, and that no majority has settled it.
@@ -1250,7 +1356,7 @@ type Disputed struct {
 
 func (x *Disputed) Reset() {
 	*x = Disputed{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1368,7 @@ func (x *Disputed) String() string {
 func (*Disputed) ProtoMessage() {}
 
 func (x *Disputed) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1381,7 @@ func (x *Disputed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disputed.ProtoReflect.Descriptor instead.
 func (*Disputed) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 // Copied is the row that says that a replica's rows came in a snapshot, and that no independent majority has agreed with them since.
@@ -1289,7 +1395,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1407,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1420,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Copied) GetOrigin() uint64 {
@@ -1337,7 +1443,7 @@ type DigestQuery struct {
 
 func (x *DigestQuery) Reset() {
 	*x = DigestQuery{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1455,7 @@ func (x *DigestQuery) String() string {
 func (*DigestQuery) ProtoMessage() {}
 
 func (x *DigestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1468,7 @@ func (x *DigestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestQuery.ProtoReflect.Descriptor instead.
 func (*DigestQuery) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DigestQuery) GetFormat() uint32 {
@@ -1410,7 +1516,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1528,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1541,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Digest) GetSum() []byte {
@@ -1491,7 +1597,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1609,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1622,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotHeader) GetFormat() uint32 {
@@ -1573,7 +1679,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1691,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1704,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetKeys() [][]byte {
@@ -1636,7 +1742,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1754,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1767,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SegmentHeader) GetNumber() uint64 {
@@ -1711,7 +1817,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1829,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1842,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaState) GetReplica() uint64 {
@@ -1902,7 +2008,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.varve.consensus.NamingR\x05value:\x028\x01\"<\n" +
 	"\x06Naming\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
-	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\xb6\x01\n" +
+	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\x9a\x02\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1910,22 +2016,30 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12.\n" +
 	"\x06starts\x18\x05 \x03(\v2\x16.varve.consensus.StartR\x06starts\x12\x18\n" +
-	"\aunsaved\x18\x06 \x01(\bR\aunsaved\"\xb6\x01\n" +
+	"\aunsaved\x18\x06 \x01(\bR\aunsaved\x12\x18\n" +
+	"\aremoved\x18\a \x01(\x04R\aremoved\x12\x12\n" +
+	"\x04sets\x18\b \x01(\fR\x04sets\x12\x1b\n" +
+	"\tasks_sets\x18\t \x01(\bR\basksSets\x12\x17\n" +
+	"\asets_of\x18\n" +
+	" \x01(\x06R\x06setsOf\"3\n" +
+	"\x04Sets\x12+\n" +
+	"\x04sets\x18\x01 \x03(\v2\x17.varve.consensus.NamingR\x04sets\"\xb6\x01\n" +
 	"\x05Notes\x12+\n" +
 	"\x05notes\x18\x01 \x03(\v2\x15.varve.consensus.NoteR\x05notes\x12.\n" +
 	"\x06starts\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x06starts\x12\x17\n" +
 	"\apass_to\x18\x03 \x01(\x06R\x06passTo\x12\x14\n" +
 	"\x05trial\x18\x04 \x01(\bR\x05trial\x12!\n" +
-	"\feven_unsaved\x18\x05 \x01(\bR\vevenUnsaved\"o\n" +
+	"\feven_unsaved\x18\x05 \x01(\bR\vevenUnsaved\"\x8b\x01\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\bdeparted\x18\x03 \x01(\x06R\bdeparted\x12\x1a\n" +
-	"\bnotaries\x18\x04 \x03(\x06R\bnotaries\"C\n" +
+	"\bnotaries\x18\x04 \x03(\x06R\bnotaries\x12\x1a\n" +
+	"\bincoming\x18\x05 \x01(\x06R\bincoming\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xb9\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xf1\x01\n" +
 	"\aApplied\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1933,7 +2047,9 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06voters\x18\x04 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x05 \x03(\x06R\blearners\x12\x1a\n" +
 	"\bdeparted\x18\x0f \x01(\x06R\bdeparted\x12\x1a\n" +
-	"\bnotaries\x18\x10 \x03(\x06R\bnotaries\"\b\n" +
+	"\bnotaries\x18\x10 \x03(\x06R\bnotaries\x12\x1a\n" +
+	"\bincoming\x18\x11 \x01(\x06R\bincoming\x12\x1a\n" +
+	"\boutgoing\x18\x12 \x01(\x06R\boutgoing\"\b\n" +
 	"\x06Paired\"\n" +
 	"\n" +
 	"\bDisputed\" \n" +
@@ -1992,7 +2108,7 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: varve.consensus.Batch
 	(*Start)(nil),          // 1: varve.consensus.Start
@@ -2003,47 +2119,49 @@ var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Answer)(nil),         // 6: varve.consensus.Answer
 	(*Naming)(nil),         // 7: varve.consensus.Naming
 	(*Note)(nil),           // 8: varve.consensus.Note
-	(*Notes)(nil),          // 9: varve.consensus.Notes
-	(*Members)(nil),        // 10: varve.consensus.Members
-	(*Entry)(nil),          // 11: varve.consensus.Entry
-	(*Applied)(nil),        // 12: varve.consensus.Applied
-	(*Paired)(nil),         // 13: varve.consensus.Paired
-	(*Disputed)(nil),       // 14: varve.consensus.Disputed
-	(*Copied)(nil),         // 15: varve.consensus.Copied
-	(*DigestQuery)(nil),    // 16: varve.consensus.DigestQuery
-	(*Digest)(nil),         // 17: varve.consensus.Digest
-	(*SnapshotHeader)(nil), // 18: varve.consensus.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 19: varve.consensus.SnapshotChunk
-	(*SegmentHeader)(nil),  // 20: varve.consensus.SegmentHeader
-	(*ReplicaState)(nil),   // 21: varve.consensus.ReplicaState
-	nil,                    // 22: varve.consensus.Answer.PromotionsEntry
-	nil,                    // 23: varve.consensus.Answer.RemovalsEntry
-	nil,                    // 24: varve.consensus.Answer.NamingsEntry
+	(*Sets)(nil),           // 9: varve.consensus.Sets
+	(*Notes)(nil),          // 10: varve.consensus.Notes
+	(*Members)(nil),        // 11: varve.consensus.Members
+	(*Entry)(nil),          // 12: varve.consensus.Entry
+	(*Applied)(nil),        // 13: varve.consensus.Applied
+	(*Paired)(nil),         // 14: varve.consensus.Paired
+	(*Disputed)(nil),       // 15: varve.consensus.Disputed
+	(*Copied)(nil),         // 16: varve.consensus.Copied
+	(*DigestQuery)(nil),    // 17: varve.consensus.DigestQuery
+	(*Digest)(nil),         // 18: varve.consensus.Digest
+	(*SnapshotHeader)(nil), // 19: varve.consensus.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 20: varve.consensus.SnapshotChunk
+	(*SegmentHeader)(nil),  // 21: varve.consensus.SegmentHeader
+	(*ReplicaState)(nil),   // 22: varve.consensus.ReplicaState
+	nil,                    // 23: varve.consensus.Answer.PromotionsEntry
+	nil,                    // 24: varve.consensus.Answer.RemovalsEntry
+	nil,                    // 25: varve.consensus.Answer.NamingsEntry
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
 	1,  // 1: varve.consensus.Starts.peers:type_name -> varve.consensus.Start
-	11, // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
+	12, // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
 	4,  // 3: varve.consensus.Message.sums:type_name -> varve.consensus.Sums
 	5,  // 4: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
 	6,  // 5: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
 	1,  // 6: varve.consensus.Message.starts:type_name -> varve.consensus.Start
-	10, // 7: varve.consensus.Probe.members:type_name -> varve.consensus.Members
-	10, // 8: varve.consensus.Answer.members:type_name -> varve.consensus.Members
-	22, // 9: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
-	23, // 10: varve.consensus.Answer.removals:type_name -> varve.consensus.Answer.RemovalsEntry
-	24, // 11: varve.consensus.Answer.namings:type_name -> varve.consensus.Answer.NamingsEntry
+	11, // 7: varve.consensus.Probe.members:type_name -> varve.consensus.Members
+	11, // 8: varve.consensus.Answer.members:type_name -> varve.consensus.Members
+	23, // 9: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
+	24, // 10: varve.consensus.Answer.removals:type_name -> varve.consensus.Answer.RemovalsEntry
+	25, // 11: varve.consensus.Answer.namings:type_name -> varve.consensus.Answer.NamingsEntry
 	1,  // 12: varve.consensus.Note.starts:type_name -> varve.consensus.Start
-	8,  // 13: varve.consensus.Notes.notes:type_name -> varve.consensus.Note
-	1,  // 14: varve.consensus.Notes.starts:type_name -> varve.consensus.Start
-	12, // 15: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
-	1,  // 16: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
-	7,  // 17: varve.consensus.Answer.NamingsEntry.value:type_name -> varve.consensus.Naming
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 13: varve.consensus.Sets.sets:type_name -> varve.consensus.Naming
+	8,  // 14: varve.consensus.Notes.notes:type_name -> varve.consensus.Note
+	1,  // 15: varve.consensus.Notes.starts:type_name -> varve.consensus.Start
+	13, // 16: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
+	1,  // 17: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
+	7,  // 18: varve.consensus.Answer.NamingsEntry.value:type_name -> varve.consensus.Naming
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -2057,7 +2175,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

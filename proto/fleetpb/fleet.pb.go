@@ -780,7 +780,9 @@ type Remains struct {
 	// It runs with the meta role, whatever the map says.
 	Meta bool `protobuf:"varint,12,opt,name=meta,proto3" json:"meta,omitempty"`
 	// After `weigh`: not all of its replica's rows can be read, so no other node could be given them.
-	Rotten        bool `protobuf:"varint,13,opt,name=rotten,proto3" json:"rotten,omitempty"`
+	Rotten bool `protobuf:"varint,13,opt,name=rotten,proto3" json:"rotten,omitempty"`
+	// The set that its replica has applied.
+	Notaries      []uint64 `protobuf:"fixed64,20,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,6 +927,13 @@ func (x *Remains) GetRotten() bool {
 		return x.Rotten
 	}
 	return false
+}
+
+func (x *Remains) GetNotaries() []uint64 {
+	if x != nil {
+		return x.Notaries
+	}
+	return nil
 }
 
 // LevelQuery is answered by a varve.v1.NodeBuild.
@@ -1096,7 +1105,7 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\x03era\x18\x02 \x01(\rR\x03era\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x121\n" +
 	"\x06backup\x18\x8c\x01 \x01(\v2\x18.varve.cluster.BackupEndR\x06backup\x12\x14\n" +
-	"\x05weigh\x18\x04 \x01(\bR\x05weigh\"\xcc\x03\n" +
+	"\x05weigh\x18\x04 \x01(\bR\x05weigh\"\xe8\x03\n" +
 	"\aRemains\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x06R\areplica\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1115,7 +1124,8 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	" \x01(\x04R\x05keeps\x12\x1b\n" +
 	"\tkeeps_all\x18\v \x01(\bR\bkeepsAll\x12\x12\n" +
 	"\x04meta\x18\f \x01(\bR\x04meta\x12\x16\n" +
-	"\x06rotten\x18\r \x01(\bR\x06rotten\"&\n" +
+	"\x06rotten\x18\r \x01(\bR\x06rotten\x12\x1a\n" +
+	"\bnotaries\x18\x14 \x03(\x06R\bnotaries\"&\n" +
 	"\n" +
 	"LevelQuery\x12\x18\n" +
 	"\arequire\x18\x01 \x01(\rR\arequire\"\x1d\n" +
