@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -38,7 +37,6 @@ func TestANodeThatTheRootHasDoneWithoutIsRemoved(t *testing.T) {
 				record := m.NodeNamed(gone.Name)
 				return m.Epoch() > 0 && (record == nil || record.Removed)
 			}
-			removedInTime := isRemoved()
 			if fate == "returns" {
 				o.run(other)
 			} else {
@@ -57,10 +55,31 @@ func TestANodeThatTheRootHasDoneWithoutIsRemoved(t *testing.T) {
 				})
 			}
 			o.await("the first is no member", isRemoved)
-			knownbug.Expect(t, "late-node-rm", !removedInTime, "a node is still a member when its removal ends in unknown, and goes once the root is back")
 			o.commit(via.Name)
 		})
 	}
+}
+
+func TestARemovalThatDidNotFreeTheRootDoesNotTakeEffectMuchLater(t *testing.T) {
+	o := newOutage(t, "abcab")
+	disks := o.end(true, o.everyone()...)
+	gone, other := disks[0], *diskOf(disks, o.nonVoters()[0])
+	o.run(slices.DeleteFunc(disks, func(disk node.Config) bool { return disk.Name == gone.Name || disk.Name == other.Name })...)
+	o.awaitNamedWait("tiles")
+	via := o.nodes[o.voters[1]]
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	if _, err := o.client(via).RemoveNode(ctx, gone.Name, client.RemoveOptions{Force: true}); client.Code(err) != client.Unknown {
+		t.Fatalf("the removal gives %v", err)
+	}
+	time.Sleep(time.Minute + 5*time.Second)
+	o.run(other)
+	time.Sleep(10 * time.Second) // A root that still had the word would go on now.
+	if o.mapAt(via).NodeNamed(gone.Name).GetRemoved() {
+		t.Fatal("the node has been removed")
+	}
+	o.run(gone)
+	o.commit(gone.Name)
 }
 
 // One voter is destroyed, and no mark says so yet. Another comes back with its volume not mounted. If it were admitted,

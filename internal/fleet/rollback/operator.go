@@ -26,6 +26,15 @@ const (
 // answerTime is how long a node that is silent may hold up an operator.
 const answerTime = time.Second
 
+// wordLife is how long the root's replicas keep an operator's word that has not let them go on. It leaves time to name a second node.
+const wordLife = time.Minute
+
+// lastWord is an operator's about an incarnation.
+type lastWord struct {
+	forced bool
+	given  time.Time
+}
+
 // callTries outlast the first two back-offs of a link, and cost little if the peer is dead.
 const callTries = 5
 
@@ -51,7 +60,7 @@ func (w *Witness) handleGiveUp(_ transport.Peer, request []byte, reply transport
 		gone := transport.Peer{Node: word.Node, Incarnation: word.Incarnation}
 		w.Log.Warn("an operator says that a node is gone for good", "peer", gone)
 		w.mu.Lock()
-		w.forced[gone] = !word.Unforced
+		w.words[gone] = lastWord{forced: !word.Unforced, given: time.Now()}
 		w.mu.Unlock()
 		host.GiveUp(cluster.RootGroup, gone)
 	}
@@ -75,15 +84,21 @@ func (w *Witness) finishRemovals(ctx context.Context) {
 		m := w.Maps.Map()
 		w.mu.Lock()
 		w.doneWithout = slices.DeleteFunc(w.doneWithout, func(peer transport.Peer) bool { return replaced(m, peer) })
-		maps.DeleteFunc(w.forced, func(peer transport.Peer, _ bool) bool { return replaced(m, peer) })
-		peers, forced := slices.Clone(w.doneWithout), maps.Clone(w.forced)
+		maps.DeleteFunc(w.words, func(peer transport.Peer, word lastWord) bool {
+			lapsed := time.Since(word.given) > wordLife && !slices.Contains(w.doneWithout, peer)
+			if lapsed {
+				w.host.TakeBack(cluster.RootGroup, peer)
+			}
+			return lapsed || replaced(m, peer)
+		})
+		peers, words := slices.Clone(w.doneWithout), maps.Clone(w.words)
 		w.mu.Unlock()
 		for _, peer := range peers {
 			node := m.Current(peer)
 			if node == nil {
 				continue // This node's map is behind.
 			}
-			removal := &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Force: forced[peer]}
+			removal := &clusterpb.RemoveNode{Id: node.Id, Incarnation: node.Incarnation, SeenEpoch: node.Epoch, Force: words[peer].forced}
 			_, err := w.Meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_RemoveNode{RemoveNode: removal}})
 			if errs.Is(err, errs.Invalid) {
 				// To ask again would remove it some day, when it is back at work.

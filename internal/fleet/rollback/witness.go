@@ -96,8 +96,8 @@ type Witness struct {
 	vacated map[transport.Peer]bool
 	// doneWithout are those that the root's replica here has passed over on an operator's word, until they are removed.
 	doneWithout []transport.Peer
-	// forced says, of each that an operator has given up, whether the last such word came with --force.
-	forced map[transport.Peer]bool
+	// words are about those that an operator has given up.
+	words map[transport.Peer]lastWord
 	// unnamed are groups whose notaries are due for a look.
 	unnamed map[uint64]bool
 	// jammed are the notaries that have told this node that they cannot save their notes.
@@ -113,7 +113,7 @@ type Witness struct {
 func Open(config Config) (*Witness, error) {
 	w := &Witness{
 		Config: config, self: config.Net.Self(), run: rand.Uint64(), started: time.Now(), wake: make(chan struct{}, 1),
-		watchers: map[transport.Peer]*watcher{}, cleared: config.Newborn, forced: map[transport.Peer]bool{},
+		watchers: map[transport.Peer]*watcher{}, cleared: config.Newborn, words: map[transport.Peer]lastWord{},
 		leads: make(chan struct{}, 1), unnamed: map[uint64]bool{}, claim: claim{unmade: !config.Newborn},
 	}
 	if err := w.load(); err != nil {
