@@ -14,12 +14,4 @@ Found by: an independent tester of the operator's tools.
 **Cost.** Puts are still `full` for about three seconds before the hand-over. The low replica is not replaced until its disk is wholly full or its node is drained, so until then the group adds no files if it loses another voter.
 It goes on taking entries, like any follower that is gone round, so it may use up the room that it kept.
 
-## Still open
-
-Found by: an independent tester of that fix.
-
-The map does not say which disks are low, so the planner neither replaces a low replica nor avoids a low node. With one follower low, a drain of the other put its replica on a second low node,
-and every put was `full` although other nodes had room. `status` said `WRITES_REFUSED`. And a leader whose dips each last under two seconds never hands over, so puts are `full` during each.
-
-No fix was tried. It needs a mark in the map, which must not move replicas back and forth with every dip, nor keep a cluster that is low everywhere from mending its groups.
-`TestADrainMovesNoReplicaToADiskThatIsLowOnRoom` in `internal/node` shows the replica that stays and the one that is placed, as `low-replica-stays`. The short dips have no test of their own.
+The planner now [moves such replicas](bug-low-replica-stays.md).

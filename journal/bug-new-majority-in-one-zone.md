@@ -30,8 +30,4 @@ Found by: an independent tester of that fix.
 
 **Cost.** Such a cluster is not `ok` until it has a fifth meta node. A root that grows from three to five may show the warning for a moment, beside `GROUP_DEGRADED`.
 
-## Still open
-
-The warning is true, but the root is not mended: it keeps four voters, or five with three in one zone, where three would survive any zone.
-The same tester found that a drain of a zone's only meta node leads to five, since the root grows as soon as only two zones are left. Add the new node first.
-`TestARootThatOneZoneCanStopShrinksToThree` in `internal/fleet/replicas` shows both, as `root-never-shrinks`.
+Such a root now [shrinks to three](bug-root-never-shrinks.md).

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -87,11 +86,9 @@ func TestADrainMovesNoReplicaToADiskThatIsLowOnRoom(t *testing.T) {
 	g.sees("META_DISK_LOW m2, m4")
 	g.await("m3 drains", func() bool { return g.c.DrainNode(t.Context(), "m3") == nil })
 	var ns client.Namespace
-	g.await("the replica has left m3", func() bool {
+	g.await("the replicas have left m3, and a majority has room", func() bool {
 		ns, _ = g.c.GetNamespace(t.Context(), "tiles")
-		return len(ns.Replicas) == 3 && !slices.Contains(ns.Replicas, "m3")
+		return len(ns.Replicas) == 3 && !slices.Contains(ns.Replicas, "m3") && slices.Contains(ns.Replicas, "m1") && slices.Contains(ns.Replicas, "m5")
 	})
-	knownbug.Expect(t, "low-replica-stays", slices.Contains(ns.Replicas, "m2") && slices.Contains(ns.Replicas, "m4"),
-		"a low replica is kept and another is placed on a low disk, though m5 has room")
-	g.sees("WRITES_REFUSED tiles")
+	g.await("files are added", func() bool { return g.change(g.c, client.Put("new", client.Bytes(nil))) == nil })
 }

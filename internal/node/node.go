@@ -218,7 +218,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 			LowOnRoom: n.server.LowOnRoom, StillANotary: n.witness.StillANotary, SingleVoter: n.SingleVoter, Pace: monitor,
 		})
 		n.onClose(func() error { n.manager.Close(); return nil })
-		parts.RootSettled = n.manager.RootSettled
+		parts.RootSettled, parts.MetaLow = n.manager.RootSettled, func() bool { return n.server.LowOnRoom(identity.Node.Id) }
 		parts.MayBeOutgrown = func() bool { return n.server.CheckLone(cluster.RootGroup) != nil }
 	}
 	running := &running{manager: n.manager, member: membership.NewMember(n.members, parts), parts: parts, witness: n.witness, server: n.server}

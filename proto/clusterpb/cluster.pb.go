@@ -252,6 +252,10 @@ type Node struct {
 	StoreDead bool `protobuf:"varint,30,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
 	// The disk under its log and tables is full, so its replicas take no commits. They are replaced as if it were down.
 	MetaFull bool `protobuf:"varint,75,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
+	// From level 2. That disk has had only the room that is kept for deleting, for a while. Replicas go elsewhere if they can.
+	MetaLow bool `protobuf:"varint,76,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
+	// From level 2. Its tables are damaged, and it has yet to give them up. It is given no replica.
+	MetaDamaged bool `protobuf:"varint,77,opt,name=meta_damaged,json=metaDamaged,proto3" json:"meta_damaged,omitempty"`
 	// It may give up all its replicas, which are damaged, or has done so and not yet reported them lost. No other node may count on them.
 	SettingAside bool `protobuf:"varint,25,opt,name=setting_aside,json=settingAside,proto3" json:"setting_aside,omitempty"`
 	// How many cores its process may use.
@@ -437,6 +441,20 @@ func (x *Node) GetStoreDead() bool {
 func (x *Node) GetMetaFull() bool {
 	if x != nil {
 		return x.MetaFull
+	}
+	return false
+}
+
+func (x *Node) GetMetaLow() bool {
+	if x != nil {
+		return x.MetaLow
+	}
+	return false
+}
+
+func (x *Node) GetMetaDamaged() bool {
+	if x != nil {
+		return x.MetaDamaged
 	}
 	return false
 }
@@ -2071,6 +2089,9 @@ type UpdateNode struct {
 	SeenFatesEpoch uint64 `protobuf:"varint,10,opt,name=seen_fates_epoch,json=seenFatesEpoch,proto3" json:"seen_fates_epoch,omitempty"`
 	StoreDead      *bool  `protobuf:"varint,15,opt,name=store_dead,json=storeDead,proto3,oneof" json:"store_dead,omitempty"`
 	MetaFull       *bool  `protobuf:"varint,75,opt,name=meta_full,json=metaFull,proto3,oneof" json:"meta_full,omitempty"`
+	// These two come together, and are refused below level 2.
+	MetaLow     *bool `protobuf:"varint,76,opt,name=meta_low,json=metaLow,proto3,oneof" json:"meta_low,omitempty"`
+	MetaDamaged *bool `protobuf:"varint,77,opt,name=meta_damaged,json=metaDamaged,proto3,oneof" json:"meta_damaged,omitempty"`
 	// To set it is refused while a group needs the node for its majority.
 	SettingAside  *bool   `protobuf:"varint,11,opt,name=setting_aside,json=settingAside,proto3,oneof" json:"setting_aside,omitempty"`
 	Cores         *uint32 `protobuf:"varint,20,opt,name=cores,proto3,oneof" json:"cores,omitempty"`
@@ -2189,6 +2210,20 @@ func (x *UpdateNode) GetStoreDead() bool {
 func (x *UpdateNode) GetMetaFull() bool {
 	if x != nil && x.MetaFull != nil {
 		return *x.MetaFull
+	}
+	return false
+}
+
+func (x *UpdateNode) GetMetaLow() bool {
+	if x != nil && x.MetaLow != nil {
+		return *x.MetaLow
+	}
+	return false
+}
+
+func (x *UpdateNode) GetMetaDamaged() bool {
+	if x != nil && x.MetaDamaged != nil {
+		return *x.MetaDamaged
 	}
 	return false
 }
@@ -3438,7 +3473,7 @@ var File_clusterpb_cluster_proto protoreflect.FileDescriptor
 
 const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\x87\x05\n" +
+	"\x17clusterpb/cluster.proto\x12\rvarve.cluster\x1a\x13varvepb/varve.proto\"\xc5\x05\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3465,7 +3500,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\twas_store\x18\x18 \x01(\bR\bwasStore\x12\x1d\n" +
 	"\n" +
 	"store_dead\x18\x1e \x01(\bR\tstoreDead\x12\x1b\n" +
-	"\tmeta_full\x18K \x01(\bR\bmetaFull\x12#\n" +
+	"\tmeta_full\x18K \x01(\bR\bmetaFull\x12\x19\n" +
+	"\bmeta_low\x18L \x01(\bR\ametaLow\x12!\n" +
+	"\fmeta_damaged\x18M \x01(\bR\vmetaDamaged\x12#\n" +
 	"\rsetting_aside\x18\x19 \x01(\bR\fsettingAside\x12\x14\n" +
 	"\x05cores\x18( \x01(\rR\x05cores\x12\x12\n" +
 	"\x04cell\x18) \x01(\rR\x04cell\x12\x13\n" +
@@ -3610,7 +3647,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12-\n" +
 	"\x12former_incarnation\x18\x03 \x01(\rR\x11formerIncarnation\x12\"\n" +
 	"\foldest_level\x18\xfa\x01 \x01(\rR\voldestLevel\x12\"\n" +
-	"\fnewest_level\x18\xfb\x01 \x01(\rR\vnewestLevel\"\xec\x04\n" +
+	"\fnewest_level\x18\xfb\x01 \x01(\rR\vnewestLevel\"\xd2\x05\n" +
 	"\n" +
 	"UpdateNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
@@ -3629,10 +3666,13 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\x0eseenFatesEpoch\x12\"\n" +
 	"\n" +
 	"store_dead\x18\x0f \x01(\bH\x05R\tstoreDead\x88\x01\x01\x12 \n" +
-	"\tmeta_full\x18K \x01(\bH\x06R\bmetaFull\x88\x01\x01\x12(\n" +
-	"\rsetting_aside\x18\v \x01(\bH\aR\fsettingAside\x88\x01\x01\x12\x19\n" +
-	"\x05cores\x18\x14 \x01(\rH\bR\x05cores\x88\x01\x01\x12\x18\n" +
-	"\x04slow\x18\xdc\x01 \x01(\rH\tR\x04slow\x88\x01\x01B\a\n" +
+	"\tmeta_full\x18K \x01(\bH\x06R\bmetaFull\x88\x01\x01\x12\x1e\n" +
+	"\bmeta_low\x18L \x01(\bH\aR\ametaLow\x88\x01\x01\x12&\n" +
+	"\fmeta_damaged\x18M \x01(\bH\bR\vmetaDamaged\x88\x01\x01\x12(\n" +
+	"\rsetting_aside\x18\v \x01(\bH\tR\fsettingAside\x88\x01\x01\x12\x19\n" +
+	"\x05cores\x18\x14 \x01(\rH\n" +
+	"R\x05cores\x88\x01\x01\x12\x18\n" +
+	"\x04slow\x18\xdc\x01 \x01(\rH\vR\x04slow\x88\x01\x01B\a\n" +
 	"\x05_downB\n" +
 	"\n" +
 	"\b_addressB\r\n" +
@@ -3641,7 +3681,9 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\t_drainingB\r\n" +
 	"\v_store_deadB\f\n" +
 	"\n" +
-	"_meta_fullB\x10\n" +
+	"_meta_fullB\v\n" +
+	"\t_meta_lowB\x0f\n" +
+	"\r_meta_damagedB\x10\n" +
 	"\x0e_setting_asideB\b\n" +
 	"\x06_coresB\a\n" +
 	"\x05_slow\"\xa6\x01\n" +

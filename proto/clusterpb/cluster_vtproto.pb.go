@@ -47,6 +47,8 @@ func (m *Node) CloneVT() *Node {
 	r.WasStore = m.WasStore
 	r.StoreDead = m.StoreDead
 	r.MetaFull = m.MetaFull
+	r.MetaLow = m.MetaLow
+	r.MetaDamaged = m.MetaDamaged
 	r.SettingAside = m.SettingAside
 	r.Cores = m.Cores
 	r.Cell = m.Cell
@@ -664,6 +666,14 @@ func (m *UpdateNode) CloneVT() *UpdateNode {
 		tmpVal := *rhs
 		r.MetaFull = &tmpVal
 	}
+	if rhs := m.MetaLow; rhs != nil {
+		tmpVal := *rhs
+		r.MetaLow = &tmpVal
+	}
+	if rhs := m.MetaDamaged; rhs != nil {
+		tmpVal := *rhs
+		r.MetaDamaged = &tmpVal
+	}
 	if rhs := m.SettingAside; rhs != nil {
 		tmpVal := *rhs
 		r.SettingAside = &tmpVal
@@ -1134,6 +1144,30 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slow))
 		i--
 		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.MetaDamaged {
+		i--
+		if m.MetaDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.MetaLow {
+		i--
+		if m.MetaLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xe0
 	}
@@ -2953,6 +2987,30 @@ func (m *UpdateNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.MetaDamaged != nil {
+		i--
+		if *m.MetaDamaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.MetaLow != nil {
+		i--
+		if *m.MetaLow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MetaFull != nil {
 		i--
 		if *m.MetaFull {
@@ -4267,6 +4325,12 @@ func (m *Node) SizeVT() (n int) {
 	if m.MetaFull {
 		n += 3
 	}
+	if m.MetaLow {
+		n += 3
+	}
+	if m.MetaDamaged {
+		n += 3
+	}
 	if m.Slow != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Slow))
 	}
@@ -4979,6 +5043,12 @@ func (m *UpdateNode) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Cores))
 	}
 	if m.MetaFull != nil {
+		n += 3
+	}
+	if m.MetaLow != nil {
+		n += 3
+	}
+	if m.MetaDamaged != nil {
 		n += 3
 	}
 	if m.Slow != nil {
@@ -5968,6 +6038,46 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MetaFull = bool(v != 0)
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetaLow = bool(v != 0)
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetaDamaged = bool(v != 0)
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)
@@ -9978,6 +10088,48 @@ func (m *UpdateNode) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.MetaFull = &b
+		case 76:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaLow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MetaLow = &b
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaDamaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.MetaDamaged = &b
 		case 220:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Slow", wireType)

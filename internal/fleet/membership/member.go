@@ -80,6 +80,8 @@ type Parts struct {
 	Host      *consensus.Host
 	FreeBytes func() uint64
 	StoreDead func() bool
+	// MetaLow reports whether the log's disk has only the room that is kept for deleting. It comes with Host.
+	MetaLow func() bool
 	// Pace may be nil.
 	Pace cluster.Pace
 	// FenceStore returns once the store erases nothing more on the word of an era that the map shows to have ended. It may be nil.
@@ -108,6 +110,9 @@ type Member struct {
 	doubts chan *membershippb.Doubt
 	// applications bounds the joins that are on their way to the root.
 	applications chan struct{}
+
+	// lowAgreedAt is when the record last said of the log's disk what was so. Only keepRecord uses it.
+	lowAgreedAt time.Time
 
 	mu      sync.Mutex
 	watched map[transport.Peer]*watched

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -91,13 +92,26 @@ func (m *Member) correction(node *clusterpb.Node, rested bool) *clusterpb.Update
 	if m.Host != nil && m.Host.DiskFull() != node.MetaFull {
 		update.MetaFull = new(!node.MetaFull)
 	}
+	if m.MetaLow != nil && m.Maps.Map().ClusterLevel() >= level.Two {
+		if low, damaged := m.staysLow(node.MetaLow), m.Host.Soundness().Damage != nil; low != node.MetaLow || damaged != node.MetaDamaged {
+			update.MetaLow, update.MetaDamaged = &low, &damaged
+		}
+	}
 	if m.Pace != nil && m.Pace.Slowness() != cluster.SlownessOf(node) {
 		update.Slow = new(uint32(m.Pace.Slowness()))
 	}
-	if update.Address == nil && update.Cores == nil && update.FreeBytes == nil && update.StoreDead == nil && update.MetaFull == nil && update.Slow == nil {
+	if update.Address == nil && update.Cores == nil && update.FreeBytes == nil && update.StoreDead == nil && update.MetaFull == nil && update.MetaLow == nil && update.Slow == nil {
 		return nil
 	}
 	return update
+}
+
+// staysLow changes the mark only once the disk has been otherwise for as long as a node may be silent, so that no dip moves a replica.
+func (m *Member) staysLow(marked bool) bool {
+	if m.MetaLow() == marked || m.lowAgreedAt.IsZero() {
+		m.lowAgreedAt = time.Now()
+	}
+	return marked != (time.Since(m.lowAgreedAt) > m.DownAfter)
 }
 
 // awaitReplacement fails once the map shows that another disk has taken this node's name.

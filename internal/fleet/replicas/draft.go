@@ -38,15 +38,17 @@ type draft struct {
 	homes   []*home
 	// rootSize is how many voters the root should have.
 	rootSize int
+	// canGrow says that a group of one voter may be waiting for a second before it serves.
+	canGrow bool
 }
 
 func newDraft(m *cluster.Map, f facts) *draft {
-	h := &draft{hosts: map[uint32]*host{}, rootSize: m.WantedVoters(cluster.RootGroup)}
+	h := &draft{hosts: map[uint32]*host{}, rootSize: m.WantedVoters(cluster.RootGroup), canGrow: m.CanGrow()}
 	for _, node := range m.Nodes() {
 		if !node.Meta {
 			continue
 		}
-		on := &host{Node: node, away: absent(node) && f.away[node.Id], steady: f.steady[node.Id], open: !absent(node) && !node.Draining && !f.shunned[node.Id]}
+		on := &host{Node: node, away: absent(node) && f.away[node.Id], steady: f.steady[node.Id], open: !absent(node) && !node.Draining && !node.MetaDamaged && !f.shunned[node.Id]}
 		if h.hosts[node.Id] = on; on.open {
 			h.open = append(h.open, on)
 		}
@@ -116,7 +118,12 @@ func compareBools(a, b bool) int {
 
 // crowding is how many of a group's other voters share a host's machine and zone, as one number in which a machine
 // outweighs any zone. A move that lowers it lowers its sum over the group, so such moves come to an end.
+//
+// A disk that is low on room counts for less than a zone. Two among three voters count for more, since the group then adds no files.
 func crowding(on *host, voters []member, except *host) (sum int) {
+	if on.MetaLow {
+		sum += lowDisk
+	}
 	for _, voter := range voters {
 		if voter.host == nil || voter.host == except {
 			continue
@@ -125,13 +132,16 @@ func crowding(on *host, voters []member, except *host) (sum int) {
 			sum += sharedMachine
 		}
 		if voter.host.Zone == on.Zone {
-			sum++
+			sum += sharedZone
+		}
+		if on.MetaLow && voter.host.MetaLow && len(voters) <= cluster.HomeSize {
+			sum += lowMajority
 		}
 	}
 	return sum
 }
 
-const sharedMachine = 100
+const lowDisk, sharedZone, lowMajority, sharedMachine = 1, 2, 10, 100
 
 // best returns the open host that suits a group most once `from` has left it, or nil. A node of its home comes first.
 func (h *draft) best(g *group, from *host) (best *host, least int) {

@@ -113,6 +113,7 @@ func (s *story) stepOf(group uint64) {
 }
 
 // decideChecked makes sure that a live voter is dismissed only if the group has one more than it had before the move.
+// Only the root shrinks: for a drain, or out of a zone that could stop it.
 func (s *story) decideChecked() {
 	m := s.m()
 	for _, change := range plan(m, s.facts).Changes {
@@ -122,7 +123,12 @@ func (s *story) decideChecked() {
 			continue
 		}
 		succeeded := slices.ContainsFunc(g.voters, func(v member) bool { return v.Replaces == change.Replica })
-		shrinks := g.id == cluster.RootGroup && g.voters[i].host.Draining && len(g.voters) > fewestRootVoters
+		zones := map[string]int{}
+		for _, voter := range g.voters {
+			zones[m.Node(consensus.ReplicaID(voter.Id).Peer().Node).Zone]++
+		}
+		crowds := len(zones) >= 3 && 2*zones[g.voters[i].host.Zone] >= len(g.voters)
+		shrinks := g.id == cluster.RootGroup && (g.voters[i].host.Draining || crowds) && len(g.voters) > fewestRootVoters
 		if !succeeded && !shrinks || g.margin(member.live) != g.margin(anyone) {
 			s.t.Fatalf("%v takes a live voter from %v", change, g.ReplicaSet)
 		}
@@ -155,7 +161,7 @@ func (s *story) sizeOf(group uint64) int {
 	for _, inZone := range zones {
 		spread += min(2, inZone)
 	}
-	if group == cluster.RootGroup && len(s.nodes(group)) <= 3 && len(zones) >= 3 && len(hosts) >= 5 && spread < 5 {
+	if group == cluster.RootGroup && len(zones) >= 3 && len(hosts) >= 5 && spread < 5 {
 		return 3
 	}
 	return int(s.m().ReplicaSet(group).Size)

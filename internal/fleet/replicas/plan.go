@@ -71,6 +71,9 @@ func plan(m *cluster.Map, f facts) *clusterpb.ChangeReplicas {
 		p.balance(f)
 		p.offer(p.goHome)
 		p.offer(p.uncrowd)
+		if m.ZonesSuitOnlyThree() {
+			p.offer(p.shrinkRoot)
+		}
 	}
 	p.assignGateways(m, f.review)
 	p.divideHomes(m, f.loads)
@@ -146,7 +149,7 @@ func (p *planner) mend(g *group) bool {
 	switch {
 	case to == nil && going.Replica != nil && g.id == cluster.RootGroup && len(g.voters) > fewestRootVoters && g.margin(member.live) == g.margin(anyone):
 		p.changes = append(p.changes, g.change(clusterpb.Act_ACT_DISMISS, going.Id))
-	case to == nil, going.Replica == nil && len(g.voters)%2 == 1 && p.spare(g) < 2:
+	case to == nil, going.Replica == nil && len(g.voters)%2 == 1 && p.spare(g) < 2 && (len(g.voters) > 1 || !p.canGrow):
 		// An even number of voters survives no more than one fewer does.
 		return false
 	case to.arriving >= maxArriving:

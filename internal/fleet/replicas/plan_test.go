@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -13,7 +12,7 @@ import (
 
 func TestTheRootKeepsAnOddSizeAndSpreadsOverZonesAsNodesJoin(t *testing.T) {
 	p := newPaper(t, "a")
-	for i, want := range []string{"a", "aaa", "aab", "aaaab", "aaaab", "aaabc", "aabbc", "aabcd abbcd", "abcde"} {
+	for i, want := range []string{"a", "aaa", "aab", "aaaab", "aaaab", "abc", "aabbc", "aabcd abbcd", "abcde"} {
 		p.join(string("aabaacbde"[i]), "")
 		if p.settle(); !slices.Contains(strings.Fields(want), p.zones(cluster.RootGroup)) {
 			t.Fatalf("with %d nodes the voters are in %s, want %s", i+2, p.zones(cluster.RootGroup), want)
@@ -38,13 +37,44 @@ func TestARootThatOneZoneCanStopShrinksToThree(t *testing.T) {
 		p.settle()
 		return p
 	}
-	four := drained("abcab", 5)
-	knownbug.Expect(t, "root-never-shrinks", four.zones(cluster.RootGroup) == "aabc", "a drain leaves the root four voters, two of them in one zone")
-
+	if four := drained("abcab", 5); four.zones(cluster.RootGroup) != "abc" {
+		t.Errorf("a drain leaves the voters in %s", four.zones(cluster.RootGroup))
+	}
 	five := drained("abcaaa", 3)
 	five.join("c", "")
-	five.settle()
-	knownbug.Expect(t, "root-never-shrinks", five.zones(cluster.RootGroup) == "aaabc", "once a zone's only node is replaced, three of five voters are in one zone")
+	if five.settle(); five.zones(cluster.RootGroup) != "abc" {
+		t.Errorf("once a zone's only node is replaced, the voters are in %s", five.zones(cluster.RootGroup))
+	}
+}
+
+func TestALoneVoterEitherGetsASecondOrIsNotExpectedTo(t *testing.T) {
+	for _, marked := range []bool{false, true} {
+		p := newPaper(t, "abc")
+		ns := p.found(1, 3, on(1))
+		p.facts.shunned[2] = !marked
+		p.alter(2, func(n *clusterpb.Node) { n.MetaDamaged = marked })
+		if p.settle(); slices.Contains(p.nodes(ns), 2) || p.m().CanGrow() == (len(p.nodes(ns)) == 1) {
+			t.Errorf("node 2 is marked: %v; the voters are on %v, and more are expected: %v", marked, p.nodes(ns), p.m().CanGrow())
+		}
+	}
+}
+
+func TestAReplicaLeavesALowDiskButGivesUpAZoneOnlyToKeepAMajorityWithRoom(t *testing.T) {
+	p := newPaper(t, "abca")
+	ns := p.found(1, 3, on(1, 2, 3))
+	clear(p.facts.steady)
+	low := func(node uint32) { p.alter(node, func(n *clusterpb.Node) { n.MetaLow = true }) }
+	low(3)
+	p.expect(ns, 1, 2, 3)
+	low(2)
+	if p.settle(); !strings.HasPrefix(p.zones(ns), "aa") {
+		t.Fatalf("the voters are on %v", p.nodes(ns))
+	}
+	p.join("b", "")
+	p.join("c", "")
+	if p.settle(); !slices.Equal(p.nodes(ns)[1:], []uint32{5, 6}) {
+		t.Fatalf("the voters are on %v", p.nodes(ns))
+	}
 }
 
 func TestTheRootTakesOnlyMetaNodesThatAreUpAndDoesNotShrinkForAnOutage(t *testing.T) {

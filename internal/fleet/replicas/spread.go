@@ -1,6 +1,12 @@
 package replicas
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
 
 // offer shows the calm groups to a rule, which reports whether it has changed one. That is then no longer calm.
 func (p *planner) offer(rule func(*group) bool) {
@@ -61,6 +67,27 @@ func (p *planner) uncrowd(g *group) bool {
 		}
 	}
 	return to != nil && p.gently(g, going, to)
+}
+
+// shrinkRoot takes a voter out of a zone whose loss would stop the root, if the others lie in two more.
+func (p *planner) shrinkRoot(g *group) bool {
+	if g.id != cluster.RootGroup || len(g.voters) <= fewestRootVoters || !g.movable() {
+		return false
+	}
+	inZone := map[string]int{}
+	for _, voter := range g.voters {
+		if inZone[voter.host.Zone]++; !voter.host.steady || !voter.host.open {
+			return false
+		}
+	}
+	going := slices.MaxFunc(g.voters, func(a, b member) int {
+		return cmp.Or(cmp.Compare(inZone[a.host.Zone], inZone[b.host.Zone]), cmp.Compare(crowding(a.host, g.voters, a.host), crowding(b.host, g.voters, b.host)))
+	})
+	if len(inZone) < fewestRootVoters || 2*inZone[going.host.Zone] < len(g.voters) {
+		return false
+	}
+	p.changes = append(p.changes, g.change(clusterpb.Act_ACT_DISMISS, going.Id))
+	return true
 }
 
 func (p *planner) gently(g *group, going member, to *host) bool {

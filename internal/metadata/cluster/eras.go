@@ -55,10 +55,10 @@ func (m *Map) Heir(group uint64) consensus.ReplicaID {
 	return consensus.ReplicaID(replicaSet.Replicas[0].Id)
 }
 
-// CanGrow reports whether so many meta nodes are up that a group of one voter is given others.
+// CanGrow reports whether so many meta nodes can take replicas that a group of one voter is given others.
 func (m *Map) CanGrow() bool {
 	up, _ := m.candidates()
-	return len(up) >= usualSize
+	return len(slices.DeleteFunc(up, func(node *clusterpb.Node) bool { return node.MetaFull || node.MetaDamaged })) >= usualSize
 }
 
 // Hopeless reports whether a namespace has no replica left to recover from. Most of the disks must be gone by an operator's word, or

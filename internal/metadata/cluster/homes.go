@@ -138,32 +138,27 @@ func (m *Map) listLeaders() map[uint32]bool {
 	return leaders
 }
 
-// WantedVoters is a group's size, but a root stays at three voters if they can survive the loss of any zone and five could not.
+// WantedVoters is a group's size, but a root has three voters if they can survive the loss of any zone and five could not.
 func (m *Map) WantedVoters(group uint64) int {
 	size := int(m.ReplicaSet(group).GetSize())
 	if group != RootGroup || size <= 3 {
 		return size
 	}
-	voters := 0
-	for _, replica := range m.ReplicaSet(group).Replicas {
-		if replica.Stage == Voter && replica.Replaces == 0 {
-			voters++
-		}
+	if _, hosts := m.candidates(); hosts >= size && m.ZonesSuitOnlyThree() {
+		return 3
 	}
-	if voters > 3 {
-		return size
-	}
-	zones, hosts, usable := map[string]int{}, 0, 0
+	return size
+}
+
+// ZonesSuitOnlyThree reports whether three voters of the root can survive the loss of any zone, and as many as its size cannot.
+func (m *Map) ZonesSuitOnlyThree() bool {
+	size, zones, usable := int(m.ReplicaSet(RootGroup).GetSize()), map[string]int{}, 0
 	for _, node := range m.Members() {
 		if node.Meta && !node.Draining {
-			hosts++
 			if zones[node.Zone]++; zones[node.Zone] <= size/2 {
 				usable++
 			}
 		}
 	}
-	if len(zones) >= 3 && hosts >= size && usable < size {
-		return 3
-	}
-	return size
+	return len(zones) >= 3 && usable < size
 }

@@ -196,6 +196,12 @@ func (m *Machine) updateNode(batch *tables.Batch, update *clusterpb.UpdateNode) 
 	if update.MetaFull != nil {
 		node.MetaFull = *update.MetaFull
 	}
+	if update.MetaLow != nil || update.MetaDamaged != nil {
+		if m.state.level < level.Two {
+			return errs.New(errs.Unavailable, "the root has not reached the level at which it records that")
+		}
+		node.MetaLow, node.MetaDamaged = update.GetMetaLow(), update.GetMetaDamaged()
+	}
 	if update.Slow != nil {
 		node.Slow = *update.Slow
 	}
