@@ -33,13 +33,16 @@ const (
 type poll struct {
 	sums            map[uint64][]byte // by voter
 	origins         map[uint64]uint64 // likewise
+	heard           map[uint64]bool   // voters that have had a digest, or were making one
 	pending, silent int
-	lacking         int // will never have a digest
+	lacking         []uint64 // will never have a digest
 	hashing         int
 	disputed        bool // some voter with the asker's digest is in dispute
 }
 
-func newPoll() *poll { return &poll{sums: map[uint64][]byte{}, origins: map[uint64]uint64{}} }
+func newPoll() *poll {
+	return &poll{sums: map[uint64][]byte{}, origins: map[uint64]uint64{}, heard: map[uint64]bool{}}
+}
 
 // ask calls the voters that have not given a digest yet.
 func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
@@ -63,7 +66,7 @@ func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
 		})
 	}
 	calls.Wait()
-	p.pending, p.silent, p.lacking, p.hashing = 0, 0, 0, 0
+	p.pending, p.silent, p.lacking, p.hashing = 0, 0, nil, 0
 	for i, voter := range mine.voters {
 		if answers[i].GetHashing() {
 			p.hashing++
@@ -73,11 +76,11 @@ func (r *replica) ask(ctx context.Context, mine digest, p *poll) {
 		case answer == nil:
 			p.silent++
 		case answer.Pending:
-			p.pending++
+			p.pending, p.heard[voter] = p.pending+1, true
 		case len(answer.Sum) == 0:
-			p.lacking++
+			p.lacking = append(p.lacking, voter)
 		default:
-			p.sums[voter], p.origins[voter] = answer.Sum, cmp.Or(answer.Origin, voter)
+			p.sums[voter], p.origins[voter], p.heard[voter] = answer.Sum, cmp.Or(answer.Origin, voter), true
 			p.disputed = p.disputed || answer.Disputed && bytes.Equal(answer.Sum, mine.sum)
 		}
 	}
@@ -155,7 +158,9 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 			}
 			h.integrity.agreements.Add(1)
 			r.digests.noteCompared(mine.index)
-			r.awaitSlower(ctx, mine, p)
+			if r.awaitSlower(ctx, mine, p); proven {
+				r.followDissent(ctx, mine, p.doubted(mine.sum))
+			}
 			return
 		case proven:
 			unlock := h.lock(r.group)
@@ -298,5 +303,5 @@ func (r *replica) needsCheckpoint() bool {
 	}
 	p := newPoll()
 	r.ask(h.ctx, last, p)
-	return p.lacking > 0 || p.count(last.sum) < len(p.sums)
+	return len(p.lacking) > 0 || p.count(last.sum) < len(p.sums)
 }

@@ -160,7 +160,7 @@ func (h *Host) hash(ctx context.Context, rows *tables.Reader, applied *consensus
 func (h *Host) sumRows(ctx context.Context, rows *tables.Reader, forLearner bool) (sum rowSum, err error) {
 	var slice background.Slice
 	row, cost, began, coldReads := []byte(nil), 0, time.Now(), rows.ColdReads()
-	for key, raw := range rows.Unsorted(1) {
+	for key, raw := range rows.Reachable(1) {
 		row = append(append(binary.LittleEndian.AppendUint32(row[:0], uint32(len(key))), key...), raw...)
 		sum.add(row)
 		if cost += rowCostBytes + len(row); sum.rows%rowsPerGlance == 0 {

@@ -11,6 +11,8 @@ type sweep struct {
 	table  int
 	// since leaves out the records that last changed before it.
 	since generation
+	// reachable leaves out those that the index or the order has lost.
+	reachable bool
 	// The sweep has had the records before next, and so many of those that are gone.
 	next position
 	gone int
@@ -18,14 +20,16 @@ type sweep struct {
 
 // records yields those that a table had in memory at the reader's moment, in no order. They stay valid until the reader is closed.
 func (r *Reader) records(table int, since generation) iter.Seq[record] {
-	return func(yield func(record) bool) {
-		s, x := sweep{reader: r, table: table, since: since}, r.lookups()
-		for more := true; more; {
-			x.swept, more = s.appendPage(x.swept[:0])
-			for _, each := range x.swept {
-				if !yield(each) {
-					return
-				}
+	return sweep{reader: r, table: table, since: since}.records
+}
+
+func (s sweep) records(yield func(record) bool) {
+	x := s.reader.lookups()
+	for more := true; more; {
+		x.swept, more = s.appendPage(x.swept[:0])
+		for _, each := range x.swept {
+			if !yield(each) {
+				return
 			}
 		}
 	}
@@ -56,6 +60,9 @@ func (s *sweep) appendPage(to []record) (_ []record, more bool) {
 	p := &t.pages.numbered[later[i]]
 	s.next = min(p.end(), then.end)
 	records := p.records[:s.next-p.start]
+	if s.reachable {
+		return t.appendReachable(to, later[i], records), s.next < then.end
+	}
 	for _, each := range eachRecord(records) {
 		if prefetchAhead(each, false); !each.dead() && each.stamp().changed() >= s.since {
 			to = append(to, each)
@@ -67,9 +74,18 @@ func (s *sweep) appendPage(to []record) (_ []record, more bool) {
 // Unsorted yields the keys and the stored values of a view's rows, from one table on, in no order. It counts no Work.
 // They are valid until the next are yielded.
 func (r *Reader) Unsorted(firstTable byte) iter.Seq2[[]byte, []byte] {
+	return r.unsorted(firstTable, false)
+}
+
+// Reachable is Unsorted without any row that a lookup or a scan would miss, since memory has gone wrong. Replicas compare these.
+func (r *Reader) Reachable(firstTable byte) iter.Seq2[[]byte, []byte] {
+	return r.unsorted(firstTable, true)
+}
+
+func (r *Reader) unsorted(firstTable byte, reachable bool) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, raw []byte) bool) {
 		for table := int(firstTable); table < endOfKeys && r.readable(); table++ {
-			for each := range r.records(table, 0) {
+			for each := range (sweep{reader: r, table: table, reachable: reachable}).records {
 				if each.isRow() && !yield(each.key(), each.value()) {
 					return
 				}
