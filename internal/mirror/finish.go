@@ -259,6 +259,8 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	}
 	if j.protections.weaker.Load() {
 		r.Notes = append(r.Notes, "some files chose a protection at the source that this namespace has no equal of, and are weaker here; `varve ns set "+j.Name+"` raises it")
+	} else if scheme := j.protections.unmatched(); scheme != "" && !j.created { // An earlier run may have brought such files.
+		r.Notes = append(r.Notes, "this namespace has no equal of "+scheme+", so any file that chose that at the source is weaker here; `varve ns set "+j.Name+"` raises it")
 	}
 	if j.byChance {
 		r.Notes = append(r.Notes, "the source has set no version numbers aside for this mirror, so only chance keeps it from those of its other mirrors")

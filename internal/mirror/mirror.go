@@ -69,11 +69,11 @@ type job struct {
 	healing  sync.Map
 	// reached is the source's head that this run has last caught up with.
 	reached uint64
-	// byChance is set if this run has made the mirror, and the source gave it no place.
-	byChance    bool
-	agreed      agreed
-	protections protections
-	sentBytes   atomic.Int64
+	// created is set if this run has made the mirror, and byChance if the source then gave it no place.
+	created, byChance bool
+	agreed            agreed
+	protections       protections
+	sentBytes         atomic.Int64
 	// steps counts what has been imported, by which a failure is known to have followed progress.
 	steps atomic.Int64
 }
@@ -131,6 +131,7 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	}
 	if mirror, err = j.mirror.describe(ctx); errs.Is(err, errs.NotFound) {
 		if err = j.create(ctx, source); err == nil {
+			j.created = true
 			mirror, err = j.mirror.describe(ctx)
 		}
 	}

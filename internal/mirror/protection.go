@@ -58,13 +58,33 @@ func usualParity(s *pb.Settings, b *pb.Block) uint32 {
 
 // choose returns the protection to ask for a block, or "" for the default.
 func (p *protections) choose(b *pb.Block) string {
+	chosen, weaker := p.match(b)
+	if weaker {
+		p.weaker.Store(true)
+	}
+	return chosen
+}
+
+// unmatched returns a scheme that a file may choose at the source, and that the mirror has no equal of, or "".
+func (p *protections) unmatched() string {
+	for _, scheme := range []*block.Scheme{p.source.GetCopies(), p.source.GetStripe()} {
+		for _, size := range []uint64{1, block.LargeBytes} {
+			if _, weaker := p.match(&pb.Block{Size: size, Protection: block.FormatScheme(scheme)}); weaker {
+				return block.FormatScheme(scheme)
+			}
+		}
+	}
+	return ""
+}
+
+func (p *protections) match(b *pb.Block) (chosen string, weaker bool) {
 	had, chosen := block.Scheme{Data: 1}, block.Erasure
 	if _, err := fmt.Sscanf(b.Protection, "%d+%d", &had.Data, &had.Parity); err != nil {
 		had.Data, had.Parity, chosen = 1, had.Data-1, block.Replicated // It is such as "3x", or empty.
 	}
 	usual := usualParity(p.source, b)
 	if !p.mayBeChosen() || had.Parity < usual || had.Parity == usual && (had.Data == 1 || p.source.GetProtection() != block.Replicated) {
-		return ""
+		return "", false
 	}
 	scheme, parity := block.SchemeFor(p.mirror, chosen, int(b.Size)), usualParity(p.mirror, b)
 	if scheme.GetParity() < parity || block.Width(scheme) > p.machines || chosen == block.Erasure && scheme.GetData() == 1 {
@@ -72,10 +92,7 @@ func (p *protections) choose(b *pb.Block) string {
 	} else {
 		parity = scheme.GetParity()
 	}
-	if parity < had.Parity {
-		p.weaker.Store(true)
-	}
-	return chosen
+	return chosen, parity < had.Parity
 }
 
 // byProtection sorts out the pieces that need another than the default.

@@ -22,9 +22,11 @@ func TestAMirrorKeepsTheProtectionThatAFileChoseOrSaysThatItCannot(t *testing.T)
 		flags []string
 		want  string
 	}{"alike": {nil, "2+2"}, "narrow": {[]string{"--protection", "replicated", "--copies", "2"}, "2x"}} {
-		told := c.Varve(append([]string{"mirror", "create", name, "--from", c.ConfigFile(), "--source", "tiles", "--once"}, m.flags...)...).OK(t).String()
-		if strings.Contains(told, "weaker here") != (m.want == "2x") {
-			t.Errorf("the mirror %s says %s", name, told)
+		for range 2 { // The first run's word may be lost.
+			told := c.Varve(append([]string{"mirror", "create", name, "--from", c.ConfigFile(), "--source", "tiles", "--once"}, m.flags...)...).OK(t).String()
+			if strings.Contains(told, "weaker here") != (m.want == "2x") {
+				t.Errorf("the mirror %s says %s", name, told)
+			}
 		}
 		for path, want := range map[string]string{"replicated": "2x", "erasure": m.want} {
 			stat, err := c.Client().Stat(t.Context(), client.Address{Namespace: name, Path: path})

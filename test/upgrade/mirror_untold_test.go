@@ -15,6 +15,10 @@ func TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell(t *testing.
 	source := old.stockToMirror("tiles")
 	source.do("BeginTransaction", object{"branch": "draft", "ref": "v3"})
 	source.do("Commit", object{"transaction": "draft", "changes": []object{put("new", "drafted")}})
+	job := func() object {
+		return object{"namespace": "tiles", "changes": []object{put("keyed", "1")}, "options": object{"idempotency_key": "job"}}
+	}
+	old.call("Commit", job())
 	source.do("UpdateNamespace", object{"settings": object{"keep_versions": 1}})
 	harness.Eventually(t, "the versions to expire", func() error {
 		if ns := old.call("GetNamespace", object{"name": "tiles"}); ns["oldest"] != ns["head"] {
@@ -26,6 +30,8 @@ func TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell(t *testing.
 
 	knownbug.Expect(t, "mirror-gives-a-name-again", s.commandLine([]string{"snapshot", "create", "varve://tiles", "retracted"}).Run() == nil,
 		"the name of a snapshot that the source has removed is given to another tree")
+
+	knownbug.Expect(t, "keyed-write-applies-again-in-a-mirror", s.call("Commit", job())["replayed"] != true, "a write that the source has applied is applied again")
 
 	// The mirror does not know what the expired versions have deleted.
 	merge := []string{"branch", "merge", "varve://tiles@draft"}

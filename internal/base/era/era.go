@@ -51,6 +51,15 @@ func FreePlace(taken []uint32, random uint64) (place uint32, found bool) {
 	if apart == 0 {
 		return 0, false
 	}
+	return drawPlace(taken, apart, random)
+}
+
+// AnyPlace is for when FreePlace finds none. With so many taken, the next place is 10^12/n away or more.
+func AnyPlace(taken []uint32, random uint64) (place uint32, found bool) {
+	return drawPlace(taken, 1, random)
+}
+
+func drawPlace(taken []uint32, apart int, random uint64) (place uint32, found bool) {
 	near, free := make([]bool, places), []uint32{}
 	for _, other := range taken {
 		for i := max(0, int(other)-apart+1); i < min(places, int(other)+apart); i++ {
@@ -61,6 +70,9 @@ func FreePlace(taken []uint32, random uint64) (place uint32, found bool) {
 		if !near[i] {
 			free = append(free, i)
 		}
+	}
+	if len(free) == 0 {
+		return 0, false
 	}
 	return free[random%uint64(len(free))], true
 }

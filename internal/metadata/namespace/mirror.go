@@ -204,6 +204,9 @@ func (s step) givePlace(own uint32, random uint64, holder string) *uint32 {
 		places.Takers = append(places.Takers, taker)
 	}
 	place, found := era.FreePlace(append(slices.Clone(places.Given), own), random)
+	if !found && s.header.Level >= level.Two { // Before that, one key could take all those.
+		place, found = era.AnyPlace(append([]uint32{own}, places.Given...), random)
+	}
 	if !found {
 		return nil
 	}
