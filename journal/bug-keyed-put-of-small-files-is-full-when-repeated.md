@@ -10,6 +10,6 @@
 
 **Other ways, and wrong guesses.** A digest of the command, as `sync` has, would not match the keys that earlier puts have used.
 
-**Cost.** The files are hashed once more after such a refusal. A stream that can be read only once is still `full`.
+**Cost.** The files are hashed once more after such a refusal. A stream that can be read only once [took another fix](bug-keyed-repeat-is-still-full-for-a-pipe-and-python.md).
 
 **Test.** `TestAKeyedPutOfSmallFilesIsReplayedAtAFullQuota`.

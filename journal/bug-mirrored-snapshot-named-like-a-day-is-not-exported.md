@@ -6,8 +6,8 @@
 
 **Cause.** The export wanted a name of today's form, and a day that does not exist was no ref.
 
-**Fix.** The export looks such a name up. Clients leave a day's name to the namespace, which from level 2 on finds its snapshot.
+**Fix.** The export looks such a name up. Clients leave a day's name to the namespace, which from level 2 on finds its snapshot, also before a `~N`.
 
-**Cost.** A mistyped day is refused by the cluster, and not before. `~N` after a day that does not exist is still `invalid`.
+**Cost.** A mistyped day is refused by the cluster, and not before.
 
 **Test.** `TestAMirroredSnapshotThatIsNamedLikeADayIsExported`.

@@ -14,5 +14,13 @@ that holds them for a moment, as those of a resumed upload do. The old versions 
 **Cost.** One more query for a `put` or `sync` with a file over 5 MiB. It reads the layouts while packs are in need, and goes through the files only while some pack is lost.
 If the healing fails, so does the command, before it has applied anything.
 
-**Left.** Other ways to upload do not cut so: a pipe, `cp`, the Python library, and S3 with other parts. The guide names the commands that heal. To make them do so was not tried.
-`TestALostFileThatCameInPartsDoesNotHealThroughOtherUploads` expects `parts-do-not-heal` of a pipe, `cp` and `PutObject`.
+## Every other upload
+
+A pipe, `cp`, Python and S3 still did not heal such a file (`parts-do-not-heal`).
+
+**Fix.** After any write of a file over 5 MiB, its gateway asks for the lost files whose blocks are uneven. If one has that size, the new file is read back in those cuts, and the blocks that match are stored (`internal/gateway/heal`).
+To cut in each client could not serve S3, and a pipe's size is not known in time. `HealParts` stays for a `sync` that has nothing to upload.
+
+**Cost.** One query for such a write, or for several that come together. Its answer waits up to a second for the healing, which then goes on by itself. A gateway that stops meanwhile leaves the file listed as lost.
+
+**Test.** `TestALostFileThatCameInPartsHealsThroughOtherUploads`, for each of four ways.

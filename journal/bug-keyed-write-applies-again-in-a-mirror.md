@@ -1,0 +1,21 @@
+# Bug. A keyed write applied again in a mirror
+
+**Found by** a reading (by a model) of what the documents admit.
+
+**How it showed.** A keyed put was repeated after its namespace had been moved, and undid a later write.
+
+**Cause.** A mirror did not bring its source's idempotency keys.
+
+**Fix.** `FeedKeys` lists them, and an import step keeps those of the versions that the mirror has. They come before the finish, under its witness, so a recovery cannot lose them unseen.
+Only each key's SHA-256 is told, since whoever may read can ask. A mirror therefore looks a key up twice, by name and by digest. Both messages cover a move by mirror, and replace nothing.
+
+**Other ways.** A cursor by name would tell the names, so pages go by the keys' ages. At first the pages were a mode of `Feed`. A test that counts the feed's pages failed, so they got a method of their own.
+
+**Cost.** A request and an entry for each 1,000 keys, and one more lookup for a keyed commit in a mirror. Under `--keep-keys-for` a key's time begins again there.
+
+**Test.** `TestKeyedWritesAreReplayedInAMirrorAndInItsMirror`.
+
+**Still open.** A source below level 2 has no request that lists keys, and to guess by contents would swallow a new write of equal bytes. The command says so. To refuse such a source would end the only upgrade from format 1.
+`TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell` expects it.
+
+**A lead that was no bug.** A fingerprint leaves out `recursive`. But a folder's path is empty or ends in a slash, and a file's does neither: `TestNoPathServesBothAChangeToAFileAndOneToAFolder`.
