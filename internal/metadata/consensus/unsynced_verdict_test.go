@@ -41,6 +41,7 @@ func TestAnOutvotedReplicaThatLosesTheVerdictIsOutvotedAgainAtOnce(t *testing.T)
 		c.tamper(odd, 1)
 		c.host(c.leader(1)).CompareSoon(1)
 		c.awaitStopped(odd, 1, "cannot be believed")
+		must(t, c.host(odd).db.Flush(t.Context())) // Or its start would apply the checkpoint again.
 		c.crash(odd, 0, nil)
 		c.start(odd)
 		if time.Sleep(8 * time.Second); c.status(odd, 1).Stopped == nil {
