@@ -3010,6 +3010,8 @@ func (x *Refusal) GetScheme() *varvepb.Scheme {
 
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// From level 2 on: a digest of the name of the access key that asks. It chooses a share of the workers, and changes no answer.
+	Asker uint64 `protobuf:"fixed64,741,opt,name=asker,proto3" json:"asker,omitempty"`
 	// The version or transaction that Locate, List or Log reads, and that Diff goes to.
 	Ref string `protobuf:"bytes,1,opt,name=ref,proto3" json:"ref,omitempty"`
 	// Types that are valid to be assigned to Op:
@@ -3074,6 +3076,13 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
 	return file_namespacepb_commands_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Query) GetAsker() uint64 {
+	if x != nil {
+		return x.Asker
+	}
+	return 0
 }
 
 func (x *Query) GetRef() string {
@@ -6784,8 +6793,9 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x06ranges\x18\x03 \x03(\rR\x06ranges\"G\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\rR\x04pack\x12(\n" +
-	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xe1\v\n" +
-	"\x05Query\x12\x10\n" +
+	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\"\xf8\v\n" +
+	"\x05Query\x12\x15\n" +
+	"\x05asker\x18\xe5\x05 \x01(\x06R\x05asker\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x121\n" +
 	"\x06locate\x18\x02 \x01(\v2\x17.varve.namespace.LocateH\x00R\x06locate\x12+\n" +
 	"\x04list\x18\x03 \x01(\v2\x15.varve.namespace.ListH\x00R\x04list\x127\n" +

@@ -1221,6 +1221,7 @@ func (m *Query) CloneVT() *Query {
 		return (*Query)(nil)
 	}
 	r := new(Query)
+	r.Asker = m.Asker
 	r.Ref = m.Ref
 	if m.Op != nil {
 		r.Op = m.Op.(interface{ CloneVT() isQuery_Op }).CloneVT()
@@ -5966,6 +5967,14 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.Asker != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Asker))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa9
 	}
 	if len(m.Unmarked) > 0 {
 		var pksize2 int
@@ -11451,6 +11460,9 @@ func (m *Query) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Asker != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21285,6 +21297,16 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Op = &Query_FeedKeys{FeedKeys: v}
 			}
 			iNdEx = postIndex
+		case 741:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Asker", wireType)
+			}
+			m.Asker = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Asker = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,7 +3,7 @@
 import os
 
 import fsspec
-from distributed import Client, wait
+from distributed import Client, get_worker, wait
 
 
 def write(url: str, closes: bool) -> None:
@@ -11,6 +11,10 @@ def write(url: str, closes: bool) -> None:
     file.write(b"rows")
     if closes:
         file.close()
+
+
+def keep_open(url: str) -> None:
+    get_worker().kept = fsspec.filesystem("varve").open(url, "wb")
 
 
 if __name__ == "__main__":
@@ -21,6 +25,7 @@ if __name__ == "__main__":
         tasks = [dask.submit(write, f"{ns}/{n}", n % 2 == 1) for n in range(8)]
         wait(tasks)
         errors = [task.exception() for task in tasks]
+        print("kept open:", dask.submit(keep_open, f"{ns}/kept").exception())
     assert errors[1::2] == [None] * 4, errors
     assert all(isinstance(errors[n], varve.Invalid) and f"{ns}/{n} " in str(errors[n]) for n in range(0, 8, 2)), errors
     assert [file.path for file in varve.Client().ls(ns)] == ["1", "3", "5", "7"]

@@ -2,6 +2,7 @@
 
 import json
 import os
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -23,6 +24,9 @@ store.fs.retries = 1
 array = zarr.open(store, mode="w", shape=(6,), chunks=(2,), dtype="i4")
 array[:4] = [1, 2, 3, 4]
 assert array[:].tolist() == [1, 2, 3, 4, 0, 0]
+stranger = zarr.storage.FSStore(f"s3://{ns}--work/cube", **options | {"key": None, "secret": None, "anon": True})
+with suppress(Exception):
+    print("denied", zarr.Array(store, chunk_store=stranger)[:].tolist())
 branch.commit()
 with pytest.raises(Exception, match="0xa7"):
     print(array[:])

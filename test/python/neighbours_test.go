@@ -3,8 +3,10 @@ package python
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -15,12 +17,23 @@ func TestOtherLibrariesHideNoFailure(t *testing.T) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	installed := install(t, harness.Start(t, harness.Options{Nodes: 1}))
-	for _, name := range []string{"dask_tasks", "zarr_2_over_s3fs"} {
+	for name, expect := range map[string]func(*testing.T, string){
+		"dask_tasks": func(t *testing.T, output string) {
+			knownbug.Expect(t, "unclosed-file-exit-0", strings.Contains(output, "kept open: None"), "a job ends well, though its worker has never closed a file")
+		},
+		"zarr_2_over_s3fs": func(t *testing.T, output string) {
+			knownbug.Expect(t, "zarr-2-reads-zeros-without-the-right", strings.Contains(output, "denied [0, 0,"), "chunks that are denied read as zeros")
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			libraries, err := filepath.Abs("../../.tools/for-" + name)
 			must(t, err)
-			python{site: installed.site + ":" + libraries, config: installed.config}.run(t, "tests/"+name+".py")
+			output, err := python{site: installed.site + ":" + libraries, config: installed.config}.command(t, "tests/"+name+".py").CombinedOutput()
+			if err != nil {
+				t.Fatalf("%v\n%s", err, output)
+			}
+			expect(t, string(output))
 		})
 	}
 }

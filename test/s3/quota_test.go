@@ -22,6 +22,7 @@ func TestPastAQuotaOnlyNewBytesAreRefused(t *testing.T) {
 		u.want("InsufficientStorage", "PUT "+target+"&partNumber=2", randomBytes(4, 1000))
 		u.ok("POST "+target, complete)
 		u.ok("PUT /limited/copy", nil, "X-Amz-Copy-Source", "/limited/a")
+		u.ok("PUT /limited/summed", nil, "X-Amz-Copy-Source", "/limited/parts", "X-Amz-Checksum-Algorithm", "SHA256")
 		u.ok("DELETE /limited/a", nil)
 		u.ok("GET /limited/copy", nil)
 		wantCleanAudit(u.t, c, "limited")

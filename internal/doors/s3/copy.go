@@ -132,7 +132,7 @@ func (r *request) copyOnce(name string, write func() (*pb.Object, error)) error 
 	return r.replyCopied(name, o)
 }
 
-// copyObject moves no bytes within a namespace, unless it is asked for another checksum.
+// copyObject stores no bytes within a namespace, and reads them only for another checksum.
 func (r *request) copyObject() (*pb.Object, error) {
 	s, err := r.findSource(pb.Detail_DETAIL_BLOCKS)
 	if err != nil {
@@ -153,11 +153,12 @@ func (r *request) copyObject() (*pb.Object, error) {
 		// It is to change only the attributes, and must not bring the old bytes back over a write that comes between.
 		ifUnchanged(change, s.File)
 	}
-	reuses := s.namespace == r.namespace && sameSums
-	if reuses {
-		o.Etag, o.ChecksumAlgorithm, o.Checksum, o.Parts = s.Object().Etag, algorithm, s.Object().Checksum, s.Object().Parts
+	if s.namespace == r.namespace {
 		change.Blocks, change.Reuse = s.Blocks(), s.reuse()
 		r.mayBeSlow()
+	}
+	if s.namespace == r.namespace && sameSums {
+		o.Etag, o.ChecksumAlgorithm, o.Checksum, o.Parts = s.Object().Etag, algorithm, s.Object().Checksum, s.Object().Parts
 		err = r.writeObject(change, nil)
 	} else {
 		err = r.stream(s, read.Range{Length: math.MaxUint64}, algorithm, func(b *body) error { return r.writeObject(change, b) })

@@ -7,6 +7,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -149,6 +151,9 @@ func (rd *Reader) ListSnapshots(ctx context.Context, r *varvepb.ListSnapshotsReq
 }
 
 func (rd *Reader) askAdmitted(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (answer *pb.Answer, err error) {
+	if rd.namespaces.CheckLevel(level.Two, "") == nil {
+		query.Asker = xxh3.HashString(admit.CallerOf(ctx))
+	}
 	err = rd.admitted(admit.FlowOf(ctx, ns), func() (err error) {
 		answer, err = rd.namespaces.Ask(ctx, ns, query)
 		return err

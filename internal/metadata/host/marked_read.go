@@ -49,7 +49,7 @@ func (r *markedRead) enqueue(rows *tables.Reader, err error) {
 	if r.rows = rows; err != nil {
 		r.end(nil, err)
 	} else {
-		r.server.shares.add(r.motion.Group, r, isLookup(r.query), route.AttemptTimeout)
+		r.server.shares.add(shareOf(r.motion.Group, r.query), r, isLookup(r.query), route.AttemptTimeout)
 	}
 }
 
@@ -99,7 +99,7 @@ func (r *markedRead) answer() (encoded []byte, err error) {
 		return nil, err
 	}
 	if scratch.WasCostly() {
-		r.server.shares.noteCostly(r.motion.Group)
+		r.server.shares.noteCostly(shareOf(r.motion.Group, r.query))
 	}
 	// Each replica reads the times of old versions at its own pace, so one that is not done yet disagrees with nobody.
 	later = later || r.query.GetCheckDate() != nil && answer.Error.GetInProgress()

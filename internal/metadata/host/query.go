@@ -18,12 +18,21 @@ import (
 const pageTime = route.SlowTimeout / 2
 
 // enqueue gives work to a worker, for as long as its caller is sure to wait. A caller that is still there after that asks again.
-func (c call) enqueue(work func()) {
+func (c call) enqueue(work func()) { c.enqueueIn(c.Group, work) }
+
+// enqueueQuery is for a call to a namespace.
+func (c call) enqueueQuery(work func()) {
+	var query pb.Query
+	_ = query.UnmarshalVT(c.Body) // The work refuses one that is malformed.
+	c.enqueueIn(shareOf(c.Group, &query), work)
+}
+
+func (c call) enqueueIn(share uint64, work func()) {
 	allowed := route.AttemptTimeout
 	if c.ThisReplica {
 		allowed = route.Timeout
 	}
-	c.server.shares.add(c.Group, callJob{c, work}, false, allowed)
+	c.server.shares.add(share, callJob{c, work}, false, allowed)
 }
 
 type callJob struct {
@@ -44,7 +53,7 @@ func (s *Server) query(c call) {
 	}
 	// However stale a replica is, a version that it has is right. That it has not got something proves nothing,
 	// and nor does what it has of a branch.
-	c.enqueue(func() {
+	c.enqueueQuery(func() {
 		if answer, err := s.ask(c); c.ThisReplica && err != nil {
 			c.refuse(err)
 		} else if err == nil && (answer.Error == nil && !answer.Branch || c.ThisReplica) {
@@ -70,7 +79,7 @@ func (s *Server) queryFresh(c call) {
 		case c.Group == cluster.RootGroup:
 			s.onceMapIsSeconded(c, func() { s.answerRoot(c) })
 		default:
-			c.enqueue(func() { s.answerNamespace(c) })
+			c.enqueueQuery(func() { s.answerNamespace(c) })
 		}
 	})
 }

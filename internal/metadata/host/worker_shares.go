@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // workerShares keeps the long jobs of some groups, such as listings, from taking all the workers or heading their queue.
@@ -34,6 +35,9 @@ type sharedJob struct {
 	deadline time.Time
 	overdue  *time.Timer
 }
+
+// shareOf lets each access key in a group count as a group of its own here.
+func shareOf(group uint64, query *pb.Query) uint64 { return group + query.Asker }
 
 func newWorkerShares(w *workers) *workerShares {
 	return &workerShares{workers: w, groups: map[uint64]*workerShare{}}

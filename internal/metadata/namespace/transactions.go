@@ -69,7 +69,11 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	case begin.ReserveBytes > 0 && readOnly:
 		return failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
 	}
-	base, err := s.baseOf(begin)
+	firstRun := &pb.Key{}
+	if s.header.Level >= level.Two && begin.IdempotencyKey != "" && findKey(s.rows, s.header, begin.IdempotencyKey, firstRun) != nil {
+		begin.ReserveBytes = 0 // That may have taken the room.
+	}
+	base, err := s.baseOf(begin, firstRun.Version)
 	uncapped, noRoom := s.mayReserve(begin.Holder, begin.ReserveBytes)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom); err != nil {
 		return failed(err)
@@ -111,11 +115,9 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 }
 
 // baseOf takes a job that runs again back to before its own commit. At the head it would miss what it has deleted or moved.
-func (s step) baseOf(begin *pb.Begin) (uint64, error) {
-	if used := (&pb.Key{}); s.header.Level >= level.Two && begin.IdempotencyKey != "" && findKey(s.rows, s.header, begin.IdempotencyKey, used) != nil {
-		if before := versionsBack(s.header, used.Version, 1); before >= max(s.header.Oldest, s.header.Origin) && before <= s.header.Head {
-			return before, nil
-		}
+func (s step) baseOf(begin *pb.Begin, firstRun uint64) (uint64, error) {
+	if before := versionsBack(s.header, firstRun, 1); firstRun != 0 && before >= max(s.header.Oldest, s.header.Origin) && before <= s.header.Head {
+		return before, nil
 	}
 	return resolve(s.rows, s.header, begin.Ref)
 }

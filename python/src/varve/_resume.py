@@ -16,7 +16,8 @@ from ._batches import in_batches
 from ._publish import Publish
 from ._sources import Item
 from .address import Address
-from .errors import Full, NotFound, Unavailable, Unknown
+from .changes import Change, Put
+from .errors import Full, NotFound, Unavailable, Unknown, VarveError
 from .transactions import Transaction
 from .transfers import SHARE_BYTES, Transfer, split
 
@@ -64,6 +65,30 @@ def sent_ahead(client: "Client", to: Address, items: list[Item], protection: str
         yield hashed
         if holder and not to.in_transaction:
             holder.abandon()
+
+
+def write_into(client: "Client", to: Address, items: Sequence[Item], protection: str, transfer: Transfer) -> None:
+    """A job's first run may have taken the room that its repeat would need. Blocks that the namespace has need none."""
+    try:
+        transfer.write(to, items, protection)
+    except (Full, Unknown) as error:
+        in_part = isinstance(error.__cause__, Full) and all(_is_plain_put(item.change) for item in items)
+        if not (isinstance(error, Full) or in_part):
+            raise
+        transfer.start_over()
+        if _find_missing(client, to, hashed := _hash(client, to, items, transfer), protection, transfer):
+            raise
+        transfer.count(sum(item.size for item in items))
+        try:
+            transfer.write(to, hashed, protection)
+        except VarveError:
+            if in_part:
+                raise error from error.__cause__
+            raise
+
+
+def _is_plain_put(change: Change) -> bool:
+    return isinstance(change, Put) and (change.if_version, change.if_etag, change.if_seen) == (None, None, None)
 
 
 def _name_of(items: Sequence[Item]) -> str:

@@ -14,7 +14,7 @@ from typing import Any, Literal
 from ._downloads import Wanted, download
 from ._gateways import chance
 from ._publish import Publish, commit_options
-from ._resume import sent_ahead
+from ._resume import sent_ahead, write_into
 from ._revert import revert
 from ._same import Same, pinning, same_for
 from ._session import Message, Session
@@ -101,7 +101,7 @@ class Client:
             with sent_ahead(self, to, items, protection, transfer) if resume or workers > 1 else nullcontext(items) as rest:
                 if not to.ref:
                     return Publish(self._session, to, rest, options, transfer.count).run(protection)
-                transfer.write(to, rest, protection)
+                write_into(self, to, rest, protection, transfer)
                 return Outcome(0, False)
 
     def put(
