@@ -6,7 +6,7 @@
 
 **Cause.** Only standard output was known. Any other name was followed, and a new file renamed over its target.
 
-**Fix.** A descriptor's name is written into. Standard output and error, and one that appends, keep what they have, as in Python. That holds for a manifest too.
+**Fix.** A descriptor's name, or a link to one, is written into. Standard output and error, and one that appends, keep what they have, as in Python. That holds for a manifest too.
 
 **Cost.** A failure can leave a part of the file there, as in a pipe.
 

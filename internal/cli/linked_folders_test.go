@@ -39,8 +39,11 @@ func TestADownloadToADescriptorKeepsTheLogBehindIt(t *testing.T) {
 	log, err := os.OpenFile(filepath.Join(dir, "log"), os.O_WRONLY|os.O_APPEND, 0)
 	must(t, err)
 	defer log.Close()
-	s.want(0, "get", "varve://tiles/a", fmt.Sprint("/dev/fd/", log.Fd()))
+	descriptor, link := fmt.Sprint("/dev/fd/", log.Fd()), filepath.Join(t.TempDir(), "out")
+	must(t, os.Symlink(descriptor, link))
+	s.want(0, "get", "varve://tiles/a", descriptor)
+	s.want(0, "get", "varve://tiles/a", link)
 	_, err = log.WriteString("after")
 	must(t, err)
-	wantContents(t, dir, "log=before,content,after")
+	wantContents(t, dir, "log=before,content,content,after")
 }
