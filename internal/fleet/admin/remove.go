@@ -154,7 +154,7 @@ func (f *Fleet) unblockRoot(ctx context.Context, m *cluster.Map, nodes leavers, 
 	}
 	if _, err := f.meta.Refresh(ctx); err != nil {
 		return nil, errs.New(errs.Unknown, "the root's replicas were told not to wait for %v, but the root does not answer yet. "+
-			"A node is removed when the root goes on, unless it speaks first or they restart; it is safe to ask again", nodes)
+			"A node is removed if they go on without it within a minute, and else stays; it is safe to ask again, best with every node that they wait for", nodes)
 	}
 	var records leavers
 	for _, node := range nodes {
@@ -221,6 +221,7 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 		why = removal{Fleet: f, nodes: stores, answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
 	}
 	if why.addIfAny(backupsBehind, behind); len(why) > 0 && !force {
+		why = appendIf(len(behind) > 0, why, "if the other keepers are gone too, name them in one command")
 		return nil, nodes.stillNeeded(why)
 	}
 	why.addIfAny("these namespaces were waiting for it, and so could count their packs only by rows that may be old", unchecked)
