@@ -6,7 +6,7 @@ Found by: an independent tester (a model) of the clients and connectors.
 
 **Cause.** fsspec expands such a list itself, by `glob`.
 
-**Fix.** Its names now mean what they do to `cat`.
+**Fix.** Its names now mean what they do to `cat`. So does one string with a `*`, which a second tester found to go straight to `glob`.
 
 **Cost.** One more of fsspec's functions is adapted. A `?` or a range with no `*` beside it needs `fs.glob`.
 

@@ -10,6 +10,6 @@ Found by: the author (a model) of [the fix to unfinished copies](bug-new-cache-u
 
 **What else was weighed.** A name of its own for each `open_local` would not outlive the process, which programs rely on.
 
-**Cost.** A copy still goes if a write overtakes a later download of it, or where there are no hard links.
+**Cost.** A copy still goes where there are no hard links, or if a write through the same cache, or one beside its `cat`, overtakes a later download. At first any overtaken download took it: a tester (a model) missed the name in up to 9 of 700 calls beside a writer, and the same script now misses none of 972. That race has no test of its own.
 
 **Test.** `TestALocalNameFromACacheIsThereWhenItIsNeeded`.

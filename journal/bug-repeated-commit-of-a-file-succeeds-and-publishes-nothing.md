@@ -10,6 +10,6 @@ Found by: an independent tester (a model) of the clients and connectors.
 
 **What else was weighed.** To publish on a second `close` would let a `finally` apply what the caller has just been told was not applied.
 
-**Cost.** The caller must write the file anew. Python's text wrapper and compressors never pass a second `close` on.
+**Cost.** The caller must write the file anew. A second tester found that the text wrapper of `fs.open`, compressors and `OpenFile` passed no second `close` on, and now they do. The text wrapper inside an `OpenFile` is fsspec's own, and does not.
 
 **Test.** `python/tests/test_repeated_calls.py`.

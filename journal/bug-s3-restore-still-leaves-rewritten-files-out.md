@@ -8,6 +8,6 @@ Found by: an independent tester (a model) of the fixes to the doors and clients.
 
 **Fix.** Both have milliseconds. Within a page, an entry that is not older than the next newer one of its key is dated a millisecond before that. Versions and markers also come in one order now.
 
-**Cost.** A version's date in this listing can be up to a second after its `Last-Modified`.
+**Cost.** A version's date in this listing can be up to a second after its `Last-Modified`. Of two that were made in one millisecond, the older's date depends on whether they share a page.
 
 **Test.** `TestAnObjectsHistory/dated`, which no longer allows a tie.

@@ -122,3 +122,10 @@ def test_an_escaped_name_is_not_passed_over(client: Client, fs: Any, ns: str, tm
         with pytest.raises(FileNotFoundError):
             call()
     assert client.namespace(ns).head == 1
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::"])
+def test_open_files_of_one_pattern_keeps_to_its_folder(client: Client, ns: str, layer: str) -> None:
+    client.publish(ns, [Put("run[1]/a.csv", b"own"), Put("run1/a.csv", b"other")])
+    with fsspec.open_files(f"{layer}varve://{ns}/run[1]/*.csv") as files:
+        assert [file.read() for file in files] == [b"own"]

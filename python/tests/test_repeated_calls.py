@@ -66,3 +66,15 @@ def test_what_a_failed_sync_has_set_aside_is_not_published(client: Client, ns: s
     client.upload(tmp_path, f"{ns}/upload/")
     fs.put(f"{tmp_path}/", f"{ns}/put", recursive=True)
     assert fs.find(ns) == [f"{ns}/put/new", f"{ns}/upload/new"]
+
+
+@pytest.mark.parametrize(("mode", "compression"), [("xb", None), ("xt", None), ("xb", "gzip"), ("xt", "gzip")])
+def test_nor_is_the_repeat_of_a_wrapper_s_close(client: Client, ns: str, mode: str, compression: str | None) -> None:
+    opened = fsspec.open(f"varve://{ns}/a", mode, compression=compression)
+    opened.open()
+    files = opened, fsspec.filesystem("varve").open(f"{ns}/a", mode, compression=compression)
+    client.put(f"{ns}/a", b"another's")
+    for file in files:
+        for error in varve.Conflict, varve.Invalid:
+            with pytest.raises(error):
+                file.close()

@@ -6,6 +6,7 @@ from typing import Any
 import fsspec
 import pytest
 import zarr
+from conftest import new_namespace
 
 from varve import ABSENT, Client, Transaction
 
@@ -50,3 +51,17 @@ def test_so_is_a_transaction_of_fsspec(client: Client, ns: str) -> None:
             txn.key = "job"
             fs.mv(f"{ns}/draft", f"{ns}/final")
         assert txn.version == 2
+
+
+def test_a_key_takes_no_namespace_back_that_is_only_read(client: Client, ns: str) -> None:
+    raw, fs = new_namespace(client), fsspec.filesystem("varve")
+    client.put(f"{raw}/a", b"old")
+    client.put(f"{raw}/a", b"new", key="job")
+    client.put(f"{ns}/draft", b"")
+    for _ in range(2):
+        with fs.transaction as txn:
+            txn.key = "job"
+            fs.ls(ns)
+            fs.pipe(f"{ns}/result", fs.cat(f"{raw}/a"))
+            fs.rm(f"{ns}/draft")
+        assert (txn.version, client.read(f"{ns}/result")) == (2, b"new")

@@ -20,8 +20,10 @@ func keepFromPassingForAbsent(w http.ResponseWriter, r *http.Request, failure s3
 	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	status, code := failure.StatusCode(), failure.BaseError().Code
 	reads := key != "" && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	// By default aiobotocore does not retry that kind, so a failure that may pass is marked only at its last attempt.
+	last := ofAttempt(r, "max=") != "" && ofAttempt(r, "max=") == ofAttempt(r, "attempt=")
 	if reads && strings.Contains(r.UserAgent(), "aiobotocore/") &&
-		(status == http.StatusGone || status >= http.StatusInternalServerError && status != http.StatusNotImplemented || code == "InvalidAccessKeyId") {
+		(status == http.StatusGone || status >= http.StatusInternalServerError && last || code == "InvalidAccessKeyId") {
 		w.Header().Set(headerNotAbsent, notUTF8+" "+code)
 	}
 }

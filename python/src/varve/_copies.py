@@ -5,6 +5,7 @@ tries again. And the writes of each path are counted, so that one who was overta
 """
 
 import atexit
+import errno
 import hashlib
 import os
 import shutil
@@ -154,6 +155,8 @@ class _Looks:
     #: Whether to fetch a file again if it has not.
     patient: bool = False
     last_missed: bool = False
+    #: Whether the reader looks again after its download, where fsspec would just open the copy.
+    looks_again: bool = False
     #: Downloads that were overtaken, by the copy that they were to be. All the call's attempts may read them, and nobody else.
     aside: dict[str, str] = field(default_factory=dict)
 
@@ -166,17 +169,20 @@ class _Looks:
     def place(self, copy: str, download: str) -> None:
         # Or it would pass for the newer file that another reader has noted, and this reader would never be done.
         current = copy not in self.unchanged or self.unchanged[copy]()
-        if not current and _is_retired(copy):
-            remove(copy)  # fsspec would open it next.
         if not current and self.patient:
+            if not self.looks_again and _is_retired(copy):
+                remove(copy)  # It would be opened next.
             return remove(download)
         with suppress(FileNotFoundError):
             ours = os.stat(download)
-            if not (current and _bring(download, copy, self.fetched[copy])):
-                remove(copy)  # It may be one that has expired.
-                if os.path.samestat(ours, os.stat(download)):  # If it has gone, the next download may have its name.
-                    os.replace(download, aside := name_beside(copy))
-                    self.aside[copy] = aside
+            if current and _bring(download, copy, self.fetched[copy]):
+                return
+            if os.path.samestat(ours, os.stat(download)):  # If it has gone, the next download may have its name.
+                os.replace(download, aside := name_beside(copy))
+                self.aside[copy] = aside
+                if self.looks_again:
+                    return _retire(copy)
+        remove(copy)  # It may be one that has expired.
 
 
 _thread = threading.local()
@@ -191,7 +197,11 @@ def placing(local: Any) -> Callable[[str], None] | None:
 def source_of(copy: str) -> str:
     """What a writer who goes on from the copy is to begin with."""
     looks = getattr(_thread, "looks", None)
-    return copy if looks is None or os.path.exists(copy) else str(looks.aside.get(os.path.abspath(copy), copy))
+    if looks is None or os.path.exists(copy) and not _is_retired(copy):
+        return copy
+    if os.path.abspath(copy) not in looks.aside:
+        raise FileNotFoundError(errno.ENOENT, "the cache has no copy", copy)
+    return str(looks.aside[os.path.abspath(copy)])
 
 
 def written_in_transaction(cache: Any, path: str) -> Any:
@@ -285,6 +295,7 @@ def _opening(open_plainly: Callable[..., Any]) -> Callable[..., Any]:
         copy, found = _copy_of(cache, path := cache._strip_protocol(path)), None
         if ("r" in mode or "a" in mode) and not (found := cache._check_file(path)):
             if "r" in mode or cache.fs.isfile(path):
+                _thread.looks.looks_again = True
                 _fetch(cache, path, copy)
                 found = cache._check_file(path)
             else:

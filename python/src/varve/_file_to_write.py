@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from fsspec.compression import compr
-from fsspec.core import OpenFiles
+from fsspec.core import OpenFile, OpenFiles
 
 from ._sources import SPOOL_BYTES
 from ._writers import Writer
@@ -120,6 +120,18 @@ class FileToWrite(io.BufferedIOBase):
         super().close()
 
 
+class Text(io.TextIOWrapper):
+    """Python's own passes no second `close` on, which would so succeed after the first has failed."""
+
+    def close(self) -> None:
+        if self.closed:
+            self.buffer.close()
+        super().close()
+
+    def __exit__(self, *_: object) -> None:
+        super().close()
+
+
 class Compressed(io.BufferedIOBase):
     """A compressor that closes the file beneath it, as fsspec's do not."""
 
@@ -138,8 +150,14 @@ class Compressed(io.BufferedIOBase):
     def _dealloc_warn(self, wrapper: object) -> None:
         self._file._dealloc_warn(wrapper)
 
+    def __exit__(self, *_: object) -> None:
+        if not self.closed:
+            self.close()
+
     def close(self) -> None:
         if self.closed:
+            if is_ours(self._file):
+                self._file._varve_writer.refuse_repeat()
             return
         super().close()
         if self._file.closed:
@@ -190,7 +208,13 @@ def _all_or_none(step: Callable[..., Any]) -> Callable[..., Any]:
     return discarding
 
 
-_leave_plainly = OpenFiles.__exit__
+_leave_plainly, _close_plainly = OpenFiles.__exit__, OpenFile.close
+
+
+def _close(opened: Any) -> None:
+    for file in filter(is_ours, opened.fobjects):
+        file._varve_writer.refuse_repeat()
+    _close_plainly(opened)
 
 
 def _leave(several: Any, *arguments: Any) -> None:
@@ -200,3 +224,4 @@ def _leave(several: Any, *arguments: Any) -> None:
 
 
 OpenFiles.__enter__, OpenFiles.__exit__ = _all_or_none(OpenFiles.__enter__), _all_or_none(_leave)
+OpenFile.close = _close

@@ -119,8 +119,9 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._lock, self._pid = threading.Lock(), os.getpid()
         self._open: dict[str, Transaction | None] = {}
         self._written: Transaction | None = None
+        self._told_the_key: set[str] = set()
         self._renewals, self._started, self._ending = ExitStack(), False, False
-        #: These go into the commit. Set the key before the first call, so that a repeat begins where the first run did.
+        #: These go into the commit. Set the key before the first write, so that a repeat finds what the first run did.
         self.message = self.key = ""
         self.on_conflict: OnConflict = ""
         #: The version that it made, if it wrote anything.
@@ -162,6 +163,8 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
                     "give it a txn.url(…) instead"
                 )
             return address if txn is None else replace(address, ref=txn.ref)
+        if write:
+            self.expect_write(address)
         with self._lock:
             if self._ending and write:
                 raise Invalid("another thread has just ended fs.transaction; nothing was applied")
@@ -175,10 +178,26 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
             self._written = txn if write else self._written
             return address if txn is None else replace(address, ref=txn.ref)
 
+    def expect_write(self, address: Address) -> None:
+        """Takes a repeat back to where its first run began. Where it only reads, the key may be another job's."""
+        with self._lock:
+            namespace = address.namespace
+            if not self.key or address.ref or namespace in self._told_the_key:
+                return
+            if self._written is not None or self._ending or self._pid != os.getpid():
+                return
+            keyed, plain = self._client.transaction(namespace, key=self.key), self._open.get(namespace)
+            self._told_the_key.add(namespace)
+            if plain is not None and (keyed.base or 0) >= (plain.base or 0):
+                return keyed.abandon()
+            self._open[namespace] = self._renewals.enter_context(keyed)
+            if plain is not None:
+                plain.abandon()
+
     def _begin(self, namespace: str, write: bool) -> Transaction | None:
         # It begins at the first read, or a write that depends on that read could undo somebody else's.
         with suppress(*() if write else (Denied,)):
-            return self._renewals.enter_context(self._client.transaction(namespace, key=self.key))
+            return self._renewals.enter_context(self._client.transaction(namespace))
         return None
 
     def complete(self, commit: bool = True) -> None:

@@ -1,6 +1,8 @@
 """`fsspec.open_files` takes every name of a list that has a [ or a ? for a pattern, and passes over one that matches nothing."""
 
-from glob import has_magic
+import sys
+from glob import escape, has_magic
+from types import FrameType
 from typing import Any
 
 import fsspec.core
@@ -25,6 +27,16 @@ def _names_for(fs: Any, path: str, reach: Reach) -> list[str]:
     if not has_magic(path) or (pattern := pattern_of(fs, path, reach)) is None or fs.exists(path):
         return [path]
     return [name] if (name := unescaped(pattern)) else list(fs.glob(pattern))
+
+
+def pattern_meant(fs: Any, path: str) -> str:
+    """For `glob`. One string with a * comes straight to that, from a function which is running before this library is loaded."""
+    frame: FrameType | None = sys._getframe(2)
+    while frame is not None and frame.f_globals.get("__name__", "").startswith("fsspec."):
+        if frame.f_code is fsspec.core.get_fs_token_paths.__code__:
+            return pattern_of(fs, path, Reach.BESIDE_A_STAR) or escape(path)
+        frame = frame.f_back
+    return path
 
 
 fsspec.core.expand_paths_if_needed = _expand

@@ -26,7 +26,7 @@ from ._batches import ReadAhead, Refetched
 from ._caches import appended_to, branch_meant_by, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
-from ._file_to_write import FileToWrite, adapt_compressors
+from ._file_to_write import FileToWrite, Text, adapt_compressors
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
 from ._local import LocalSource, publishable
 from ._looks import Looks
@@ -192,6 +192,9 @@ class VarveFileSystem(AbstractFileSystem):
             self._call.sources = names
         return names
 
+    def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
+        return super().glob(_open_files.pattern_meant(self, path), *arguments, **options)
+
     def modified(self, path: str) -> datetime | None:
         return self.client.stat(self._locate(path)).modified
 
@@ -319,6 +322,7 @@ class VarveFileSystem(AbstractFileSystem):
         if path1 == path2:
             return
         path1 = path1 if is_one(path1) else list(path1)
+        self._expect_write(names_in(self, path1))
         with self._bulk() as call:
             check_unambiguous(self, names_in(self, path1) if is_one(path1) or is_one(path2) else ())
             if not recursive or not is_one(path1) and not is_one(path2):
@@ -410,6 +414,7 @@ class VarveFileSystem(AbstractFileSystem):
 
     @contextmanager
     def _removing(self, names: list[str]) -> Iterator[_Call]:
+        self._expect_write(names)
         try:
             with self._bulk() as call:
                 yield call
@@ -418,6 +423,12 @@ class VarveFileSystem(AbstractFileSystem):
             if any(map(has_magic, error.paths)):
                 error.args = nothing_at(error.paths).args
             raise
+
+    def _expect_write(self, names: list[str]) -> None:
+        """For a call that looks before it writes."""
+        transaction = self._transaction if self._intrans else None
+        if transaction is not None and transaction.key and names and not has_magic(host := names[0].partition("/")[0]):
+            transaction.expect_write(Address.parse(host))
 
     def _claim_absent(self, names: list[str]) -> None:
         """In a transaction or a branch, to delete what is absent is a write that can conflict. Zarr writes fill values so."""
@@ -480,7 +491,7 @@ class VarveFileSystem(AbstractFileSystem):
             if compression is not None:
                 outer = compr[compression](file, mode=mode[0])
             if "b" not in mode:
-                outer = io.TextIOWrapper(outer, **text)
+                outer = Text(outer, **text)
         except BaseException:
             file.discard()
             raise
