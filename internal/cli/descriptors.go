@@ -16,7 +16,6 @@ func isDescriptor(name string) bool { return descriptorBehind(name) != "" }
 
 // descriptorBehind follows links until it comes to such a name, or else returns "".
 func descriptorBehind(name string) string {
-	const maxLinks = 40
 	for range maxLinks {
 		if clean := filepath.Clean(name); descriptorName.MatchString(clean) {
 			return clean

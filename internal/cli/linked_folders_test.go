@@ -47,3 +47,11 @@ func TestADownloadToADescriptorKeepsTheLogBehindIt(t *testing.T) {
 	must(t, err)
 	wantContents(t, dir, "log=before,content,content,after")
 }
+
+func TestALinkThroughALinkThatIsLeftOutIsRefused(t *testing.T) {
+	s, dir := newShell(t), folderOf(t, map[string]string{"runs/7/a.tif": "1"})
+	must(t, os.Symlink("runs/7", filepath.Join(dir, "latest")))
+	must(t, os.Symlink("../latest/a.tif", filepath.Join(dir, "runs/best.tif")))
+	s.want(2, "put", "-r", dir, "varve://tiles/", "--include", "*.tif")
+	s.want(0, "put", "-r", dir, "varve://tiles/", "--include", "*.tif", "--include", "latest")
+}

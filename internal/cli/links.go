@@ -13,6 +13,9 @@ import (
 	"syscall"
 )
 
+// maxLinks is how many the system follows in one path.
+const maxLinks = 40
+
 // linkAdvice goes with the refusal of a link whose text would pass for the file that it points to.
 const linkAdvice = "Give --follow-links to publish the files that links point to, or --keep-links to publish the links themselves."
 
@@ -94,12 +97,29 @@ func (s *selection) checkLink(ctx context.Context, dir, within, target string) e
 	info, err := root.Stat(within)
 	_, bySystem := errors.AsType[syscall.Errno](err)
 	switch {
-	case err == nil && s.leavesOut(ctx, dir, within, info):
+	case err == nil && (s.leavesOut(ctx, dir, within, info) || s.takes(within) && s.leavesOutAStep(dir, within)):
 		return fmt.Errorf("it is a link to %q, which --include or --exclude leaves out", target)
 	case err != nil && (!bySystem || !filepath.IsLocal(path.Dir(within)+"/"+target)):
 		return fmt.Errorf("it is a link to %q, which leads out of the folder", target)
 	}
 	return nil
+}
+
+// leavesOutAStep reports whether the way to something within dir leads through a link that is not taken.
+func (s *selection) leavesOutAStep(dir, way string) bool {
+	for reached, links := ".", 0; way != "" && links < maxLinks; {
+		var name string
+		name, way, _ = strings.Cut(way, "/")
+		step := path.Join(reached, name)
+		if target, notLink := os.Readlink(inFolder(dir, step)); notLink != nil {
+			reached = step
+		} else if !s.takes(step) {
+			return true
+		} else {
+			way, links = target+"/"+way, links+1
+		}
+	}
+	return false
 }
 
 // leavesOut is given a link that leads to something within dir.
