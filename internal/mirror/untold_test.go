@@ -21,13 +21,13 @@ import (
 func TestAMirrorThatGetsNoPlaceFromItsSourceIsRefused(t *testing.T) {
 	from, to := newPair(t)
 	from.commit(put("a", "1"))
-	_, err := once(t.Context(), from.refusingTransactions(client.Full), to)
+	_, err := once(t.Context(), from.refusing("BeginTransaction", client.Full), to)
 	wantError(t, err, client.Full, "at the source")
 }
 
-func (s site) refusingTransactions(code string) site {
+func (s site) refusing(refused, code string) site {
 	return s.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
-		if method != "BeginTransaction" {
+		if method != refused {
 			return send()
 		}
 		reply := httptest.NewRecorder()
@@ -94,7 +94,7 @@ func TestAMirrorsLogSaysSoIfItMayLackADeletion(t *testing.T) {
 
 func TestAMirrorOfASourceThatDeniesItAPlaceIsRefused(t *testing.T) {
 	from, to := newPair(t)
-	_, err := once(t.Context(), from.refusingTransactions(client.Denied), to)
+	_, err := once(t.Context(), from.refusing("BeginTransaction", client.Denied), to)
 	wantError(t, err, client.Denied, "needs an access key")
 }
 
