@@ -17,7 +17,7 @@ func (u *Upload) checkDiskShare(bytes int64) error {
 	scheme := u.scheme(int(min(bytes, block.MaxBytes)))
 	overhead := float64(block.Width(scheme)) / float64(scheme.GetData())
 	held, added := float64(u.lease.RawBytes())+float64(u.writtenBytes)*overhead, float64(bytes)*overhead
-	free := u.up.Packs.FreeBytes()
+	free := u.up.Packs.FreeBytes(scheme)
 	if free == 0 || held+added <= heldForEachFree*free {
 		return nil
 	}

@@ -54,6 +54,9 @@ type schemeCopysets struct {
 	zoneLimit, zoneGoal int
 	members             []*clusterpb.Node // the copysets, end to end
 	weightSums          []float64         // of each copyset and those before it
+
+	usableOnce  sync.Once
+	usableBytes float64
 }
 
 // zone is one zone's part in a shuffle.

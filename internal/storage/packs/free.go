@@ -1,9 +1,6 @@
 package packs
 
-// FreeBytes sums the room of the stores in service, by the map. Those that are down count, since their shards do too.
-func (p *Packs) FreeBytes() (free float64) {
-	for _, cell := range p.maps.Map().Cells() {
-		free += cell.FreeBytes
-	}
-	return free
-}
+import "github.com/tidewater-imaging/varve/internal/base/block"
+
+// FreeBytes returns the room that the stores have for the shards of a scheme, by the map.
+func (p *Packs) FreeBytes(scheme *block.Scheme) float64 { return p.maps.Map().UsableBytes(scheme) }

@@ -1,0 +1,48 @@
+package cluster
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/tidewater-imaging/varve/internal/base/block"
+)
+
+// UsableBytes returns how much of the stores' free room the shards of a scheme can take. A pack needs distinct machines in enough zones,
+// so the rest is of no use to it. Stores that are down count, since their shards do too.
+func (m *Map) UsableBytes(s *block.Scheme) float64 {
+	sets := m.anywhere.forScheme(s)
+	sets.usableOnce.Do(func() { sets.usableBytes = sets.findUsableBytes() })
+	return sets.usableBytes
+}
+
+func (c *schemeCopysets) findUsableBytes() float64 {
+	byZone, total := map[string]map[string]float64{}, 0.0
+	for _, store := range c.stores {
+		if byZone[store.Zone] == nil {
+			byZone[store.Zone] = map[string]float64{}
+		}
+		byZone[store.Zone][cmp.Or(store.Machine, "\x00"+strconv.Itoa(int(store.Id)))] += float64(store.FreeBytes)
+		total += float64(store.FreeBytes)
+	}
+	// Of so many bytes, a machine can take one place's part at most, and a zone that of zoneLimit places.
+	holds := func(bytes float64) bool {
+		part, room := bytes/float64(c.width), 0.0
+		for _, machines := range byZone {
+			inZone := 0.0
+			for _, free := range machines {
+				inZone += min(free, part)
+			}
+			room += min(inZone, part*float64(c.zoneLimit))
+		}
+		return room >= bytes*(1-1e-9)
+	}
+	fits, tooMuch := 0.0, total
+	for range 40 {
+		if middle := (fits + tooMuch) / 2; holds(middle) {
+			fits = middle
+		} else {
+			tooMuch = middle
+		}
+	}
+	return fits
+}
