@@ -2,6 +2,7 @@ package commit
 
 import (
 	"bytes"
+	"strconv"
 	"testing"
 	"time"
 
@@ -27,5 +28,22 @@ func TestFailedUploadsLeaveTheQuotaToOthers(t *testing.T) {
 		}
 		p.Close()
 		r.eventually("its room is free", func() bool { return r.describe().StagedBytes < size })
+	}
+}
+
+func TestAnUploadWhoseBlocksRepeatLeavesTheQuotaToOthers(t *testing.T) {
+	t.Parallel()
+	const total = 12 << 20
+	for _, size := range []int{total / 4, total / 48} {
+		r, data := newRig(t, &varvepb.Settings{QuotaBytes: new(uint64(100 << 20))}, time.Hour), random(size)
+		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, total)
+		must(t, err)
+		for i := range total / size {
+			must(t, p.Add(putOf(strconv.Itoa(i)), upload.Whole{Reader: bytes.NewReader(data)}))
+		}
+		_, err = p.Commit(nil)
+		must(t, err)
+		p.Close()
+		r.eventually("its room is free", func() bool { return r.describe().StagedBytes < 1<<20 })
 	}
 }

@@ -144,8 +144,10 @@ func (u *Upload) DropBudget() {
 	case u.own:
 		u.lease.Shrink(uint64(u.writtenBytes))
 	default:
-		u.lease.Return(uint64(max(u.leftBytes, 0)))
 		u.returnedBytes = max(u.leftBytes, 0)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.lease.Return(uint64(u.returnedBytes + u.repeatedBytes))
 	}
 	u.sized = false
 }

@@ -108,6 +108,8 @@ type Upload struct {
 	mu    sync.Mutex
 	seen  hashes
 	packs []*blockpb.Pack
+	// repeatedBytes have come, and are not stored, since the piece has them already.
+	repeatedBytes int64
 	// sent says that some shard has left since the last Flush.
 	sent bool
 	// heard is the time of the oldest receipt.
@@ -311,7 +313,11 @@ func fill(content io.Reader, buffer []byte) (n int, ended bool, err error) {
 func (u *Upload) firstSight(b *blockpb.Block) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.seen.add(block.Hash(b.Sha256))
+	first := u.seen.add(block.Hash(b.Sha256))
+	if !first {
+		u.repeatedBytes += int64(b.Size)
+	}
+	return first
 }
 
 // gather keeps a small block that has just been read into the intake buffer.
@@ -503,8 +509,12 @@ func (u *Upload) Close() {
 	if !u.own {
 		u.DropBudget()
 	}
-	if !u.own && !u.succeeded && (u.began || !u.small) {
-		u.lease.Waste(uint64(u.writtenBytes + u.returnedBytes))
+	switch unused := u.returnedBytes + u.repeatedBytes; {
+	case u.own:
+	case !u.succeeded && (u.began || !u.small):
+		u.lease.Waste(uint64(u.writtenBytes + unused))
+	case unused > smallRequestBytes:
+		u.lease.Waste(uint64(unused))
 	}
 	for _, l := range u.earlier {
 		l.Release()

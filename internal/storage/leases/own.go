@@ -1,6 +1,7 @@
 package leases
 
 import (
+	"context"
 	"time"
 
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -65,3 +66,12 @@ func (l *Lease) FreeBytes() uint64 { return l.freeBytes.Load() }
 
 // RawBytes returns the size of all the namespace's shards at that time, with those that its other large uploads had room for.
 func (l *Lease) RawBytes() uint64 { return l.rawBytes.Load() }
+
+// ID is the lease's part in its packs' names.
+func (l *Lease) ID() uint64 { return l.id }
+
+// UnspentBytes asks the log how much may still enter under the lease. It is 0 if that has ended, or there is no answer.
+func (l *Lease) UnspentBytes(ctx context.Context) uint64 {
+	result, _ := l.keeper.propose(ctx, l.ns, &pb.Reserve{Lease: l.id}) // Then the result has no lease.
+	return result.GetLease().GetBudgetBytes() - result.GetLease().GetPublishedBytes()
+}
