@@ -180,7 +180,9 @@ func (p *plan) take(change *varvepb.Change, path string, file *pb.File) error {
 	if change.GetCopy() != nil {
 		return p.copy(change, path, file)
 	}
-	p.checkCondition(path, file, change.IfVersion)
+	if !p.outdated(path) {
+		p.checkCondition(path, file, change.IfVersion)
+	}
 	p.delete(path, file)
 	return nil
 }
@@ -208,13 +210,35 @@ func (p *plan) eachSource(change *varvepb.Change, source tree, from string) erro
 		p.delete(path, nil) // The transaction wants the path absent, which another commit can contest.
 	}
 	if !found && !change.GetDelete().GetMissingOk() && !change.GetCopy().GetMissingOk() {
-		p.checkCondition(change.Path, p.base.file(change.Path), change.IfVersion)
-		if p.absent == nil {
-			p.absent = errNoSuchPath(path)
-		}
+		p.noteAbsent(change)
 	}
 	return nil
 }
+
+// noteAbsent is for a change that needs a source, and has found none.
+func (p *plan) noteAbsent(change *varvepb.Change) {
+	judged, path := p.base, sourcePath(change)
+	if p.lags() {
+		if judged = p.head(); change.Recursive {
+			path = judged.first(path)
+		}
+		if sourceRef(change) == "" && path != "" && p.outdated(path) {
+			return
+		}
+	}
+	p.checkCondition(change.Path, judged.file(change.Path), change.IfVersion)
+	if p.absent == nil {
+		p.absent = errNoSuchPath(sourcePath(change))
+	}
+}
+
+// lags reports whether it plans a spill's piece at a version that is no longer the newest. A refusal must be true of the newest.
+func (p *plan) lags() bool {
+	return p.deferred && p.header.Level >= level.Two && p.base.at < p.header.Head
+}
+
+// outdated reports whether what it reads at a path is no ground to refuse. The spill's check finds such a path stale, and judges it anew.
+func (p *plan) outdated(path string) bool { return p.lags() && p.changedSince(p.base.at, path) }
 
 // full reports whether to stop before a path. A piece always gets past the one that it starts at.
 func (p *plan) full(path, from string) bool {

@@ -255,8 +255,10 @@ func (s step) planPath(c *pb.Change, path string) (*plan, error) {
 }
 
 // isEmpty reports whether the head, with no intents over it, has no file under a folder.
-func (t tree) isEmpty(folder string) bool {
+func (t tree) isEmpty(folder string) bool { return t.first(folder) == "" }
+
+func (t tree) first(folder string) (path string) {
 	w := t.walk(folder, "")
 	defer w.close()
-	return w.peek() == ""
+	return w.peek()
 }
