@@ -178,6 +178,7 @@ type Header struct {
 	// About what it would write to delete every living file. Those that format 3.10 or before wrote are not in it.
 	DeletionBytes uint64 `protobuf:"varint,451,opt,name=deletion_bytes,json=deletionBytes,proto3" json:"deletion_bytes,omitempty"`
 	// Until `raised_index` is 0: all copies, or all stripes, are owed the settings' own, whatever the default protection is.
+	// From level 2 they stay set, and say which kinds have been raised over the blocks from before it.
 	RaisesCopies  bool      `protobuf:"varint,586,opt,name=raises_copies,json=raisesCopies,proto3" json:"raises_copies,omitempty"`
 	RaisesStripes bool      `protobuf:"varint,587,opt,name=raises_stripes,json=raisesStripes,proto3" json:"raises_stripes,omitempty"`
 	Freezes       []*Freeze `protobuf:"bytes,513,rep,name=freezes,proto3" json:"freezes,omitempty"`
@@ -923,6 +924,7 @@ type StagedCommit struct {
 	Overtaken    bool   `protobuf:"varint,345,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	HoldingIndex uint64 `protobuf:"varint,346,opt,name=holding_index,json=holdingIndex,proto3" json:"holding_index,omitempty"`
 	// For a spill that watches its copies: when the question was put, and how long the one before it took.
+	// From level 2, any commit that holds up writers has the first.
 	AskedMs uint64 `protobuf:"varint,514,opt,name=asked_ms,json=askedMs,proto3" json:"asked_ms,omitempty"`
 	TookMs  uint64 `protobuf:"varint,515,opt,name=took_ms,json=tookMs,proto3" json:"took_ms,omitempty"`
 	// Once it has been overtaken: the entry that brought the answer about all its files, and the one since which it has come to name those in question.
@@ -2916,7 +2918,9 @@ type Job struct {
 	Passed  bool    `protobuf:"varint,121,opt,name=passed,proto3" json:"passed,omitempty"`
 	Waiter  *Waiter `protobuf:"bytes,195,opt,name=waiter,proto3" json:"waiter,omitempty"`
 	// As in a Commit. A branch's job fails its trial if it takes a later file.
-	CopiesHead    *uint64 `protobuf:"varint,518,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
+	CopiesHead *uint64 `protobuf:"varint,518,opt,name=copies_head,json=copiesHead,proto3,oneof" json:"copies_head,omitempty"`
+	// From level 2: about what it has yet to write, as its trial has found. The replicas' nodes keep that much room.
+	OwedBytes     uint64 `protobuf:"varint,4,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2996,6 +3000,13 @@ func (x *Job) GetWaiter() *Waiter {
 func (x *Job) GetCopiesHead() uint64 {
 	if x != nil && x.CopiesHead != nil {
 		return *x.CopiesHead
+	}
+	return 0
+}
+
+func (x *Job) GetOwedBytes() uint64 {
+	if x != nil {
+		return x.OwedBytes
 	}
 	return 0
 }
@@ -4130,7 +4141,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06Source\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\xef\x01\n" +
+	"\bprefixes\x18\x03 \x03(\fR\bprefixes\"\x8e\x02\n" +
 	"\x03Job\x12(\n" +
 	"\x06change\x18\x01 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -4139,7 +4150,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x06passed\x18y \x01(\bR\x06passed\x120\n" +
 	"\x06waiter\x18\xc3\x01 \x01(\v2\x17.varve.namespace.WaiterR\x06waiter\x12%\n" +
 	"\vcopies_head\x18\x86\x04 \x01(\x04H\x00R\n" +
-	"copiesHead\x88\x01\x01B\x0e\n" +
+	"copiesHead\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"owed_bytes\x18\x04 \x01(\x04R\towedBytesB\x0e\n" +
 	"\f_copies_head\"\x93\x01\n" +
 	"\x06Waiter\x12-\n" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +

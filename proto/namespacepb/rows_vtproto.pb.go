@@ -910,6 +910,7 @@ func (m *Job) CloneVT() *Job {
 	r.OnTrial = m.OnTrial
 	r.Passed = m.Passed
 	r.Waiter = m.Waiter.CloneVT()
+	r.OwedBytes = m.OwedBytes
 	if rhs := m.Change; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Change }); ok {
 			r.Change = vtpb.CloneVT()
@@ -3969,6 +3970,11 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.OwedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwedBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Id) > 0 {
 		i -= len(m.Id)
 		copy(dAtA[i:], m.Id)
@@ -5937,6 +5943,9 @@ func (m *Job) SizeVT() (n int) {
 	l = len(m.Id)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OwedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwedBytes))
 	}
 	if m.OnTrial {
 		n += 3
@@ -13307,6 +13316,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 				m.Id = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedBytes", wireType)
+			}
+			m.OwedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OnTrial", wireType)

@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // One small request can make any amount of work, long after its leader has admitted it. So each entry says whether room is
-// short. Work that adds files is then refused if it still can be, and else waits.
+// short. Work that adds files is then refused if it still can be, and else goes on in room that was set aside for it. One that has none waits.
 
 // ErrShortOfRoom refuses what would add files.
 func ErrShortOfRoom() error {
@@ -23,7 +24,26 @@ func (m *Machine) paused(lease uint64) bool {
 		return false
 	}
 	t := m.leases.open[lease].Transaction
-	return t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 && !t.Jobs[0].OnTrial && t.Jobs[0].Change.GetDelete() == nil
+	return t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 && !t.Jobs[0].OnTrial && m.lacksRoom(t.Jobs[0])
+}
+
+// lacksRoom is false of a job that has passed a trial in which its room was set aside.
+func (m *Machine) lacksRoom(job *pb.Job) bool {
+	return m.shortOfRoom && job.Change.GetDelete() == nil && (!job.Passed || job.OwedBytes == 0)
+}
+
+// countOwed follows the plan of a job's piece. What is owed does not fall to 0 before the job's end.
+func (p *plan) countOwed(job *pb.Job) {
+	var bytes uint64
+	for _, e := range p.edited {
+		// Each block's row is written again, for its count.
+		bytes += uint64(len(e.path) + rowOverheadBytes + e.after.SizeVT() + len(e.after.GetBlocks())*blockRowBytes)
+	}
+	if job.OnTrial && p.header.Level >= level.Two {
+		job.OwedBytes = max(1, job.OwedBytes+bytes)
+	} else if job.OwedBytes != 0 {
+		job.OwedBytes = max(1, less(job.OwedBytes, bytes))
+	}
 }
 
 func (m *Machine) goesOn(lease uint64) bool { return !m.paused(lease) && !m.follows(lease) }
@@ -37,6 +57,7 @@ func (m *Machine) anyGoesOn(leases []uint64) bool { return slices.ContainsFunc(l
 const (
 	// rowOverheadBytes is about what a row takes beside its path and its value.
 	rowOverheadBytes = 24
+	blockRowBytes    = 96
 	// foldSample is how many intents stand for all after a start.
 	foldSample = 64
 	// usualDeletionBytes stands for a file that an older format wrote without counting it.
@@ -49,8 +70,18 @@ func foldBytes(path string, intent *pb.Intent, before *pb.File) uint64 {
 	return uint64(4*(len(path)+rowOverheadBytes) + intent.File.SizeVT() + 2*before.SizeVT())
 }
 
-// OwedBytes is about how much the staged commit has yet to write. It must not be called during Apply.
+// OwedBytes is about how much the staged commit and the jobs have yet to write. It must not be called during Apply.
 func (m *Machine) OwedBytes() uint64 {
+	bytes := m.owedToCommit()
+	for _, lease := range m.header.Working {
+		if jobs := m.leases.open[lease].GetTransaction().GetJobs(); len(jobs) > 0 && m.header.SealIndex == 0 {
+			bytes += jobs[0].OwedBytes
+		}
+	}
+	return bytes
+}
+
+func (m *Machine) owedToCommit() uint64 {
 	if m.header.StagedCommit == nil || m.header.SealIndex != 0 {
 		return 0
 	}
@@ -95,7 +126,7 @@ func (s step) deletionBytes(path string, file *pb.File) uint64 {
 func (m *Machine) DeletionBytes() uint64 {
 	bytes := m.header.DeletionBytes
 	if m.header.StagedCommit.GetFiles() > 0 {
-		bytes += 2 * m.OwedBytes() // To delete a new file takes about twice its fold.
+		bytes += 2 * m.owedToCommit() // To delete a new file takes about twice its fold.
 	}
 	return max(bytes, m.header.Files*usualDeletionBytes)
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -55,17 +54,19 @@ func TestAJobThatRunsShortOfRoomIsAnsweredAndHoldsUpNoDeletion(t *testing.T) {
 		for txn.Intents == 0 {
 			b.apply(advancing())
 		}
-		written, commit := txn.Intents, b.committing(ref)
-		b.wantInProgress(b.outcomeAsRoomEnds(commit))
-		knownbug.Expect(t, "job-waits-for-room", b.outcomeAsRoomEnds(copying).Error.GetInProgress(),
-			"a large write is neither carried out nor refused for as long as room is short")
+		owed := b.machine.OwedBytes()
+		if b.restart(); owed < 40*rowOverheadBytes || b.machine.OwedBytes() != owed {
+			b.t.Fatalf("%d bytes are kept for over 40 paths, and %d after a restart", owed, b.machine.OwedBytes())
+		}
+		b.machine.pieceWork = 16
+		b.wantCode(b.outcomeAsRoomEnds(b.committing(ref)).Error, errs.Full)
+		b.wantVersion(b.applyShortOfRoom(copying), 0)
+		if found := b.locate(ref, "e/last"); found.Error != nil || b.machine.OwedBytes() != 0 {
+			b.t.Fatalf("its last file gives %v, and %d bytes are kept", found.Error, b.machine.OwedBytes())
+		}
 		deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
 		b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
-		if txn.Intents != written || !b.machine.Progress().Paused {
-			b.t.Fatalf("the job has gone from %d paths to %d", written, txn.Intents)
-		}
-		b.wantVersion(b.outcome(copying), 0)
-		b.wantVersion(b.apply(commit), 3)
+		b.wantVersion(b.outcome(b.committing(ref)), 3)
 	})
 }
 

@@ -397,10 +397,11 @@ func (s step) workOnce() {
 	trial := job.OnTrial
 	p.takesLost = job.Passed
 	var err error
-	if s.shortOfRoom && job.Change.GetDelete() == nil {
+	if s.lacksRoom(job) {
 		err = ErrShortOfRoom()
 	} else {
 		err = p.add(&pb.Change{Change: job.Change, Id: job.Id}, job.From)
+		p.countOwed(job)
 	}
 	switch {
 	case trial && p.copiesUnasked(job.CopiesHead):
