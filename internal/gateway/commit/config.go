@@ -53,7 +53,7 @@ type Pipeline struct {
 	batches    batcher
 	released   poison.Pool // of empty publishes
 
-	transactionLife, readingPatience time.Duration
+	transactionLife, readingPatience, longestSilence time.Duration
 	// askedAgain, if set, is called between the question and the next attempt of a write that was overtaken. It is for tests.
 	askedAgain func()
 	// clocks has a *clock for each namespace's ID.
@@ -74,6 +74,7 @@ func New(c Config) *Pipeline {
 		readings:        readings{open: map[readingKey]*reading{}},
 		transactionLife: cmp.Or(c.TransactionLife, defaultTransactionLife),
 		readingPatience: bind.ProgressTimeout,
+		longestSilence:  longestSilence,
 	}
 	pl.batches = batcher{pl: pl, beat: cmp.Or(c.Beat, DefaultBeat)}
 	pl.uploads = upload.Uploader{Limits: c.Limits, Packs: c.Packs, Leases: pl.leases, Spool: c.Spool, Cores: c.Cores, Busy: pl.batches.busy}

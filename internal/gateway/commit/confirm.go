@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -211,9 +212,37 @@ func (on *grounds) join(other grounds) {
 	on.references, on.heard = append(on.references, other.references...), packs.Older(on.heard, other.heard)
 }
 
+// evidence is what a piece with an entry of its own rests on. One that only sends packs ahead promises nothing.
+func (p *Publish) evidence(piece *pb.Commit, r *request) *route.Evidence {
+	written := piece.Packs
+	if len(piece.Changes) == 0 {
+		return nil
+	} else if len(p.ahead) > 0 {
+		written = slices.Concat(p.ahead, written)
+	}
+	on := grounds{p.grounds.references, packs.Older(p.grounds.heard, p.heard)}
+	return p.pl.evidenceBy(p.ns, written, on, func(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, word *packs.Word) (*errs.Error, error) {
+		if i := slices.IndexFunc(p.readings, func(each joined) bool { return each.given == asked }); i >= 0 && p.mayAskAgain(r) {
+			return p.awaitLastQuestion(ctx, p.readings[i].reading, word)
+		}
+		return p.pl.askAboutMany(ctx, ns, asked, word)
+	})
+}
+
+// askAboutMany waits for busy stores only as long as the client can.
+func (pl *Pipeline) askAboutMany(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, word *packs.Word) (*errs.Error, error) {
+	return pl.asker.Into(word).Awaiting().ForAtMost(pl.longestSilence).Present(ctx, ns, asked)
+}
+
 // evidence lets a commit that has to wait ask again, also about new packs whose stores have just answered. Those need then only be
 // readable, as they would have to be a moment after the commit: the leader that it waits for has often died with one of their shards.
 func (pl *Pipeline) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds) *route.Evidence {
+	return pl.evidenceBy(ns, written, on, pl.askAboutMany)
+}
+
+type manyAsker func(context.Context, *clusterpb.Namespace, *pb.ListReferences, *packs.Word) (unconfirmed *errs.Error, _ error)
+
+func (pl *Pipeline) evidenceBy(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds, askAboutMany manyAsker) *route.Evidence {
 	if len(on.references) == 0 && len(written) == 0 {
 		return nil
 	}
@@ -225,7 +254,7 @@ func (pl *Pipeline) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, o
 			// If they have become many, other commits have just had the stores read the rest.
 			_, unconfirmed, many, err := asker.Few(ctx, ns, asked)
 			if many && err == nil {
-				unconfirmed, err = asker.Awaiting().Present(ctx, ns, asked)
+				unconfirmed, err = askAboutMany(ctx, ns, asked, &word)
 			}
 			if unconfirmed != nil || err != nil {
 				return time.Time{}, false

@@ -11,8 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -59,33 +61,72 @@ func newQueuedRig(t *testing.T) (*rig, *queuedFS) {
 	return r, disks
 }
 
-func TestALargeWriteToABranchOutlastsStoresThatAreBusyForMinutes(t *testing.T) {
-	t.Parallel()
-	const answerWithin = 75 * time.Second
-	r, disks := newQueuedRig(t)
-	data := random(wholeBlock)
+// largeCopyOnBusyStores returns an attempt at a write to a branch. The stores are busy from the end of its reading.
+func largeCopyOnBusyStores(t *testing.T, data []byte) (r *rig, disks *queuedFS, attempt func(id *varvepb.RequestId) error) {
+	r, disks = newQueuedRig(t)
 	r.put(Destination{}, "old/a", random(block.MaxBytes))
 	r.put(Destination{}, "old/z", data)
-	branch := r.beginRef("branch")
-	var timer *time.Timer
-	err := r.overtake(branch, copyOf("old/", "new/", false), func() {
+	to, busy := Destination{Namespace: tiles, Transaction: r.beginRef("branch")}, sync.OnceFunc(func() {
 		disks.serve(true)
 		time.Sleep(200 * time.Millisecond) // However quick the reading was, it is now too old to go by.
-		timer = time.AfterFunc(answerWithin, func() { disks.serve(false) })
 	})
-	knownbug.Expect(t, "long-questions", !timer.Stop(), "a write to a branch has no answer for 75 s while its stores are busy")
+	return r, disks, func(id *varvepb.RequestId) error {
+		p, err := r.Begin(t.Context(), to, 0)
+		must(t, err)
+		defer p.Close()
+		must(t, p.Add(copyOf("old/", "new/", false), nil))
+		request, err := r.newRequest(t.Context(), p.ns, id)
+		must(t, err)
+		late := time.AfterFunc(answerWithin, func() { disks.serve(false) })
+		if _, err = p.confirmPiece(request, false); err == nil {
+			busy()
+			_, err = p.commitConfirmed(request, nil, false)
+		}
+		if !late.Stop() {
+			t.Fatalf("it had no answer for %v, and then %v", answerWithin, err)
+		}
+		if err != nil && errs.From(err, "").InProgress {
+			p.readings = nil
+		}
+		return err
+	}
+}
+
+const answerWithin = 75 * time.Second
+
+func TestALargeWriteToABranchOutlastsStoresThatAreBusyForMinutes(t *testing.T) {
+	t.Parallel()
+	data := random(wholeBlock)
+	r, disks, attempt := largeCopyOnBusyStores(t, data)
+	clock, err := r.readClock(t.Context(), r.maps.Map().Namespace(tiles))
 	must(t, err)
+	id, began := clock.mint(), time.Now()
+	for err = attempt(id); err != nil && errs.From(err, "").InProgress; err = attempt(id) {
+		if time.Since(began) > answerWithin {
+			disks.serve(false)
+		}
+	}
+	if must(t, err); time.Since(began) < answerWithin {
+		t.Fatal("it was acknowledged without the stores' word")
+	}
 	must(t, r.merge("branch", ""))
 	r.wantFile("new/z", data)
 }
 
+func TestALargeWriteThatCannotAskAgainIsAnsweredThoughItsStoresAreBusy(t *testing.T) {
+	t.Parallel()
+	r, _, attempt := largeCopyOnBusyStores(t, random(wholeBlock))
+	r.wantCode("the write", attempt(nil), errs.Unavailable)
+}
+
 func TestARollbackThatIsOvertakenOutlastsStoresThatAreBusy(t *testing.T) {
 	t.Parallel()
-	heldUp := false
-	for try := 0; try < 10 && !heldUp; try++ {
-		heldUp = rollBackUnderWriters(t)
+	for range 10 {
+		if rollBackUnderWriters(t) {
+			return
+		}
 	}
-	knownbug.Expect(t, "long-questions", heldUp, "a put has no answer for 30 s while its folder's rollback waits for busy stores")
+	t.Fatal("the rollback never held a writer up")
 }
 
 // rollBackUnderWriters gives a rollback one more file to put back during each reading, until it holds the writers up to ask about that.
@@ -93,6 +134,8 @@ func TestARollbackThatIsOvertakenOutlastsStoresThatAreBusy(t *testing.T) {
 func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 	const files, goOnWithin = 30, 30 * time.Second
 	r, disks := newQueuedRig(t)
+	m := r.maps.Map()
+	r.maps.Merge(&clusterpb.Delta{ClusterId: m.ClusterID(), Since: m.Epoch(), Epoch: m.Epoch() + 1, Level: level.Two})
 	old := make([][]byte, files)
 	for i := range old {
 		old[i] = random(wholeBlock)
@@ -120,19 +163,20 @@ func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 			_, err := r.publish(Destination{}, nil, &pb.Change{Change: putOf(fmt.Sprint("d/", i))}, upload.Whole{Reader: bytes.NewReader([]byte("later"))})
 			written <- err
 		}()
+		began := time.Now()
 		select {
 		case err := <-written:
 			must(t, err)
-			queued = disks.serve(true)
+			queued, heldUp = disks.serve(true), time.Since(began) > goOnWithin/2
 		case <-time.After(goOnWithin):
-			heldUp = true
+			t.Fatalf("a put has no answer for %v while its folder's rollback waits for busy stores", goOnWithin)
 		}
 	}
 	r.put(Destination{}, "elsewhere", random(100))
 	disks.serve(false)
 	must(t, <-rolledBack)
-	if r.wantFile("d/0", old[0]); heldUp {
-		must(t, <-written)
+	for i, data := range old {
+		r.wantFile(fmt.Sprint("d/", i), data)
 	}
 	return heldUp
 }

@@ -94,7 +94,10 @@ func (p *Publish) sendPacksAhead(piece *pb.Commit) error {
 		if err := p.sendOwn(ahead); err != nil {
 			return err
 		}
-		piece.Packs = piece.Packs[packsPerPiece:]
+		if piece.Packs = piece.Packs[packsPerPiece:]; p.spill == nil && !p.staging() {
+			p.ahead = append(p.ahead, ahead.Packs...)
+			p.grounds.join(grounds{heard: p.heard})
+		}
 	}
 	return nil
 }

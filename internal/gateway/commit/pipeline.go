@@ -57,7 +57,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
-	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -109,8 +109,10 @@ type Publish struct {
 	// unconfirmed says why the stores do not vouch for what it reuses.
 	unconfirmed *errs.Error
 	grounds     grounds
-	readings    []*reading
+	readings    []joined
 	asked       moment
+	// stillAsking is the reading whose last question has outlasted this attempt.
+	stillAsking *reading
 	// triesLeft is how often it may yet verify its sources again, if others overtake it.
 	triesLeft int
 	// gathered is set while its bytes are in no pack, so that it may share one.
@@ -119,12 +121,16 @@ type Publish struct {
 	fresh bool
 	// heard is the time of the oldest answer for its new packs.
 	heard time.Time
+	// ahead are the packs of a write to a branch that have gone to the log before it. It rests on those too.
+	ahead []*blockpb.Pack
 
 	// lastSource is the ref that a source last gave, and what the log is given for it.
 	lastSource struct{ given, logged string }
 	// sourceVersions has what each date has named, and under "" the head. unresolved is set if one named nothing.
 	sourceVersions map[string]uint64
 	unresolved     *errs.Error
+	// sourceHolds keep the versions that such refs have named from expiring.
+	sourceHolds map[string]*bind.Held
 
 	upload *upload.Upload // nil until the first put
 	spill  *bind.Held     // nil until it is needed
@@ -412,9 +418,13 @@ func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Resul
 		return refused, nil
 	}
 	if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
-		r.evidence = p.pl.evidence(p.ns, piece.Packs, grounds{p.grounds.references, packs.Older(p.grounds.heard, p.heard)})
+		r.evidence = p.evidence(piece, r)
 	}
-	return r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
+	result, err := r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
+	if r.evidence.Failed() && p.stillAsking != nil {
+		err = p.errStillReading(r, p.stillAsking)
+	}
+	return result, err
 }
 
 // shareEntry has the next batch store the piece's bytes and propose it.
@@ -503,8 +513,9 @@ func (p *Publish) Close() {
 		p.spill.Release()
 	}
 	for _, r := range p.readings {
-		p.pl.readings.end(r)
+		p.pl.readings.end(r.reading)
 	}
+	releaseAll(p.sourceHolds)
 	p.leave()
 	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
 }

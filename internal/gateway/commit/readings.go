@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
+	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -19,6 +21,8 @@ const (
 	oldRequestMs = 60_000
 	// A write without a name has only its ID to be known by, and so its reading must end while the log would still take that.
 	namelessReadingLimit = 2 * time.Minute
+	// A client that cannot be told to ask again waits so long for stores that are alive and say nothing.
+	longestSilence = 40 * time.Second
 )
 
 // readings are the stores' read-backs for large writes to branches and transactions, which cannot wait in the log as commits do. Their clients
@@ -38,15 +42,39 @@ type readingKey struct {
 type reading struct {
 	key    readingKey
 	began  time.Time
+	ctx    context.Context
 	cancel context.CancelFunc
 	expiry *time.Timer
 	// These are the first attempt's. A later one's own would say that nothing had overtaken it.
 	asked      moment
 	references *pb.ListReferences
-	// done is closed once these are set.
+	holds      map[string]*bind.Held
+	question
+	// last asks whether the stores still have it all. The lock of the readings guards it.
+	last *question
+}
+
+// question has its answer once done is closed.
+type question struct {
 	done        chan struct{}
+	word        packs.Word
 	unconfirmed *errs.Error
 	err         error
+}
+
+func (q *question) answered() bool {
+	select {
+	case <-q.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// joined is a reading, with the references as one attempt has them.
+type joined struct {
+	*reading
+	given *pb.ListReferences
 }
 
 // sourceRef returns where a copy or a rollback has its ref.
@@ -58,8 +86,8 @@ func sourceRef(c *pb.Change) *string {
 }
 
 // joinReading begins one if there is none. It goes by the refs as they were given, since each attempt finds another head.
-func (pl *Pipeline) joinReading(request *request, asked *pb.ListReferences, at moment) (*reading, error) {
-	name := asked.CloneVT()
+func (p *Publish) joinReading(request *request, asked *pb.ListReferences) (*reading, error) {
+	pl, name := p.pl, asked.CloneVT()
 	for _, c := range name.Changes {
 		if c.DatedRef != "" {
 			*sourceRef(c) = c.DatedRef
@@ -79,11 +107,16 @@ func (pl *Pipeline) joinReading(request *request, asked *pb.ListReferences, at m
 		return nil, errs.New(errs.Overloaded, "too many large writes are being checked; nothing was applied")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &reading{key: key, began: time.Now(), cancel: cancel, asked: at, references: asked.CloneVT(), done: make(chan struct{})}
+	r := &reading{key: key, began: time.Now(), ctx: ctx, cancel: cancel, asked: p.asked, references: asked.CloneVT()}
+	r.done, r.holds, p.sourceHolds = make(chan struct{}), p.sourceHolds, nil
+	asker := pl.asker
+	if !p.mayAskAgain(request) {
+		asker = asker.ForAtMost(pl.longestSilence)
+	}
 	r.expiry, all.open[key] = time.AfterFunc(readingLife, func() { all.end(r) }), r
 	go func() {
 		defer close(r.done)
-		if r.unconfirmed, r.err = pl.asker.Sound(ctx, request.ns, r.references); ctx.Err() != nil {
+		if r.unconfirmed, r.err = asker.Sound(ctx, request.ns, r.references); ctx.Err() != nil {
 			r.err = errGivenUp()
 		}
 	}()
@@ -99,25 +132,24 @@ func (all *readings) end(r *reading) {
 	defer all.mu.Unlock()
 	if r.cancel(); all.open[r.key] == r {
 		delete(all.open, r.key)
+		releaseAll(r.holds)
 	}
 }
 
 // awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
 func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
-	reading, err := p.pl.joinReading(r, asked, p.asked)
+	reading, err := p.joinReading(r, asked)
 	if err != nil {
 		return err
 	}
-	p.readings = append(p.readings, reading)
+	p.readings = append(p.readings, joined{reading, asked})
 	for i, c := range asked.Changes {
 		if c.DatedRef != "" {
 			*sourceRef(c) = *sourceRef(reading.references.Changes[i])
 		}
 	}
 	for {
-		for _, each := range p.readings {
-			each.expiry.Reset(readingLife)
-		}
+		p.renewReadings()
 		select {
 		case <-reading.done:
 			p.unconfirmed, p.asked = reading.unconfirmed.CloneVT(), reading.asked
@@ -129,12 +161,49 @@ func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
 			}
 			p.readings = nil // Its client may only have lost patience.
 		case <-time.After(p.pl.readingPatience):
-			if !r.askable || p.upload != nil && p.upload.Began() {
+			if !p.mayAskAgain(r) {
 				continue
 			}
 		}
 		return p.errStillReading(r, reading)
 	}
+}
+
+func (p *Publish) mayAskAgain(r *request) bool {
+	return r.askable && (p.upload == nil || !p.upload.Began())
+}
+
+func (p *Publish) renewReadings() {
+	for _, each := range p.readings {
+		each.expiry.Reset(readingLife)
+	}
+}
+
+// awaitLastQuestion lets that go on between attempts too. But only an answer that comes while one waits is new enough for it.
+func (p *Publish) awaitLastQuestion(ctx context.Context, r *reading, word *packs.Word) (unconfirmed *errs.Error, _ error) {
+	pl, ns := p.pl, p.ns
+	pl.readings.mu.Lock()
+	q := r.last
+	if q == nil || q.answered() {
+		q = &question{done: make(chan struct{})}
+		r.last = q
+		go func() {
+			defer close(q.done)
+			q.unconfirmed, q.err = pl.asker.Into(&q.word).Awaiting().Present(r.ctx, ns, r.references)
+		}()
+	}
+	pl.readings.mu.Unlock()
+	p.renewReadings()
+	defer p.renewReadings()
+	select {
+	case <-q.done:
+		word.Join(&q.word)
+		return q.unconfirmed, q.err
+	case <-ctx.Done():
+	case <-time.After(bind.ProgressTimeout):
+	}
+	p.stillAsking = r
+	return nil, errGivenUp()
 }
 
 func (p *Publish) errStillReading(r *request, reading *reading) error {

@@ -5,8 +5,12 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
+
+// maxSourceHolds bounds the places for transactions that one publish takes.
+const maxSourceHolds = 16
 
 // resolveSource spares many changes from one ref a query each. An idempotency key compares the ref as it was given, since
 // another attempt may find another version under it.
@@ -47,7 +51,35 @@ func (p *Publish) fixSource(ref *string) error {
 			p.sourceVersions = map[string]uint64{}
 		}
 		version, p.sourceVersions[base] = answer.DatedVersion, answer.DatedVersion
+		if kept := answer.Description.GetSettings(); p.sourceHolds == nil && (kept.GetKeepVersions() != 0 || kept.GetKeepForMs() != 0) {
+			p.sourceHolds = map[string]*bind.Held{}
+		}
 	}
-	*ref = names.VersionRef(version) + strings.TrimPrefix(*ref, base)
+	given := *ref
+	*ref = names.VersionRef(version) + strings.TrimPrefix(given, base)
+	if p.sourceHolds != nil && p.sourceHolds[given] == nil && len(p.sourceHolds) < maxSourceHolds {
+		p.holdSource(given, *ref)
+	}
+	if held := p.sourceHolds[given]; held != nil {
+		*ref = names.VersionRef(held.Base)
+	}
 	return nil
+}
+
+// holdSource takes what a ref names now, if what it named a moment ago has expired already. A failure is left to the log, which may have
+// an earlier answer to the request.
+func (p *Publish) holdSource(given, fixed string) {
+	held, err := p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, fixed)
+	if errs.Is(err, errs.NotFound) {
+		held, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, given)
+	}
+	if err == nil {
+		p.sourceHolds[given] = held
+	}
+}
+
+func releaseAll(holds map[string]*bind.Held) {
+	for _, held := range holds {
+		held.Release()
+	}
 }

@@ -40,7 +40,7 @@ func TestAReadingOutlastsTheIDOfANamedWriteAndServesNoOther(t *testing.T) {
 			p.readings[0].expiry.Stop()
 			request.askable, request.id.BirthMs = true, 0
 			r.clocks.Store(p.ns.Id, &clock{p.ns.Id, 2 * oldRequestMs, time.Now(), p.ns.Era})
-			again := errs.From(p.errStillReading(request, p.readings[0]), "")
+			again := errs.From(p.errStillReading(request, p.readings[0].reading), "")
 			if !again.InProgress || again.StaleRequest != (c.first != nil) {
 				t.Fatalf("a write with an old ID is told %v", again)
 			}

@@ -19,6 +19,8 @@ import (
 // A file that comes late to a copy's source has been read or received for its own commit, but perhaps before the copy was asked for.
 // So no write takes a file that is younger than its question. And a source such as ~1 slides to another old version with every commit.
 
+const longestHoldMs = 20_000
+
 func refuseOvertaken() *pb.Result {
 	return &pb.Result{Overtaken: true, Error: errs.New(errs.Unavailable, "another write has overtaken the stores' check of its bytes; nothing was applied")}
 }
@@ -163,7 +165,11 @@ func noteOvertaken(l *pb.StagedCommit) { l.Overtaken = l.AskedIndex != 0 }
 
 // holding reports whether the staged commit has been overtaken, and keeps what it has claimed as it is while it asks again. Else
 // it might never end in a busy folder. A new leader must first have everything read again, which is too long to wait for.
+// So is a question to stores that are very busy. Whoever writes after longestHoldMs has it ask once more.
 func (s step) holding() bool {
 	l := s.header.StagedCommit
+	if s.header.Level >= level.Two && s.header.LoggedMs >= later(l.GetAskedMs(), longestHoldMs) {
+		return false
+	}
 	return l.GetHoldingIndex() > s.header.OtherClockIndex && l.Version == 0
 }

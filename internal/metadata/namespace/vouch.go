@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -89,7 +90,9 @@ func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
 	if !awaitsVouch(l) {
 		gains := t.WatchesCopies && s.narrowQuestion(l, answered)
 		if answered && !gains {
-			l.HoldingIndex = s.index
+			if l.HoldingIndex = s.index; s.header.Level >= level.Two {
+				l.AskedMs = s.header.LoggedMs
+			}
 		}
 		l.AskedIndex, l.VouchedIndex, l.Overtaken = s.index, 0, false
 	}

@@ -1,6 +1,7 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -85,8 +86,9 @@ func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*
 
 // AwaitReadable is ConfirmReadable for a caller who can wait for stores that are alive and busy. A store goes on with a question
 // that has been given up, so many large commits that gave up together, and began again, would keep each other from ever ending.
-func (p *Packs) AwaitReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
-	return p.confirmReadable(ctx, allIn(namespace), packs, readBytes, backlogPatience)
+// It gives up after their silence, or if that is 0 after backlogPatience.
+func (p *Packs) AwaitReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int, silence time.Duration) []Standing {
+	return p.confirmReadable(ctx, allIn(namespace), packs, readBytes, cmp.Or(silence, backlogPatience))
 }
 
 // ReadBack is ConfirmReadable, of every byte, for packs that each have their own namespace.

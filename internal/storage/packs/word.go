@@ -3,6 +3,7 @@ package packs
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -66,6 +67,14 @@ func (w *Word) Add(s Standing, path string) {
 	if _, known := w.quorums[string(key)]; !known {
 		w.quorums[string(key)] = q
 	}
+}
+
+// Join takes all that another has.
+func (w *Word) Join(other *Word) {
+	if w.heard = Older(w.heard, other.heard); w.quorums == nil {
+		w.quorums = map[string]quorum{}
+	}
+	maps.Copy(w.quorums, other.quorums)
 }
 
 // AddRead takes a pack whose RangesRead began at that time. Nothing is known against its other shards, so any will do for the roll.

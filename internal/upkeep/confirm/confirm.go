@@ -37,6 +37,7 @@ type Asker struct {
 	// patient asks the log again, for as long as its context lasts.
 	patient bool
 	awaits  bool
+	silence time.Duration
 	word    *packs.Word
 }
 
@@ -59,6 +60,12 @@ func (a Asker) renew(ctx context.Context) (unconfirmed *errs.Error) {
 // Awaiting returns an Asker that waits for stores which are alive and busy, for the last question after a long reading.
 func (a Asker) Awaiting() Asker {
 	a.awaits = true
+	return a
+}
+
+// ForAtMost returns an Asker that gives up on stores which have been silent for so long, though they are alive.
+func (a Asker) ForAtMost(silence time.Duration) Asker {
+	a.silence = silence
 	return a
 }
 
@@ -196,11 +203,12 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 			}
 			return page, nil, nil
 		}
-		confirm := w.Packs.ConfirmReadable
+		var standings []packs.Standing
 		if w.patient || w.awaits || w.read != nil {
-			confirm = w.Packs.AwaitReadable // No client's request lasts as long as these do.
+			standings = w.Packs.AwaitReadable(ctx, w.ns.Id, page.Packs, readBytes, w.silence)
+		} else {
+			standings = w.Packs.ConfirmReadable(ctx, w.ns.Id, page.Packs, readBytes)
 		}
-		standings := confirm(ctx, w.ns.Id, page.Packs, readBytes)
 		var lacking []block.ShardName
 		for i := range standings {
 			if lacking = append(lacking, standings[i].Lacking(w.ns.Id)...); w.read != nil && standings[i].Readable() {
