@@ -164,7 +164,9 @@ func (l *Limiter) await(w *window, came time.Time, enter func() int) int {
 	return <-turn
 }
 
-func (w *flow) hasRoom() bool { return !w.full() || w.inFlight < freePerFlow && *w.free < freePerKey }
+func (w *flow) hasRoom() bool {
+	return !w.halved() && (!w.full() || w.inFlight < freePerFlow && *w.free < freePerKey)
+}
 
 func (w *flow) enter() (inFlight int) {
 	if w.inFlight++; w.inFlight <= freePerFlow {

@@ -33,7 +33,7 @@ type share struct {
 }
 
 func (k *key) limits() bool  { return k.size > 0 }
-func (k *key) hasRoom() bool { return !k.full() || k.inFlight < freePerKey }
+func (k *key) hasRoom() bool { return !k.halved() && (!k.full() || k.inFlight < freePerKey) }
 
 func (k *key) age(now time.Time) {
 	if now.Sub(k.generationBegan) >= generation {
@@ -77,7 +77,11 @@ func (k *key) note(now time.Time, delay, target, least time.Duration, of *share)
 	answers, limited := k.answers+1, k.limits()
 	if limited {
 		// A short queue keeps the batches full. One flow's long one is for its own window.
-		delay, target = min(delay, 4*target), target*3/2
+		longest := max(4*target, 3*k.floor.delay)
+		if !k.floor.measure.began.IsZero() {
+			longest = max(longest, 2*generation)
+		}
+		delay, target = min(delay, longest), target*3/2
 	}
 	if k.observe(now, delay, target, least); k.answers > 0 {
 		return

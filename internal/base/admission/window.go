@@ -46,6 +46,7 @@ type window struct {
 
 	epochBegan             time.Time
 	fastest, fastestBefore time.Duration
+	floor                  floor
 
 	// lastHeld is when work last had to wait, and lastRetry when the last of those refused is due back.
 	lastHeld, lastRetry time.Time
@@ -89,8 +90,9 @@ func (w *window) observe(now time.Time, delay, target, least time.Duration) {
 }
 
 func (w *window) adjust(now time.Time, target, least time.Duration) {
-	// What even the fastest answer takes is distance or a slow disk, and no window would shorten it.
-	aim, mean := max(target, least, min(w.fastest, w.fastestBefore)*5/4), w.delays/time.Duration(w.answers)
+	mean := w.delays / time.Duration(w.answers)
+	w.watchFloor(now, mean, max(target, least))
+	aim := max(target, least, w.leastAim())
 	if mean > aim+3*target {
 		w.slowRounds = min(w.slowRounds+1, standingRounds)
 	} else {
