@@ -88,7 +88,8 @@ func (w *window) measureRound(now time.Time, mean time.Duration) {
 		w.size, *f = f.resume, floor{delay: delay, fixed: true, at: now, load: f.load}
 	case m.half == 0:
 		*m = measure{began: now, atFloor: delay, half: w.inFlight/2 + 1}
-	case delay < m.atFloor*2/3:
+	// The gateways' rounds drift apart, so one may see little of the others' halving. What has been a queue needs more to be cleared.
+	case delay < m.atFloor*3/4, f.delay != 0 && delay < m.atFloor*9/10:
 		*f = floor{delay: delay, at: now}
 	default:
 		w.size, *f = max(load, f.resume), floor{delay: m.atFloor, fixed: true, at: now, load: load}
