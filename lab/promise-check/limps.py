@@ -4,14 +4,14 @@ import threading
 import time
 from signal import SIGCONT, SIGSTOP
 
-from cluster import together, tries
+from cluster import Node, together, tries
 from faults import fault
 from load import Client
 from rare import syncs
 from rates import RateFault
 from wire import now
 
-REPLACED_WITHIN = 5
+REPLACED_WITHIN, CANDIDATES, HOLDERS_OUTSIDE_A_ZONE = 5, 6, 4
 
 
 @contextlib.contextmanager
@@ -70,18 +70,43 @@ class LimpFault(RateFault):
             self.run.carry_on("P187", [node, *self.gateways_but([node], 3)], [self.ns])
         return f"{node}"
 
+    def cut_from_keepers(self) -> list[Node]:
+        """Cuts the replicas from each store to which their backup moves, until no candidate is left. Returns the nodes that they still reach."""
+        group, began, cut = int(Client(self.run, self.ns, self.leader, 30).insist("GetNamespace")["id"]), time.time(), []
+
+        def keeps(node: Node) -> bool:
+            """A store that is no candidate any more may still have old files."""
+            with contextlib.suppress(FileNotFoundError):
+                return any(file.stat().st_mtime > began for file in node.dir.glob(f"*/backup/{group:016x}-*"))
+            return False
+        for _ in tries(60, .1):
+            if keepers := [node for node in self.net.rest(self.group + cut) if keeps(node)]:
+                self.net.cut(self.group, keepers)
+                cut += keepers
+            if len(cut) >= CANDIDATES:
+                break
+        return self.net.rest(cut)
+
     @fault
     def cut_from_backups(self):
-        """A group's replicas reach each other, and no other node. They commit, but show no new snapshot until the cut ends."""
+        """A group's replicas reach each other and some notaries, but no store that may keep their backup. They commit, but show no new snapshot until the cut ends."""
+        for self.ns in sorted(BUSY, key=lambda ns: ns != self.ns):
+            self.group = [self.run.nodes[name] for name in self.voters()[0][self.ns]]
+            reached = self.cut_from_keepers()
+            if all(sum(node.zone != zone for node in reached) >= HOLDERS_OUTSIDE_A_ZONE for zone in "abcd"):
+                break
+            self.run.mend()
+        else:
+            self.run.rec.setdefault("shortfalls", []).append("P161 and P162 were not judged: no group has enough notaries that may not keep its backup")
+            return "no namespace would do"
         clients, name = [Client(self.run, self.ns, node, 30) for node in self.group], f"s{next(self.run.serial)}"
 
         def shows(client):
             time.sleep(2)
             read, listed = together(lambda: client.rpc("List", ref=name, prefix="d/")[1], lambda: client.rpc("ListSnapshots")[1])
             return bool(read or listed and any(snapshot["name"] == name for snapshot in listed["snapshots"]))
-        self.net.cut(self.group)
         (call, _), _, *shown = together(lambda: clients[0].rpc("CreateSnapshot", name=name),
-                                        lambda: self.run.probe("P161", self.leader, self.ns, lambda c: c.attempt(c.plan())["code"] == "ok", times=10),
+                                        lambda: self.run.probe("P161", self.group[0], self.ns, lambda c: c.attempt(c.plan())["code"] == "ok", times=10),
                                         *[lambda client=client: shows(client) for client in clients])
         self.run.mend()
         self.run.observe("P162", "a snapshot with no backup is neither acknowledged nor seen", call["code"] == "ok" or any(shown), [False], [call, shown])
