@@ -254,10 +254,13 @@ func (f *front) found(ctx context.Context, request *varvepb.InitRequest) (*varve
 // recoverRoot goes through no door, since access keys are the root's.
 func (f *front) recoverRoot(w http.ResponseWriter, r *http.Request, running *running) {
 	if running == nil {
-		api.Method(func(_ context.Context, request *varvepb.RecoverRootRequest) (*varvepb.RecoverRootResponse, error) {
-			// A disk that seems old may be all that is left. The client asks again.
-			if meant := r.Header.Get(varvepb.HeaderCluster); request.Force && (meant == "" || meant == f.newcomer.Identity().Former.GetClusterId()) {
-				f.newcomer.Recall()
+		api.Method(func(ctx context.Context, request *varvepb.RecoverRootRequest) (*varvepb.RecoverRootResponse, error) {
+			meant := r.Header.Get(varvepb.HeaderCluster)
+			if request.Force && (meant == "" || meant == f.newcomer.Identity().Former.GetClusterId()) && f.newcomer.RecallIfLast(ctx) {
+				// It is settled, so that the client tries no other node.
+				err := errs.New(errs.Unknown, "the disk of the node at %s seems old, and is all that is left; the node is starting on it. Run the command again", r.Host)
+				err.Settled = true
+				return nil, err
 			}
 			return nil, f.checkServing(nil)
 		}).ServeHTTP(w, r)

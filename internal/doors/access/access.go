@@ -135,8 +135,7 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 	}
 	g.news.keepUp(ctx)
 	key := keyIn(g.maps.Map(), accessKey)
-	// The first key can always ask how the nodes are, since that is how a root is mended. May holds it back from the namespaces.
-	if key != nil && !key.Revoked && accessKey != cluster.Anonymous && key.AccessKey != trust.FirstAccessKey && g.news.lapsed() {
+	if key != nil && !key.Revoked && accessKey != cluster.Anonymous && g.news.lapsed() && !g.mendsRoot(key) {
 		if err := g.checkWord(ctx, key.AccessKey); err != nil {
 			return Caller{}, err
 		}
@@ -158,6 +157,12 @@ func (g *Guard) Caller(ctx context.Context, accessKey string) (Caller, error) {
 		trust.ConnOf(ctx).Vouch()
 	}
 	return counted(ctx, Caller{guard: g, accessKey: key.AccessKey, name: key.Name})
+}
+
+// mendsRoot reports whether a key can always ask how the nodes are, since that is how a root is mended: the first, or once that is
+// revoked any admin's. May holds it back from the namespaces.
+func (g *Guard) mendsRoot(key *clusterpb.Key) bool {
+	return key.AccessKey == trust.FirstAccessKey || key.Admin && g.maps.Map().Key(trust.FirstAccessKey).GetRevoked()
 }
 
 func counted(ctx context.Context, caller Caller) (Caller, error) {

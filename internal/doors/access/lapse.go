@@ -101,5 +101,5 @@ func (g *Guard) checkWord(ctx context.Context, accessKey string) error {
 	if n.heardAt.Load() != nil {
 		why = "has had no word from the root group for over " + n.trustFor.String()
 	}
-	return errs.New(errs.Unavailable, "this node %s, so it cannot tell which keys still hold; the first admin key can still ask it for `varve status`", why)
+	return errs.New(errs.Unavailable, "this node %s, so it cannot tell which keys still hold; the first admin key, or any admin's once that is revoked, can still ask it for `varve status`", why)
 }

@@ -71,3 +71,28 @@ func TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart(t *testing.
 		expect(guard, "")
 	})
 }
+
+func TestOnceTheFirstKeyIsRevokedAnotherAdminCanMendARootThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		authority, err := trust.NewAuthority(trust.NewToken())
+		wantCode(t, err, "")
+		root := &farRoot{truth: cluster.NewCache(), gateway: cluster.NewCache()}
+		root.put(writerOf("tiles"))
+		root.put(&clusterpb.Key{AccessKey: "A", Name: "operator", Admin: true})
+		root.put(&clusterpb.Key{AccessKey: trust.FirstAccessKey, Name: "admin", Revoked: true})
+		root.gateway.Merge(root.truth.Map().Since(0))
+		root.setDown(true)
+		guard := New(authority, root.gateway, root)
+		guard.TrustFor(time.Hour)
+
+		admin, err := guard.Caller(t.Context(), "A")
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantCode(t, admin.MayOperate(), "")
+		wantCode(t, admin.May(t.Context(), Read, "tiles"), errs.Unavailable)
+		_, err = guard.Caller(t.Context(), "K")
+		wantCode(t, err, errs.Unavailable)
+	})
+}

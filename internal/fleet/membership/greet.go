@@ -132,7 +132,11 @@ func (m *Member) checkSuccession(ctx context.Context, join *clusterpb.Join) erro
 
 // Recall has one of some nodes go on with a disk that seems old, and reports whether any was waiting to join.
 func (m *Member) Recall(ctx context.Context, nodes []*clusterpb.Node) bool {
-	return slices.ContainsFunc(nodes, func(node *clusterpb.Node) bool {
+	onItsWay := func(node *clusterpb.Node) bool {
+		standing := m.greeter.GreetAll(ctx, []string{node.Address}, &membershippb.Greeting{})[0]
+		return standing.GetRecalled() || standing.GetClusterId() == m.Identity.ClusterId
+	}
+	return slices.ContainsFunc(nodes, onItsWay) || slices.ContainsFunc(nodes, func(node *clusterpb.Node) bool {
 		greeting := &membershippb.Greeting{ClusterId: m.Identity.ClusterId, Name: node.Name, RecalledIncarnation: node.Incarnation}
 		return m.greeter.GreetAll(ctx, []string{node.Address}, greeting)[0].GetRecalled()
 	})

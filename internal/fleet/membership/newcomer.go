@@ -114,20 +114,26 @@ func (n *Newcomer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		former := n.Identity().Former
 		recalled := former.GetNode() != nil && former.ClusterId == greeting.ClusterId && n.name == greeting.Name && former.Node.Incarnation == greeting.RecalledIncarnation
-		if recalled {
-			n.Recall()
-		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		return &membershippb.Standing{ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name, Recalled: recalled}, nil
+		n.recalled = n.recalled || recalled
+		return &membershippb.Standing{ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name, Recalled: n.recalled}, nil
 	})
 }
 
-// Recall has a directory that seems old, and that the root does not admit, go on as it was. That is for a forced recovery.
-func (n *Newcomer) Recall() {
+// RecallIfLast has a directory that seems old go on as it was, for a forced recovery of the root, and reports whether it will.
+// It does not beside a member, where the root can be recovered as well: two old disks could be a majority of the old era.
+func (n *Newcomer) RecallIfLast(ctx context.Context) bool {
+	goesOn := func(other *membershippb.Standing) bool {
+		return other.GetDiskId() != n.Identity().DiskId && (other.GetClusterId() != "" || other.GetRecalled())
+	}
+	if n.Identity().Former.GetNode() == nil || slices.ContainsFunc(n.greeter.GreetAll(ctx, n.config.Join, &membershippb.Greeting{}), goesOn) || ctx.Err() != nil {
+		return false
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.recalled = true
+	return true
 }
 
 // reinstated reports whether the directory is to go on as it was, after a join that has ended so.

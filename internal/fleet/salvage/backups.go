@@ -127,7 +127,7 @@ func (b backups) check(name string, survivors findings, force bool) error {
 			silent = fmt.Sprintf(" (%v may have a backup)", b.unheard)
 		}
 		return errs.New(errs.Damaged, "no node that answers has a replica of %[1]s, or its backup; bring one back, with its disk%[2]s. "+
-			"If its node says that the disk is old, give --force. If all are gone for good, "+
+			"If its node says that the disk is old, recover the other namespaces first, and give --force. If all are gone for good, "+
 			"remove their nodes with `varve node rm --force`, and then the namespace with `varve ns rm %[1]s --yes`", name, silent)
 	case len(b.unheard) > 0 && !force:
 		return errs.New(errs.Conflict, "%s has a backup of %s, but there is no answer from %v, which may have a newer one; "+
