@@ -1061,13 +1061,11 @@ func (x *Notes) GetEvenUnsaved() bool {
 
 // Members are the voters as of a committed entry.
 type Members struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Voters   []uint64               `protobuf:"fixed64,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Departed uint64                 `protobuf:"fixed64,3,opt,name=departed,proto3" json:"departed,omitempty"`
-	Notaries []uint64               `protobuf:"fixed64,4,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
-	// As in Applied.
-	Incoming      uint64 `protobuf:"fixed64,5,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Voters        []uint64               `protobuf:"fixed64,2,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Departed      uint64                 `protobuf:"fixed64,3,opt,name=departed,proto3" json:"departed,omitempty"`
+	Notaries      []uint64               `protobuf:"fixed64,4,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,13 +1126,6 @@ func (x *Members) GetNotaries() []uint64 {
 		return x.Notaries
 	}
 	return nil
-}
-
-func (x *Members) GetIncoming() uint64 {
-	if x != nil {
-		return x.Incoming
-	}
-	return 0
 }
 
 // Entry is an entry of a Raft log. Its index follows from its place in the message.
@@ -2029,13 +2020,12 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x06starts\x18\x02 \x03(\v2\x16.varve.consensus.StartR\x06starts\x12\x17\n" +
 	"\apass_to\x18\x03 \x01(\x06R\x06passTo\x12\x14\n" +
 	"\x05trial\x18\x04 \x01(\bR\x05trial\x12!\n" +
-	"\feven_unsaved\x18\x05 \x01(\bR\vevenUnsaved\"\x8b\x01\n" +
+	"\feven_unsaved\x18\x05 \x01(\bR\vevenUnsaved\"o\n" +
 	"\aMembers\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\bdeparted\x18\x03 \x01(\x06R\bdeparted\x12\x1a\n" +
-	"\bnotaries\x18\x04 \x03(\x06R\bnotaries\x12\x1a\n" +
-	"\bincoming\x18\x05 \x01(\x06R\bincoming\"C\n" +
+	"\bnotaries\x18\x04 \x03(\x06R\bnotaries\"C\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

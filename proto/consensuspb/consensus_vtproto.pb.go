@@ -360,7 +360,6 @@ func (m *Members) CloneVT() *Members {
 	r := new(Members)
 	r.Index = m.Index
 	r.Departed = m.Departed
-	r.Incoming = m.Incoming
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1671,12 +1670,6 @@ func (m *Members) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Incoming != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incoming))
-		i--
-		dAtA[i] = 0x29
-	}
 	if len(m.Notaries) > 0 {
 		for iNdEx := len(m.Notaries) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2874,9 +2867,6 @@ func (m *Members) SizeVT() (n int) {
 	}
 	if len(m.Notaries) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Notaries)*8)) + len(m.Notaries)*8
-	}
-	if m.Incoming != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5741,16 +5731,6 @@ func (m *Members) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Notaries", wireType)
 			}
-		case 5:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incoming", wireType)
-			}
-			m.Incoming = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Incoming = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

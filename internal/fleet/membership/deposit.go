@@ -121,11 +121,11 @@ func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 	}
 }
 
-// needsThirdDisk reports whether the root's majority is two disks, and three are left whichever zone or machine is away.
+// needsThirdDisk reports whether the root may decide on two disks, as four voters do while one replaces another, and three are left whichever zone or machine is away.
 func needsThirdDisk(m *cluster.Map) bool {
 	members := m.Members()
 	oneZone := !slices.ContainsFunc(members, func(node *clusterpb.Node) bool { return node.Zone != members[0].Zone })
-	return len(m.Root())/2+1 == leastDisks-1 && !slices.ContainsFunc(members, func(away *clusterpb.Node) bool {
+	return len(m.Root()) > 1 && (len(m.Root())+1)/2 < leastDisks && !slices.ContainsFunc(members, func(away *clusterpb.Node) bool {
 		return len(slices.DeleteFunc(slices.Clone(members), func(node *clusterpb.Node) bool {
 			return node == away || cluster.SameMachine(node, away) || !oneZone && node.Zone == away.Zone
 		})) < leastDisks

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -32,6 +33,9 @@ func newStory(t *rapid.T) *story {
 	for range rapid.IntRange(1, 5).Draw(t, "namespaces") {
 		count := min(rapid.SampledFrom([]int{1, 3, 3, 5}).Draw(t, "founders"), (len(nodes)-1)|1)
 		s.found(1, max(count, 3), on(rapid.Permutation(nodes).Draw(t, "on")[:count]...))
+	}
+	if rapid.Bool().Draw(t, "upgraded") {
+		s.commit(&clusterpb.Delta{Level: level.Two})
 	}
 	s.history = []*cluster.Map{s.m()}
 	return s
@@ -107,7 +111,7 @@ func (s *story) stepOf(group uint64) {
 	switch {
 	case next.action == remove && next.replica == r.leader:
 		s.t.Fatal("a leader removed itself")
-	case next.action != rest && len(s.running(group, r.voters)) <= len(r.voters)/2:
+	case next.action != rest && !r.decides(s.running(group, r.voters)):
 		s.t.Fatalf("%v cost the group its majority", next)
 	}
 }

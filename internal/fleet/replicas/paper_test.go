@@ -27,6 +27,16 @@ type paperRaft struct {
 	leader           consensus.ReplicaID
 	voters, learners []consensus.ReplicaID
 	filled           map[consensus.ReplicaID]bool // those that have had the state
+	// These two share a vote, unless they are 0.
+	incoming, outgoing consensus.ReplicaID
+}
+
+func (r *paperRaft) decides(live []consensus.ReplicaID) bool {
+	majorityWithout := func(id consensus.ReplicaID) bool {
+		is := func(other consensus.ReplicaID) bool { return other == id }
+		return 2*len(slices.DeleteFunc(slices.Clone(live), is)) > len(slices.DeleteFunc(slices.Clone(r.voters), is))
+	}
+	return majorityWithout(r.incoming) && majorityWithout(r.outgoing)
 }
 
 // newPaper has a node for each letter, which is its zone, and a root of one.
@@ -153,7 +163,7 @@ func (p *paper) running(group uint64, ids []consensus.ReplicaID) []consensus.Rep
 func (p *paper) lead(group uint64, m *cluster.Map) (step, *clusterpb.ReplicaChange) {
 	r := p.rafts[group]
 	live := p.running(group, r.voters)
-	if len(live) <= len(r.voters)/2 {
+	if !r.decides(live) {
 		return step{action: rest}, nil
 	}
 	if !slices.Contains(live, r.leader) {
@@ -161,9 +171,13 @@ func (p *paper) lead(group uint64, m *cluster.Map) (step, *clusterpb.ReplicaChan
 	}
 	next := nextStep(m, group, consensus.Status{
 		Self: r.leader, Leader: r.leader, Voters: r.voters, Learners: r.learners, CaughtUp: append(live, p.running(group, r.learners)...),
+		Incoming: r.incoming, Outgoing: r.outgoing,
 	})
 	id := next.replica
 	gone := func(other consensus.ReplicaID) bool { return other == id }
+	if next.action == add || next.action == promote || next.action == remove {
+		r.incoming, r.outgoing = 0, 0
+	}
 	switch next.action {
 	case add:
 		r.learners = append(r.learners, id)
@@ -173,6 +187,9 @@ func (p *paper) lead(group uint64, m *cluster.Map) (step, *clusterpb.ReplicaChan
 		}
 		r.filled[id] = true
 	case promote:
+		if outgoing := sharesVoteWith(m, group, id); slices.Contains(r.voters, outgoing) && (len(r.voters) == 3 || len(r.voters) == 5) {
+			r.incoming, r.outgoing = id, outgoing
+		}
 		r.voters, r.learners = append(r.voters, id), slices.DeleteFunc(r.learners, gone)
 	case remove:
 		r.voters, r.learners = slices.DeleteFunc(r.voters, gone), slices.DeleteFunc(r.learners, gone)

@@ -89,7 +89,7 @@ func (p *planner) sort(g *group) {
 	switch change := g.cull(); {
 	case change != nil:
 		p.changes = append(p.changes, change)
-	case g.newcomer.Replica != nil || !g.works():
+	case g.newcomer.Replica != nil || slices.ContainsFunc(g.voters, member.succeeds) || !g.works():
 		// A group changes one replica at a time, and none without a majority.
 	case p.singleVoter && len(g.voters) == 1:
 	case len(g.voters) < p.size(g) || slices.ContainsFunc(g.voters, member.unwanted):
@@ -112,22 +112,41 @@ func (g *group) cull() *clusterpb.ReplicaChange {
 	// A dismissal cannot be taken back, and without a live majority it cannot be carried out. A lost voter's rows may
 	// run again, and be what the group needs.
 	if g.margin(member.live) < 0 {
-		return nil
+		return g.endSwap()
 	}
 	// A lost voter goes before its successor comes. It only makes the majority larger, and its node may be needed.
 	if i := slices.IndexFunc(g.voters, member.lost); i >= 0 {
 		return g.change(clusterpb.Act_ACT_DISMISS, g.voters[i].Id)
 	}
-	i := slices.IndexFunc(g.voters, func(m member) bool { return m.Replaces != 0 })
+	i := slices.IndexFunc(g.voters, member.succeeds)
 	if i < 0 {
 		return nil
 	}
 	// Should another have gone down meanwhile, that one goes, so that the group keeps all its live voters.
 	replaced := g.voters[i].Replaces
 	worst := slices.MaxFunc(g.voters, func(a, b member) int {
-		return cmp.Or(compareBools(absent(a.host.Node), absent(b.host.Node)), compareBools(a.Id == replaced, b.Id == replaced))
+		return cmp.Or(compareBools(absent(a.host.Node), absent(b.host.Node)), compareBools(a.Id == replaced, b.Id == replaced), compareBools(a.succeeds(), b.succeeds()))
 	})
+	// A zone's nodes are marked one by one. If all three are in it, the shared vote may be what keeps the majority.
+	zone := slices.DeleteFunc(slices.Clone(g.voters), func(m member) bool { return m.host.Zone != worst.host.Zone })
+	if worst.Id != replaced && !worst.succeeds() && absent(worst.host.Node) && !worst.host.away && len(zone) == 3 && len(g.voters) == 6 {
+		return nil
+	}
 	return g.change(clusterpb.Act_ACT_DISMISS, worst.Id)
+}
+
+// succeeds reports whether the voter that this one replaces has yet to be dismissed.
+func (m member) succeeds() bool { return m.Replaces != 0 }
+
+// endSwap dismisses a voter whose successor votes, if the others are a live majority without it. The two share a vote, so the group can do that.
+func (g *group) endSwap() *clusterpb.ReplicaChange {
+	for _, successor := range g.voters {
+		rest := &group{voters: slices.DeleteFunc(slices.Clone(g.voters), func(m member) bool { return m.Id == successor.Replaces })}
+		if len(rest.voters) < len(g.voters) && rest.margin(member.live) >= 0 && len(rest.voters) > 1 {
+			return g.change(clusterpb.Act_ACT_DISMISS, successor.Replaces)
+		}
+	}
+	return nil
 }
 
 // calledOff reports whether the node that the newcomer stands in for is back.

@@ -60,6 +60,8 @@ func seeIn(status consensus.Status, stage clusterpb.Stage, id consensus.ReplicaI
 	switch {
 	case stage == cluster.Learner && votes:
 		return step{} // This node's map is behind.
+	case !votes && !status.CanChange(id):
+		return step{}
 	case stage == cluster.Learner && !learns:
 		return step{action: add, replica: id}
 	case votes:
@@ -105,5 +107,5 @@ func canSpare(status consensus.Status, id consensus.ReplicaID) bool {
 			keepPace++
 		}
 	}
-	return keepPace > others/2 || others == len(status.Voters)
+	return (keepPace > others/2 || others == len(status.Voters)) && status.CanChange(id)
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -19,7 +21,7 @@ func (s *Manager) take(ctx context.Context, m *cluster.Map, group uint64, next s
 	case add:
 		err = s.Host.AddLearner(ctx, group, next.replica)
 	case promote:
-		if err = s.Host.Promote(ctx, group, next.replica); err == nil {
+		if err = s.Host.PromoteInPlaceOf(ctx, group, next.replica, sharesVoteWith(m, group, next.replica)); err == nil {
 			s.promoted.Add(1)
 		}
 	case remove:
@@ -39,6 +41,14 @@ func (s *Manager) take(ctx context.Context, m *cluster.Map, group uint64, next s
 		s.Log.Info("changed a group", "group", groupName(m, group), "action", next.action, "replica", next.replica)
 	}
 	return err
+}
+
+// sharesVoteWith returns the voter that a newcomer replaces, or 0. A build of level 1 would give each a vote.
+func sharesVoteWith(m *cluster.Map, group uint64, newcomer consensus.ReplicaID) consensus.ReplicaID {
+	if m.ClusterLevel() < level.Two {
+		return 0
+	}
+	return consensus.ReplicaID(m.Replica(group, newcomer).GetReplaces())
 }
 
 // confirm checks a leader's step against a fresh read. A deposed leader may never have heard of the replica that

@@ -127,9 +127,9 @@ func (h *Host) applyLoop() {
 type outcome struct {
 	replica   *replica
 	entries   []*raftpb.Entry
-	results   []any                // one for each entry
-	changes   []*raftpb.ConfChange // those that took effect
-	named     bool                 // an entry has named notaries
+	results   []any             // one for each entry
+	changes   []reconfiguration // those that took effect
+	named     bool              // an entry has named notaries
 	rows      *consensuspb.Applied
 	responses []*raftpb.Message
 	// rest has the entries that the batch had no room for, or is nil.
@@ -206,6 +206,7 @@ func (r *replica) applyBatch(o *outcome) error {
 		Replica: uint64(r.id), Index: last.GetIndex(), Term: last.GetTerm(), Voters: r.rows.Voters, Learners: r.rows.Learners,
 	}
 	o.rows.Departed, o.rows.Notaries = r.rows.Departed, r.rows.Notaries
+	o.rows.Incoming, o.rows.Outgoing = r.rows.Incoming, r.rows.Outgoing
 	o.results = append(o.roomForResults[:0], make([]any, len(o.entries))...)
 	for i, e := range o.entries {
 		if err := batch.Err(); err != nil {
@@ -248,7 +249,7 @@ func (r *replica) finishBatch(o *outcome) {
 	r.lag.applied(o.rows.Index)
 	r.applies.end(r.host.loop.ticks, len(o.responses)) // Each of Raft's requests has one response.
 	for _, change := range o.changes {
-		r.raft.ApplyConfChange(change)
+		r.reconfigure(change)
 		if change.GetType() == raftpb.ConfChangeAddNode && ReplicaID(change.GetNodeId()) != r.id {
 			r.backing.promoted, r.backing.promotedAt = ReplicaID(change.GetNodeId()), r.last
 		}

@@ -191,6 +191,13 @@ func (r *replica) countPromises() (all, most extent) {
 	indexes, reads := indexRoom[:0], readRoom[:0]
 	for _, id := range r.seen.Voters {
 		e := r.promised(ReplicaID(id))
+		switch id {
+		case r.seen.Outgoing:
+			continue
+		case r.seen.Incoming:
+			other := r.promised(ReplicaID(r.seen.Outgoing))
+			e = extent{min(e.index, other.index), min(e.read, other.read)}
+		}
 		indexes, reads = append(indexes, e.index), append(reads, e.read)
 	}
 	slices.Sort(indexes)

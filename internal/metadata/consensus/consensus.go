@@ -135,6 +135,8 @@ type Status struct {
 	CaughtUp         []ReplicaID // on the leader: itself, and those that answer and keep pace
 	Fed              uint64      // on the leader: it rises for as long as a learner is catching up
 	Idle             bool
+	// Incoming and Outgoing are the two voters that share a vote, or 0.
+	Incoming, Outgoing ReplicaID
 	// Unaided says of a leader that no other voter is about to apply what it has committed: each is away, lacks entries, or has very much to apply.
 	Unaided bool
 	// Disputed says that the replica differs from another, and that no majority has said which is right.

@@ -56,6 +56,11 @@ func (r *replica) resetIfForgetful(m *consensuspb.Message) {
 	if progress.Match == 0 || m.Index > progress.Match {
 		return
 	}
+	// Raft allows no such change during a swap. The next leader starts afresh with all.
+	if r.seen.Incoming != 0 {
+		r.stepDown()
+		return
+	}
 	apply := func(kind raftpb.ConfChangeType, id uint64) {
 		r.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
 	}

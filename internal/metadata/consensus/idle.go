@@ -104,13 +104,17 @@ func (l *loop) suspect(nodes map[uint32]struct{}) {
 
 // isMajority reports whether this replica and the other voters that pass the test are a majority.
 func (r *replica) isMajority(test func(ReplicaID) bool) bool {
-	count := 0
+	passes := func(id uint64) bool { return ReplicaID(id) == r.id || test(ReplicaID(id)) }
+	count, votes := 0, 0
 	for _, id := range r.seen.Voters {
-		if ReplicaID(id) == r.id || test(ReplicaID(id)) {
+		if id == r.seen.Outgoing {
+			continue
+		}
+		if votes++; passes(id) && (id != r.seen.Incoming || passes(r.seen.Outgoing)) {
 			count++
 		}
 	}
-	return count > len(r.seen.Voters)/2
+	return count > votes/2
 }
 
 // begin is a replica's first step on the loop. Its nudge tells an idle leader that it is back, and a

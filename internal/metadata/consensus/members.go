@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
@@ -18,17 +17,22 @@ const changeWait = 10 * time.Second
 // AddLearner makes a replica a member that gets the log but has no vote. Like Promote and Remove, it is for
 // the leader, succeeds if there is nothing left to do, and fails as Propose does.
 func (h *Host) AddLearner(ctx context.Context, group uint64, id ReplicaID) error {
-	return h.changeMembers(ctx, group, raftpb.ConfChangeAddLearnerNode, id)
+	return h.changeMembers(ctx, group, raftpb.ConfChangeAddLearnerNode, id, 0)
 }
 
 // Promote gives a learner the vote. It waits until the learner has caught up, since the group will depend on it.
 func (h *Host) Promote(ctx context.Context, group uint64, id ReplicaID) error {
-	return h.changeMembers(ctx, group, raftpb.ConfChangeAddNode, id)
+	return h.changeMembers(ctx, group, raftpb.ConfChangeAddNode, id, 0)
+}
+
+// PromoteInPlaceOf is Promote for the successor of a voter. The two share a vote until either is removed. Every member must know level 2.
+func (h *Host) PromoteInPlaceOf(ctx context.Context, group uint64, id, outgoing ReplicaID) error {
+	return h.changeMembers(ctx, group, raftpb.ConfChangeAddNode, id, outgoing)
 }
 
 // Remove takes a voter or a learner out of the group. The last voter cannot go.
 func (h *Host) Remove(ctx context.Context, group uint64, id ReplicaID) error {
-	return h.changeMembers(ctx, group, raftpb.ConfChangeRemoveNode, id)
+	return h.changeMembers(ctx, group, raftpb.ConfChangeRemoveNode, id, 0)
 }
 
 // CommitEmpty commits an entry with no command, so that a majority of the present voters has all before it on their disks.
@@ -60,23 +64,33 @@ func (h *Host) Transfer(group uint64, to ReplicaID) {
 // changed is the result of a change of members that reached the log as such.
 type changed struct{ err error }
 
-func (h *Host) changeMembers(ctx context.Context, group uint64, kind raftpb.ConfChangeType, id ReplicaID) error {
-	data, err := proto.Marshal(&raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))})
-	if err != nil || id == 0 {
+func (h *Host) changeMembers(ctx context.Context, group uint64, kind raftpb.ConfChangeType, id, outgoing ReplicaID) error {
+	if id == 0 {
 		return errs.New(errs.Invalid, "%v cannot be a member", id)
+	}
+	change := &raftpb.ConfChange{Type: &kind, NodeId: new(uint64(id))}
+	if outgoing != 0 {
+		change.Id = new(uint64(outgoing))
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeWait)
 	defer cancel()
 	for ctx.Err() == nil {
 		s, _ := h.Status(group)
 		lags := s.Leader == s.Self && slices.Contains(s.Learners, id) && !slices.Contains(s.CaughtUp, id)
-		if kind != raftpb.ConfChangeAddNode || !lags {
-			result, err := h.proposeChange(ctx, group, data)
+		// An idle leader has yet to miss those that have died.
+		s.CaughtUp = slices.DeleteFunc(slices.Clone(s.CaughtUp), func(id ReplicaID) bool { return h.config.Net.Suspect(id.Peer().Node) })
+		if (kind != raftpb.ConfChangeAddNode || !lags) && (s.Leader != s.Self || s.CanChange(id)) {
+			p, whole, err := entryFor(s, change)
 			if err != nil {
 				return err
 			}
+			moot := p.kind == raftpb.EntryNormal
+			result, err := h.proposeChange(ctx, group, p)
+			if err != nil || moot {
+				return err
+			}
 			// Raft allows one change at a time, and puts an empty entry in the place of any other.
-			if result, ok := result.(changed); ok {
+			if result, ok := result.(changed); ok && whole {
 				return result.err
 			}
 		}
@@ -88,13 +102,14 @@ func (h *Host) changeMembers(ctx context.Context, group uint64, kind raftpb.Conf
 	return errs.New(errs.Unavailable, "replica %v lags, or another change of members is under way", id)
 }
 
-func (h *Host) proposeChange(ctx context.Context, group uint64, data []byte) (any, error) {
+func (h *Host) proposeChange(ctx context.Context, group uint64, p *proposal) (any, error) {
 	var result any
 	done := make(chan error, 1)
-	h.submit(group, &proposal{kind: raftpb.EntryConfChange, data: data, done: func(r any, err error) {
+	p.done = func(r any, err error) {
 		result = r
 		done <- err
-	}})
+	}
+	h.submit(group, p)
 	select {
 	case err := <-done:
 		return result, err
@@ -105,16 +120,26 @@ func (h *Host) proposeChange(ctx context.Context, group uint64, data []byte) (an
 
 // changeMembers judges a change where it is applied, so every replica comes to the same members.
 func (o *outcome) changeMembers(e *raftpb.Entry) (changed, error) {
-	change := &raftpb.ConfChange{}
-	if err := proto.Unmarshal(e.GetData(), change); err != nil || e.GetType() != raftpb.EntryConfChange {
+	change := readChange(e)
+	if change == nil || (e.GetType() == entryEndSwap) != (o.rows.Incoming != 0) {
 		return changed{}, fmt.Errorf("entry %d is no change of members that this version knows", e.GetIndex())
 	}
 	rows, id := o.rows, change.GetNodeId()
 	isVoter, isLearner := slices.Contains(rows.Voters, id), slices.Contains(rows.Learners, id)
-	switch kind := change.GetType(); {
+	effect := reconfiguration{ConfChange: change, ends: rows.Outgoing}
+	if effect.ends != 0 && id != rows.Incoming && id != rows.Outgoing {
+		// It is a parting, or was meant for an earlier swap.
+		effect.ConfChange, isVoter = &raftpb.ConfChange{Type: parting.Enum()}, false
+	}
+	rows.Incoming, rows.Outgoing = 0, 0
+	switch kind := effect.GetType(); {
+	case kind == parting && effect.ends != 0:
 	case kind == raftpb.ConfChangeAddLearnerNode && !isVoter && !isLearner:
 		rows.Learners = with(rows.Learners, id)
 	case kind == raftpb.ConfChangeAddNode && isLearner:
+		if maySwap(rows.Voters, change.GetId()) {
+			rows.Incoming, rows.Outgoing, effect.begins = id, change.GetId(), change.GetId()
+		}
 		rows.Voters, rows.Learners = with(rows.Voters, id), without(rows.Learners, id)
 	case kind == raftpb.ConfChangeAddNode && !isVoter:
 		return changed{errs.New(errs.Invalid, "replica %v is not a learner", ReplicaID(id))}, nil
@@ -128,7 +153,7 @@ func (o *outcome) changeMembers(e *raftpb.Entry) (changed, error) {
 	if rows.Departed = 0; isVoter {
 		rows.Departed = id
 	}
-	o.changes = append(o.changes, change)
+	o.changes = append(o.changes, effect)
 	return changed{}, nil
 }
 

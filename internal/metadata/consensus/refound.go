@@ -216,7 +216,7 @@ func replayEntry(batch *tables.Batch, machine Machine, applied *consensuspb.Appl
 	switch kind := e.GetType(); {
 	case kind == entryNaming:
 		applied.Notaries, err = readNaming(e.GetData())
-	case kind == raftpb.EntryConfChange:
+	case changesMembers(e):
 		_, err = (&outcome{rows: applied}).changeMembers(e)
 	case len(e.GetData()) > 0:
 		machine.Apply(batch, e.GetIndex(), e.GetData())

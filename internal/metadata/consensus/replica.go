@@ -181,7 +181,7 @@ type storage struct {
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return s.hard, &raftpb.ConfState{Voters: s.replica.seen.Voters, Learners: s.replica.seen.Learners}, nil
+	return s.hard, confState(s.replica.seen), nil
 }
 
 // Snapshot only names a state. The rows are read when the stream begins, and may be newer by then.
@@ -381,6 +381,7 @@ func (r *replica) publishMembers() {
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.Voters, r.status.Learners = replicaIDs(r.seen.Voters), replicaIDs(r.seen.Learners)
+	r.status.Incoming, r.status.Outgoing = ReplicaID(r.seen.Incoming), ReplicaID(r.seen.Outgoing)
 	r.status.Notaries = replicaIDs(r.seen.Notaries)
 }
 

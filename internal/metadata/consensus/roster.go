@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -44,11 +43,8 @@ func (r *replica) loadChanges() error {
 func (r *replica) noteChanges(entries []*raftpb.Entry) {
 	changes := slices.DeleteFunc(r.roster.changes, func(c change) bool { return c.index <= r.seen.Index || c.index >= entries[0].GetIndex() })
 	for _, e := range entries {
-		if e.GetType() != raftpb.EntryConfChange {
-			continue
-		}
 		// One that cannot be read stops the replica when it is applied.
-		if c := new(raftpb.ConfChange); proto.Unmarshal(e.GetData(), c) == nil {
+		if c := readChange(e); c != nil {
 			changes = append(changes, change{index: e.GetIndex(), kind: c.GetType(), id: c.GetNodeId()})
 		}
 	}

@@ -162,7 +162,7 @@ func (h *Host) learnStarts(known []*consensuspb.Start) {
 // So must all that is said during a change. A start may have passed over the leader before this replica had the entry, and
 // then the former notaries know of it but not the new. Among more than three voters the next leader may not know either.
 func (r *replica) tellsStarts(m *raftpb.Message) bool {
-	changes := func(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange || e.GetType() == entryNaming }
+	changes := func(e *raftpb.Entry) bool { return changesMembers(e) || e.GetType() == entryNaming }
 	return len(m.GetEntries()) > 0 && (len(r.pleas) > 0 || slices.ContainsFunc(m.GetEntries(), changes)) ||
 		r.notarised() && (r.changing() || len(r.seen.Voters) > 3)
 }
