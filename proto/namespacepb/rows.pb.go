@@ -3565,8 +3565,10 @@ type Key struct {
 	// The names of the last few branches whose merges were answered with this version.
 	Branches []string `protobuf:"bytes,585,rep,name=branches,proto3" json:"branches,omitempty"`
 	// Under a Turn's name: no attempt up to this number may be applied any more, and whether any has been.
-	Fenced        uint32 `protobuf:"varint,555,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	Applied       bool   `protobuf:"varint,556,opt,name=applied,proto3" json:"applied,omitempty"`
+	Fenced  uint32 `protobuf:"varint,555,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Applied bool   `protobuf:"varint,556,opt,name=applied,proto3" json:"applied,omitempty"`
+	// From level 2 on: where the transaction began that made the version, if one did.
+	Base          *uint64 `protobuf:"varint,740,opt,name=base,proto3,oneof" json:"base,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3648,6 +3650,13 @@ func (x *Key) GetApplied() bool {
 		return x.Applied
 	}
 	return false
+}
+
+func (x *Key) GetBase() uint64 {
+	if x != nil && x.Base != nil {
+		return *x.Base
+	}
+	return 0
 }
 
 // Attempt is what tells one attempt at a call from another.
@@ -4205,7 +4214,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04used\x18\x1f \x01(\bR\x04used\"@\n" +
 	"\bOutcomes\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\fR\brequests\x12\x18\n" +
-	"\aresults\x18\x02 \x03(\fR\aresults\"\xeb\x01\n" +
+	"\aresults\x18\x02 \x03(\fR\aresults\"\x8e\x02\n" +
 	"\x03Key\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\"\n" +
 	"\fdoor_headers\x18\xbb\x05 \x01(\fR\vdoorHeaders\x12\x18\n" +
@@ -4213,7 +4222,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\aattempt\x18\xcd\x01 \x01(\v2\x18.varve.namespace.AttemptR\aattempt\x12\x1b\n" +
 	"\bbranches\x18\xc9\x04 \x03(\tR\bbranches\x12\x17\n" +
 	"\x06fenced\x18\xab\x04 \x01(\rR\x06fenced\x12\x19\n" +
-	"\aapplied\x18\xac\x04 \x01(\bR\aapplied\"~\n" +
+	"\aapplied\x18\xac\x04 \x01(\bR\aapplied\x12\x18\n" +
+	"\x04base\x18\xe4\x05 \x01(\x04H\x00R\x04base\x88\x01\x01B\a\n" +
+	"\x05_base\"~\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\x1b\n" +
@@ -4348,6 +4359,7 @@ func file_namespacepb_rows_proto_init() {
 	file_namespacepb_objects_proto_init()
 	file_namespacepb_rows_proto_msgTypes[25].OneofWrappers = []any{}
 	file_namespacepb_rows_proto_msgTypes[27].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1124,6 +1124,10 @@ func (m *Key) CloneVT() *Key {
 		copy(tmpContainer, rhs)
 		r.Branches = tmpContainer
 	}
+	if rhs := m.Base; rhs != nil {
+		tmpVal := *rhs
+		r.Base = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4567,6 +4571,13 @@ func (m *Key) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Base != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Base))
+		i--
+		dAtA[i] = 0x2e
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.DoorHeaders) > 0 {
 		i -= len(m.DoorHeaders)
 		copy(dAtA[i:], m.DoorHeaders)
@@ -6201,6 +6212,9 @@ func (m *Key) SizeVT() (n int) {
 	l = len(m.DoorHeaders)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Base != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Base))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14929,6 +14943,26 @@ func (m *Key) UnmarshalVT(dAtA []byte) error {
 				m.DoorHeaders = []byte{}
 			}
 			iNdEx = postIndex
+		case 740:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Base", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Base = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -89,10 +89,18 @@ func (s step) doorHeadersOf(t *pb.Transaction) []byte {
 }
 
 // contents is what an idempotency key compares.
-type contents struct{ fingerprint, doorHeaders, absences []byte }
+type contents struct {
+	fingerprint, doorHeaders, absences []byte
+	// base is only kept, for a repeat to begin at.
+	base *uint64
+}
 
 func (s step) contentsOf(t *pb.Transaction) contents {
-	return contents{fingerprintOf(t), s.doorHeadersOf(t), t.Absences}
+	c := contents{fingerprint: fingerprintOf(t), doorHeaders: s.doorHeadersOf(t), absences: t.Absences}
+	if s.header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG {
+		c.base = new(t.Base)
+	}
+	return c
 }
 
 // compared returns the contents, unless the caller has given a digest of its own.
@@ -100,11 +108,11 @@ func (c contents) compared(options *varvepb.CommitOptions) contents {
 	if len(options.GetKeyDigest()) == 0 {
 		return c
 	}
-	return contents{fingerprint: digestOf(append([]byte("\x00key digest"), options.KeyDigest...))}
+	return contents{fingerprint: digestOf(append([]byte("\x00key digest"), options.KeyDigest...)), base: c.base}
 }
 
 func (c contents) key(version uint64) *pb.Key {
-	return &pb.Key{Fingerprint: c.fingerprint, DoorHeaders: c.doorHeaders, Version: version}
+	return &pb.Key{Fingerprint: c.fingerprint, DoorHeaders: c.doorHeaders, Version: version, Base: c.base}
 }
 
 // match passes over headers that either side has not summed up, so that a true repeat is never refused. So it does over claims of

@@ -62,3 +62,14 @@ func TestAnUploadExpiresWithItsTransaction(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatRunsAgainSeesNothingThatCameDuringItsFirstRun(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("inbox/a"))
+	begin := func() string { return b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"}) }
+	first := begin()
+	b.commit(put("inbox/b"))
+	b.wantCode(b.writeInto(first, cp("inbox/a", "done/a", true)).Error, "")
+	b.wantVersion(b.commitUnderKey(first, "job"), 3)
+	b.wantCode(b.locate(begin(), "inbox/b").Error, errs.NotFound)
+}

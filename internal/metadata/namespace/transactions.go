@@ -73,7 +73,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	if s.header.Level >= level.Two && begin.IdempotencyKey != "" && findKey(s.rows, s.header, begin.IdempotencyKey, firstRun) != nil {
 		begin.ReserveBytes = 0 // That may have taken the room.
 	}
-	base, err := s.baseOf(begin, firstRun.Version)
+	base, err := s.baseOf(begin, firstRun)
 	uncapped, noRoom := s.mayReserve(begin.Holder, begin.ReserveBytes)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom); err != nil {
 		return failed(err)
@@ -115,9 +115,11 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 }
 
 // baseOf takes a job that runs again back to before its own commit. At the head it would miss what it has deleted or moved.
-func (s step) baseOf(begin *pb.Begin, firstRun uint64) (uint64, error) {
-	if before := versionsBack(s.header, firstRun, 1); firstRun != 0 && before >= max(s.header.Oldest, s.header.Origin) && before <= s.header.Head {
-		return before, nil
+func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
+	for _, base := range []*uint64{firstRun.Base, new(versionsBack(s.header, firstRun.Version, 1))} {
+		if firstRun.Version != 0 && base != nil && *base >= max(s.header.Oldest, s.header.Origin) && *base <= s.header.Head {
+			return *base, nil
+		}
 	}
 	return resolve(s.rows, s.header, begin.Ref)
 }

@@ -162,7 +162,7 @@ class Client:
         """Begins a transaction. It expires once unused for `ttl` seconds, or with 0 for the gateway's default.
 
         `size` is the most that it will upload. That much room is set aside now, so that a refusal comes before the work.
-        If `key` has made a version, it begins at the one before, so that the job finds what its first run did.
+        If `key` has made a version, it begins where the first run did, so that the job finds the same.
         """
         fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size}
         at, options = _whole(namespace), commit_options(message, author, key, if_head)
