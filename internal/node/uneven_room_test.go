@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -41,5 +40,5 @@ func TestAClusterWhoseFreeRoomIsInOneZoneRefusesItsLargestNamespaceFirst(t *test
 		}
 		return client.Code(err) == client.Full
 	})
-	knownbug.ExpectSometimes(t, "largest-first-comes-late", client.Code(put("small", 0)) == client.Full, "an empty namespace is refused as soon as the largest is")
+	must(t, put("small", 0))
 }

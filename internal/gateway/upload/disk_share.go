@@ -1,6 +1,9 @@
 package upload
 
 import (
+	"sync"
+	"time"
+
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
@@ -17,11 +20,50 @@ func (u *Upload) checkDiskShare(bytes int64) error {
 	scheme := u.scheme(int(min(bytes, block.MaxBytes)))
 	overhead := float64(block.Width(scheme)) / float64(scheme.GetData())
 	held, added := float64(u.lease.RawBytes())+float64(u.writtenBytes)*overhead, float64(bytes)*overhead
-	free := u.up.Packs.FreeBytes(scheme)
+	free := u.up.unreported.takeFrom(u.up.Packs.FreeBytes(scheme), scheme)
 	if free == 0 || held+added <= heldForEachFree*free {
 		return nil
 	}
 	u.lease.Retire() // The next try then learns of deletions, or of a quota.
 	return errs.New(errs.Full, "the cluster is nearly full, and keeps its last %.0f bytes for namespaces smaller than this, which has %.0f on the disks and asks for %.0f more; "+
 		"delete files and let their versions expire, or have the cluster's admin add disks or give it a quota with `varve ns set NAME --quota SIZE`", free, held, added)
+}
+
+// reportsWithin is how soon a store reports a change of its room that matters, with the usual --down-after.
+const reportsWithin = 30 * time.Second
+
+// unreported is what this gateway has stored lately, which the map may not show yet. Small disks can fill between two reports.
+type unreported struct {
+	mu sync.Mutex
+	// bytes counts all that it has ever stored.
+	bytes    float64
+	byScheme map[[2]uint32]report
+}
+
+// report is the room that the map had for a scheme, with the count and the time of that moment.
+type report struct {
+	free, bytes float64
+	seen        time.Time
+}
+
+func (r *unreported) add(scheme *block.Scheme, packBytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.bytes += float64(packBytes) * float64(block.Width(scheme)) / float64(scheme.GetData())
+}
+
+// takeFrom knows nothing of what has been freed meanwhile, so it always leaves the part that is kept for small namespaces.
+func (r *unreported) takeFrom(free float64, scheme *block.Scheme) float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	key := [2]uint32{scheme.GetData(), scheme.GetParity()}
+	last := r.byScheme[key]
+	// A fall that is reported is out of date by the time that it arrives, so only a rise begins the count anew.
+	if free > last.free*65/64 || time.Since(last.seen) > reportsWithin {
+		if last = (report{free, r.bytes, time.Now()}); r.byScheme == nil {
+			r.byScheme = map[[2]uint32]report{}
+		}
+		r.byScheme[key] = last
+	}
+	return max(min(free, last.free-(r.bytes-last.bytes)), free/(heldForEachFree+1))
 }

@@ -53,7 +53,8 @@ type Uploader struct {
 	Cores int
 	Busy  func() bool
 
-	closed poison.Pool // of empty uploads
+	closed     poison.Pool // of empty uploads
+	unreported unreported
 }
 
 // Target is what an upload is for. Transaction is empty for a commit, and Protection for the namespace's own.
@@ -394,6 +395,7 @@ func (u *Upload) write(data []byte, scheme, stripe *block.Scheme, describe func(
 		return err
 	}
 	u.writtenBytes += int64(len(data))
+	u.up.unreported.add(cmp.Or(stripe, scheme), len(data))
 	b := &u.burst
 	b.packs = append(b.packs, &packs.Unwritten{Namespace: u.ns.Id, Pack: &blockpb.Pack{Id: u.lease.NextPack(), Scheme: scheme}, Data: data, Stripe: stripe})
 	b.describe, b.used, u.began = append(b.describe, describe), b.used+cap(data), true
