@@ -12,11 +12,11 @@
  */
 #include "promise.h"
 
-#define RECORDERS (MACHINES / 2 + 2)
+#define CONFIRMERS (MACHINES <= 6 -> 3 : MACHINES / 2 + 1)
 #ifdef NO_SPARE
-#define CONFIRMERS (MACHINES - RECORDERS + 2)
+#define RECORDERS (MACHINES - CONFIRMERS + 2)
 #else
-#define CONFIRMERS (MACHINES - RECORDERS + 3)
+#define RECORDERS (MACHINES - CONFIRMERS + 3)
 #endif
 #ifdef NO_ORDER
 #define mayTell true

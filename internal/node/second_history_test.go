@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,24 +12,42 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
-func TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterARecovery(t *testing.T) {
-	s := newSalvaging(t, "abcdefg", 3)
-	old := s.replicasAt(s.nodes[0])
-	via := without(s.nodes, old...)[0]
-	s.cite(via, "paper")
-	isOld := func(address string) bool {
-		return slices.ContainsFunc(old, func(p *process) bool { return p.Advertise == address })
-	}
-	s.partition(func(from, to string) bool { return from != tester && isOld(from) != isOld(to) })
-	if _, err := s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true}); client.Code(err) != client.Conflict {
-		must(t, err)
-	}
-	s.recoverWith(via, client.RecoverNamespaceOptions{})
+// With two fenced nodes back on old images, three replicas would have enough holders among seven machines, and not among ten.
+func TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []string{"abcdefg", "abcdefghij"} {
+		t.Run(zones, func(t *testing.T) {
+			s := newSalvaging(t, zones, 3)
+			old := s.replicasAt(s.nodes[0])
+			via := without(s.nodes, old...)[0]
+			s.cite(via, "paper")
+			isOld := func(address string) bool {
+				return slices.ContainsFunc(old, func(p *process) bool { return p.Advertise == address })
+			}
+			s.partition(func(from, to string) bool { return from != tester && isOld(from) != isOld(to) })
+			if _, err := s.client(via).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true}); client.Code(err) != client.Conflict {
+				must(t, err)
+			}
+			var refusal error
+			s.await("the recovery is made, or refused for the cut", func() bool {
+				_, refusal = s.client(via).RecoverNamespace(t.Context(), "tiles", client.RecoverNamespaceOptions{})
+				return refusal == nil || strings.Contains(refusal.Error(), "may only be cut off")
+			})
+			if (refusal != nil) != (len(zones) == 7) {
+				t.Fatalf("the recovery gave %v", refusal)
+			}
+			if refusal != nil {
+				s.recoverWith(via, client.RecoverNamespaceOptions{Force: true})
+			}
 
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	outcome, err := s.client(old[0]).Publish(ctx, "tiles", []client.Change{client.Put("b", client.Bytes(nil))}, client.PublishOptions{})
-	knownbug.ExpectSometimes(t, "recover-beside-running", err == nil && outcome.Version == 2, "the old replicas acknowledge a commit in the era that has ended")
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			outcome, err := s.client(old[0]).Publish(ctx, "tiles", []client.Change{client.Put("b", client.Bytes(nil))}, client.PublishOptions{})
+			if err == nil && outcome.Version == 2 {
+				t.Error("the old replicas acknowledge a commit in the era that has ended")
+			}
+		})
+	}
 }
 
 // The image's --join names only n2, whose disk is new.

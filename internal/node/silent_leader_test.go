@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // The gateway hears the leader that is cut off, and a follower of its successor. No node is marked down.
@@ -76,8 +75,7 @@ func TestWithoutTheRootADeadNodeIsNotListedAsUp(t *testing.T) {
 	})
 }
 
-// Its disk may have gone back to before the snapshot's removal, or before its name was given.
-func TestAReplicaThatRestartsInAnOutageGivesNoWrongAnswerOfASnapshot(t *testing.T) {
+func TestAReplicaThatRestartsInAnOutageReadsItsSnapshots(t *testing.T) {
 	l := newLaggardReplacedAfter(t, "draft", time.Hour)
 	for _, p := range l.fellows {
 		must(t, p.stop())
@@ -86,14 +84,13 @@ func TestAReplicaThatRestartsInAnOutageGivesNoWrongAnswerOfASnapshot(t *testing.
 	must(t, l.follower.stop())
 	l.start(l.follower.Config)
 	l.await("its gateway serves", func() bool { _, err := l.near.ListNodes(t.Context()); return err == nil })
-	refused := true
-	for range 3 {
+	l.await("the snapshot reads again", func() bool {
 		got := l.list(t.Context(), "draft")
-		if refused = refused && got == client.Unavailable; got != "old" && got != client.Unavailable {
+		if got != "old" && got != client.Unavailable {
 			t.Fatalf("the snapshot gave %q", got)
 		}
-	}
-	knownbug.Expect(t, "restarted-in-an-outage", refused, "a replica that has the snapshot, and has restarted without its majority, refuses to read it")
+		return got == "old"
+	})
 	for _, p := range l.fellows {
 		l.start(p.Config)
 	}

@@ -218,7 +218,7 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
 	// Only a harsh run can lose a store as well as every replica, since a survivor on an old disk may rejoin without its own.
 	gone, others := silentKeepers(err, victims)
-	if r.hasCausedDoubt(err) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
+	if r.hasCausedDoubt(err) || fearsOnly(err, victims) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
 		r.Log.Info("ns recover is forced", "name", name, "refusal", err)
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
 		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
@@ -238,6 +238,14 @@ var emptiedKeepers = regexp.MustCompile(`may have been on (.+), and is gone from
 func (r *run) hasCausedDoubt(refusal error) bool {
 	match := emptiedKeepers.FindStringSubmatch(fmt.Sprint(refusal))
 	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(store string) bool { return !slices.Contains(r.disksTaken, store) })
+}
+
+var mayRunOn = regexp.MustCompile(` on (.+) may only be cut off`)
+
+// fearsOnly reports whether a recovery's one objection is that some of these nodes may run on.
+func fearsOnly(refusal error, nodes []string) bool {
+	match := mayRunOn.FindStringSubmatch(fmt.Sprint(refusal))
+	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(node string) bool { return !slices.Contains(nodes, node) })
 }
 
 var unheard = regexp.MustCompile(`no answer from (.+), which may have a newer`)

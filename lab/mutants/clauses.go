@@ -77,6 +77,7 @@ func notaryClauses() []clause {
 			"passover.go", "slices.Contains(silent, id) || ", ""),
 		without("excuse-every-faulty-notary", "TestARestartBearsItsSilenceBesideOneFaultyNotaryButNotTwo", "passover.go", "excuses >= 0", "true"),
 		without("presume-no-notaries", "TestWhatAGroupCommitsBeforeItsFirstNamingBearsTwoOldDisks", "passover.go", "len(presumed) > 0", "false"),
+		without("record-a-removal-on-too-few", "TestARemovalThatIsRecordedOutlastsTwoOldNotaries", "removals.go", "+ FaultyDisks + 1 }", "+ FaultyDisks }"),
 		without("trust-a-leaver", "TestAVoterThatIsLeavingDoesNotAnswerForTheRest",
 			"passover.go", " && isMajority(staying)", ""),
 		without("trust-voters-that-all-answer", "TestTwoOldVotersWaitUntilOneHasItsDiskBack", "passover.go", "len(sets) == 0 ||", "true ||"),

@@ -110,6 +110,7 @@ func (w *Witness) withPool(use func(*notaryPool)) {
 	jammed := w.jammed
 	w.mu.Unlock()
 	w.pool = w.pool.follow(w.Maps.Map(), jammed)
+	w.pool.singleVoter = w.SingleVoter
 	use(w.pool)
 }
 

@@ -30,6 +30,8 @@ type notaryPool struct {
 	// fit are a part of able, which has those that drain too, and that of all.
 	able, all []transport.Peer
 	strict    bool
+	// singleVoter says that a lone voter serves, and so needs notaries too.
+	singleVoter bool
 }
 
 type votersKey [consensus.MaxNotaries]transport.Peer

@@ -11,16 +11,14 @@ import (
 // Running comes first (journal/bug-old-voter-old-notary.md). A strict set serves whichever of its members vote, so a move needs no care.
 const (
 	leastHolders = consensus.FaultyDisks + 1
-	// leastStrict machines can lose one. Fewer have no notaries.
-	leastStrict = leastHolders + 1
-	usualStrict = 12
+	usualStrict  = 12
 	// A running group bears the loss of a voter and two copies, or from stripeMachines on of a voter and three shards.
 	lossesWithCopies, lossesWithStripes, stripeMachines = 3, 4, 9
 )
 
-// betterStrict leaves a set alone while this node's map is from before the upgrade. A lone voter that has none is about to grow.
+// betterStrict leaves a set alone while this node's map is from before the upgrade. A lone voter that only leads in order to grow gets none.
 func (p *notaryPool) betterStrict(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
-	if !p.strict || len(voters) == 0 || len(voters) == 1 && len(named) == 0 {
+	if !p.strict || len(voters) == 0 || len(voters) == 1 && len(named) == 0 && !p.singleVoter {
 		return nil, false
 	}
 	set = p.chosenFor(voters)
@@ -29,9 +27,9 @@ func (p *notaryPool) betterStrict(voters []transport.Peer, named consensus.Notar
 
 func (p *notaryPool) chooseStrict(voters []transport.Peer) consensus.Notaries {
 	machines := p.machinesAmong(p.able, voters)
-	if len(machines) < leastStrict {
+	if len(machines) < consensus.LeastStrict {
 		// Any that returns can then take the place of the next that fails.
-		if machines = p.oneOnEachMachine(machines, p.all, voters); len(machines) < leastStrict {
+		if machines = p.oneOnEachMachine(machines, p.all, voters); len(machines) < consensus.LeastStrict {
 			return nil
 		}
 		return consensus.StrictNotaries(machines[:min(len(machines), sizeFor(0))], consensus.Silence{}, p.zone)

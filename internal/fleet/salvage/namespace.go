@@ -76,7 +76,10 @@ func (s *Salvage) checkLost(ctx context.Context, m *cluster.Map, ns *clusterpb.N
 	if unmarked := found.where(func(f finding) bool { return silent(f) && !f.node.Down }); len(unmarked) > 0 {
 		return errs.New(errs.Unavailable, "there is no answer from %v, which other nodes may still hear; a recovery does without only those that are marked down", unmarked)
 	}
-	return s.findBackups(ctx, m, ns.Id, found.where(answered).nodes()).check(ns.Name, found.where(survives), force)
+	if err := s.findBackups(ctx, m, ns.Id, found.where(answered).nodes()).check(ns.Name, found.where(survives), force); err != nil {
+		return err
+	}
+	return s.checkOldEraWouldStop(ctx, m, ns, found, force)
 }
 
 // retell is for the repeat of a recovery that ended without its report.

@@ -163,8 +163,9 @@ func (s *Salvage) remainsOf(group uint64, backup *clusterpb.BackupEnd) *fleetpb.
 	if !found {
 		return &fleetpb.Remains{NoHost: noHost}
 	}
+	status, _ := s.Server.Host().Status(group)
 	return &fleetpb.Remains{
-		NoHost:  noHost,
+		NoHost: noHost, Notaries: consensus.Notaries(status.Notaries).ToWire(),
 		Replica: uint64(left.Replica), LastTerm: left.LastTerm, LastIndex: left.LastIndex, Keeps: left.Committed, Stopped: left.Stopped, Disputed: left.Disputed,
 		HoldsBackup: s.Server.Host().Holds(group, consensus.Position{Index: backup.GetIndex(), Term: backup.GetTerm()}),
 		Checked:     slices.ContainsFunc(s.Server.Led(), func(led host.Led) bool { return led.Group == group && led.CrashIndex == 0 }),

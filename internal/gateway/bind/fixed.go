@@ -78,12 +78,17 @@ func (n *Namespaces) WithdrawSnapshot(ctx context.Context, ns *clusterpb.Namespa
 	if err != nil && !answer.GetWithdrawn() {
 		return errs.New(errs.Unknown, "snapshot %q is removed, but a replica may not have heard of that (%v)", name, err)
 	}
-	return n.errUnheard("snapshot", name, n.meta.Withdraw(ctx, ns, name, answer.Voters))
+	unheard, err := n.meta.RecordRemoval(ctx, ns.Id, answer.GetWithdrawn())
+	if err != nil {
+		return errs.New(errs.Unknown, "snapshot %q is removed, but the notaries have not heard of that (%v)", name, err)
+	}
+	return n.errUnheard("snapshot", name, unheard, n.meta.Withdraw(ctx, ns, name, answer.Voters))
 }
 
 // WithdrawNamespace returns nil once no replica would serve a deleted namespace in an outage.
 func (n *Namespaces) WithdrawNamespace(ctx context.Context, ns *clusterpb.Namespace) error {
-	return n.errUnheard("namespace", ns.Name, n.meta.Withdraw(ctx, ns, "", nil))
+	unheard, _ := n.meta.RecordRemoval(ctx, ns.Id, true) // It asks no leader, and so cannot fail.
+	return n.errUnheard("namespace", ns.Name, unheard, n.meta.Withdraw(ctx, ns, "", nil))
 }
 
 // WithdrawLast is WithdrawNamespace for the one that had a name last.
@@ -100,6 +105,10 @@ func (n *Namespaces) WithdrawLast(ctx context.Context, name string) error {
 	return n.WithdrawNamespace(ctx, last)
 }
 
-func (n *Namespaces) errUnheard(kind, name string, replicas []uint64) error {
+// errUnheard names the replicas first, since every one of those must hear, and only most notaries.
+func (n *Namespaces) errUnheard(kind, name string, notaries, replicas []uint64) error {
+	if len(replicas) == 0 {
+		replicas = notaries
+	}
 	return errs.Pending(n.ReplicaNames(replicas), "%s %q is removed", kind, name)
 }

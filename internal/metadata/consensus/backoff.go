@@ -3,6 +3,7 @@ package consensus
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -25,6 +26,8 @@ type backoff struct {
 	leaderlessTerms int
 	// outrunTerm is the last whose candidate had a shorter log than this replica.
 	outrunTerm uint64
+	// These are the last in which it stood, and in which a candidate did that ranks below it, or above.
+	stoodTerm, worseRivalTerm, betterRivalTerm uint64
 	// These are ticks of the loop.
 	firstTermAt  uint64
 	voterHeardAt map[ReplicaID]uint64
@@ -42,9 +45,24 @@ func (r *replica) countElections(previousTerm uint64) {
 	if r.leader != 0 {
 		r.backoff = backoff{}
 	} else if r.term != previousTerm {
+		if r.role == raft.StateCandidate {
+			r.stoodTerm, r.ticksForVotes = r.term, 0
+		}
 		if r.leaderlessTerms++; r.leaderlessTerms == 1 {
 			r.firstTermAt = r.host.loop.ticks
 		}
+	}
+}
+
+// rankRival goes by the logs, and then by the IDs.
+func (r *replica) rankRival(m *consensuspb.Message) {
+	switch theirs, mine := (position{m.LogTerm, m.Index}), (position{r.lastTerm, r.last}); {
+	case theirs.before(mine):
+		r.outrunTerm, r.worseRivalTerm = m.Term, m.Term
+	case theirs == mine && m.From > uint64(r.id):
+		r.worseRivalTerm = m.Term
+	default:
+		r.betterRivalTerm = m.Term
 	}
 }
 
@@ -53,8 +71,8 @@ func (r *replica) hearWithoutALeader(m *consensuspb.Message) {
 	if r.leaderlessTerms == 0 || !slices.Contains(r.seen.Voters, m.From) {
 		return
 	}
-	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Term >= r.term && (position{m.LogTerm, m.Index}).before(position{r.lastTerm, r.last}) {
-		r.outrunTerm = m.Term
+	if raftpb.MessageType(m.Type) == raftpb.MsgVote && m.Term >= r.term {
+		r.rankRival(m)
 	}
 	from, now := ReplicaID(m.From), r.host.loop.ticks
 	switch {

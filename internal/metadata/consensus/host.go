@@ -234,7 +234,7 @@ func (h *Host) View(group uint64) (*tables.Reader, error) {
 	return h.view(r)
 }
 
-// ViewEvenInRecovery is View of rows that may be an old disk's. They can be a reason to refuse, and never an answer.
+// ViewEvenInRecovery is View of rows that may be an old disk's. What they have was committed, but may have been removed since.
 func (h *Host) ViewEvenInRecovery(group uint64) (*tables.Reader, error) {
 	r, err := h.running(group)
 	if err != nil {

@@ -33,7 +33,7 @@ type naming struct {
 // NameNotaries is for the leader, and fails as Propose does. The group will depend on these nodes at once, so
 // it is refused unless enough of them answer.
 func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) error {
-	named := &consensuspb.Naming{Format: namingFormat, Notaries: set.toWire()}
+	named := &consensuspb.Naming{Format: namingFormat, Notaries: set.ToWire()}
 	data, err := named.MarshalVT()
 	if err == nil {
 		_, err = readNaming(data)
@@ -143,7 +143,7 @@ func (r *replica) presumeNotaries() {
 }
 
 func (r *replica) presumedFor(voters []uint64) []uint64 {
-	return r.host.config.Directory.PresumedNotaries(r.group, replicaIDs(voters)).toWire()
+	return r.host.config.Directory.PresumedNotaries(r.group, replicaIDs(voters)).ToWire()
 }
 
 // notarySets returns those that are in force. Some may be empty.

@@ -59,20 +59,25 @@ type notary struct {
 }
 
 type noted struct {
-	term uint64
-	last position
+	term    uint64
+	last    position
+	removed uint64
+	sets    string // as in a Note
 }
 
 func (n noted) with(note *consensuspb.Note) noted {
 	if last := (position{note.LastTerm, note.LastIndex}); n.last.before(last) {
-		n.last = last
+		if n.last = last; len(note.Sets) > 0 && n.sets != string(note.Sets) {
+			n.sets = string(note.Sets)
+		}
 	}
-	n.term = max(n.term, note.Term)
+	n.term, n.removed = max(n.term, note.Term), max(n.removed, note.Removed)
 	return n
 }
 
 func (n noted) into(note *consensuspb.Note, group uint64) *consensuspb.Note {
 	note.Group, note.Term, note.LastTerm, note.LastIndex = group, n.term, n.last.term, n.last.index
+	note.Removed = n.removed
 	return note
 }
 
@@ -148,7 +153,11 @@ func (n *notary) load() {
 			n.config.Log.Warn("a notary's record cannot be read", "path", path, "error", err)
 			continue
 		}
+		sets := map[uint64][]byte{}
 		for _, note := range saved.Notes {
+			if sets[note.Group] = note.Sets; note.SetsOf != 0 {
+				note.Sets = sets[note.SetsOf]
+			}
 			n.noted[note.Group] = n.noted[note.Group].with(note)
 		}
 		n.learn(saved.Starts)
@@ -215,7 +224,9 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 			n.changes++
 		}
 		notes.Notes[i] = n.noted[note.Group].into(&consensuspb.Note{}, note.Group)
-		notes.Notes[i].Starts = later
+		if notes.Notes[i].Starts = later; note.AsksSets {
+			notes.Notes[i].Sets = []byte(n.noted[note.Group].sets)
+		}
 		if n.mayHaveLost(note.Group) {
 			notes.Notes[i].LastTerm = cannotTell
 		}
@@ -251,8 +262,13 @@ func (n *notary) save() {
 	}
 	all, changes, due := &consensuspb.Notes{}, n.changes, n.changes > n.saved
 	room := make([]consensuspb.Note, len(n.noted))
+	firstWith := map[string]uint64{}
 	for group, note := range n.noted {
-		all.Notes = append(all.Notes, note.into(&room[len(all.Notes)], group))
+		saved := note.into(&room[len(all.Notes)], group)
+		if saved.SetsOf = firstWith[note.sets]; saved.SetsOf == 0 && note.sets != "" {
+			saved.Sets, firstWith[note.sets] = []byte(note.sets), group
+		}
+		all.Notes = append(all.Notes, saved)
 	}
 	for peer, number := range n.starts {
 		all.Starts = append(all.Starts, startToWire(peer, number))

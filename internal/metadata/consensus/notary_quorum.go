@@ -14,6 +14,8 @@ const (
 	MaxNotaries = 15
 	// FaultyDisks of a strict set may be old, emptied or damaged, and hide nothing.
 	FaultyDisks = 2
+	// LeastStrict machines can lose one, and still hold a commit on more disks than that. Fewer have no notaries.
+	LeastStrict = FaultyDisks + 2
 
 	// The generation of each ID in a set has these fields.
 	zoneField, oldDisksField, nodesField, zoneAndField, strictField = 0, 1, 2, 3, 4
@@ -87,7 +89,15 @@ func NotariesFromWire(ids []uint64) Notaries {
 	return set
 }
 
-func (n Notaries) toWire() (ids []uint64) {
+func (n Notaries) peers() (peers []transport.Peer) {
+	for _, id := range n {
+		peers = append(peers, id.Peer())
+	}
+	return peers
+}
+
+// ToWire undoes NotariesFromWire.
+func (n Notaries) ToWire() (ids []uint64) {
 	for _, id := range n {
 		ids = append(ids, uint64(id))
 	}

@@ -59,7 +59,9 @@ type desk struct {
 }
 
 func (r *replica) newErrand(note *consensuspb.Note, sets [][]uint64, heard func(*consensuspb.Note)) *errand {
-	note.Group = r.group
+	if note.Group = r.group; note.LastIndex > 0 {
+		note.Sets = encodeSets(sets)
+	}
 	return &errand{
 		replica: r, note: note, sets: sets, heard: heard, out: map[transport.Peer]bool{}, agreed: map[transport.Peer]bool{}, failures: map[transport.Peer]int{},
 	}

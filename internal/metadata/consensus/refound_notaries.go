@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,8 +21,15 @@ const fencePatience = 3 * time.Second
 
 // FenceNotary has a node back no more of a group's earlier eras, durably. It returns what the node had noted.
 func FenceNotary(ctx context.Context, net *transport.Net, notary transport.Peer, group uint64, next uint32) (*consensuspb.Note, error) {
-	notes := &consensuspb.Notes{Notes: []*consensuspb.Note{{Group: group, Term: era.FirstTerm(next)}}}
-	response, err := net.Call(ctx, notary, transport.Control, kindNotes, notes)
+	return tellNotary(ctx, net, notary, fenceFor(group, next))
+}
+
+func fenceFor(group uint64, next uint32) *consensuspb.Note {
+	return &consensuspb.Note{Group: group, Term: era.FirstTerm(next)}
+}
+
+func tellNotary(ctx context.Context, net *transport.Net, notary transport.Peer, note *consensuspb.Note) (*consensuspb.Note, error) {
+	response, err := net.Call(ctx, notary, transport.Control, kindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
 	if err != nil {
 		return nil, err
 	}
@@ -80,14 +86,7 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 
 // fenceNotaries returns the last entry that any has noted, and whether so many have answered that no other can have been.
 func (h *Host) fenceNotaries(ctx context.Context, group uint64, notaries []uint64, next uint32) (last position, known bool) {
-	ctx, cancel := context.WithTimeout(ctx, fencePatience)
-	defer cancel()
-	notes := make([]*consensuspb.Note, len(notaries))
-	var calls sync.WaitGroup
-	for i, id := range notaries {
-		calls.Go(func() { notes[i], _ = FenceNotary(ctx, h.config.Net, ReplicaID(id).Peer(), group, next) }) // One that fails has no note.
-	}
-	calls.Wait()
+	notes := tellNotaries(ctx, h.config.Net, NotariesFromWire(notaries).peers(), fenceFor(group, next))
 	var all noted
 	silent := map[transport.Peer]bool{}
 	for i, note := range notes {

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 )
 
@@ -26,6 +25,8 @@ func TestVotersWhoseSyncsTakeSecondsElectALeaderInThirtySeconds(t *testing.T) {
 			leader := c.status(old%5+1, 1).Leader
 			elected = leader != 0 && leader != id(old)
 		}
-		knownbug.ExpectSometimes(t, "slow-elections", !elected, "four voters of five, whose syncs take 6 s, have no leader for 30 s")
+		if !elected {
+			t.Error("four voters of five, whose syncs take 6 s, have no leader for 30 s")
+		}
 	})
 }

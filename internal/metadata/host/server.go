@@ -155,7 +155,7 @@ func Open(c Config) (*Server, error) {
 	s.net.Handle(kindShort, s.handleShort)
 	s.net.Handle(route.KindMotion, s.handleMotion)
 	s.handle(route.KindLook, func(c call) { s.look(ctx, c) })
-	s.handle(kindWord, s.giveWord)
+	s.handle(route.KindWord, s.giveWord)
 	s.handle(route.KindWithdraw, func(c call) { s.withdraw(ctx, c) })
 	return s, nil
 }

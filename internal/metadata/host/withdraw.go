@@ -31,6 +31,8 @@ type Withdrawals struct {
 	told map[withdrawal]bool
 	// words has a *word for each namespace's replica: until when it has missed none.
 	words sync.Map
+	// recorded has a *recordedRemoval for each replica that was read in recovery.
+	recorded sync.Map
 }
 
 func (w *Withdrawals) has(one withdrawal) bool {

@@ -17,9 +17,6 @@ import (
 // A replica that is cut off cannot tell that from an outage, in which snapshots must read. So it serves them on its own word only
 // for a while after it last knew that it had every removal. An idle group says nothing, so each replica asks.
 
-// kindWord has a Request. Its Reply has an index that covers all that was committed before.
-const kindWord = transport.KindMeta + 14
-
 // word is how recently a replica is known to have had all that its group had committed.
 type word struct {
 	mu   sync.Mutex
@@ -82,7 +79,7 @@ func (s *Server) askForWord(group uint64) {
 	}
 	w.sureAsOf(status.Applied) // The last answer is about to be replaced.
 	asked := time.Now()
-	s.net.Go(status.Leader.Peer(), transport.Control, kindWord, &metapb.Request{Group: group}, route.Timeout, func(response []byte, err error) {
+	s.net.Go(status.Leader.Peer(), transport.Control, route.KindWord, &metapb.Request{Group: group}, route.Timeout, func(response []byte, err error) {
 		if reply := (&metapb.Reply{}); err == nil && reply.UnmarshalVT(response) == nil && reply.Committed != 0 {
 			w.hear(asked, reply.Committed)
 		}

@@ -17,7 +17,7 @@ import (
 // In an outage one replica's word is taken for a snapshot, and a replica that is cut off cannot tell that from an outage.
 // So a removal is acknowledged only once every replica has heard of it. One that its leader cannot reach may hear of it from any
 // node. It keeps that in memory, since after a restart it serves nothing until it has heard from its group, and has all
-// that was removed by then (consensus.MayLack).
+// that was removed by then (consensus.MayLack), or the notaries know of no removal that it lacks (RecordRemoval).
 
 const (
 	// withdrawPatience is how long a removal waits for its replicas, before it says that it does not know.

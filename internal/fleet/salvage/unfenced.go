@@ -1,0 +1,36 @@
+package salvage
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
+)
+
+// checkOldEraWouldStop refuses a recovery if the silent nodes may only be cut off, and could go on committing.
+// A cluster too small for notaries has lost its root with them, and the operator has given that word already.
+func (s *Salvage) checkOldEraWouldStop(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace, found findings, force bool) error {
+	voters := m.Leaders(ns.Id)
+	unheard := found.where(func(f finding) bool { return silent(f) && holdsOneOf(f.node, voters) })
+	// Half of an even number are a majority before a move, or after it.
+	if force || 2*len(unheard) < len(voters) || m.BetweenEras(ns.Id) || m.ClusterLevel() < level.Two || len(m.Machines()) < consensus.LeastStrict {
+		return nil
+	}
+	var nodes []transport.Peer
+	var known []consensus.Notaries
+	for _, f := range found.where(answered) {
+		if nodes = append(nodes, cluster.Peer(f.node)); len(f.Notaries) > 0 && slices.Contains(voters, f.Replica) {
+			known = append(known, consensus.NotariesFromWire(f.Notaries))
+		}
+	}
+	if consensus.FenceWouldHold(ctx, s.Net, ns.Id, nodes, known) {
+		return nil
+	}
+	return errs.New(errs.Conflict, "the replicas of %s on %v may only be cut off, and could go on acknowledging commits that would be lost; "+
+		"make sure that they have stopped, and then `varve node rm` them or give --force", ns.Name, unheard)
+}

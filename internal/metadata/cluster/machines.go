@@ -1,0 +1,14 @@
+package cluster
+
+import "github.com/tidewater-imaging/varve/internal/base/transport"
+
+// Machines returns the first member of each machine that keeps anything which must last. A gateway alone does not.
+func (m *Map) Machines() (machines []transport.Peer) {
+	seen := map[string]bool{}
+	for _, node := range m.Members() {
+		if (node.Meta || node.Store) && (node.Machine == "" || !seen[node.Machine]) {
+			machines, seen[node.Machine] = append(machines, Peer(node)), true
+		}
+	}
+	return machines
+}

@@ -1,0 +1,56 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+func TestNotariesAloneCanTellWhetherAFenceWouldHoldAlsoAfterAPowerCut(t *testing.T) {
+	onStrictStage(t, 3, 10, 3, func(s strictStage) {
+		sets := encodeSets([][]uint64{Notaries(s.status(1, 1).Notaries).ToWire()})
+		for _, o := range s.offices {
+			o.tell(&consensuspb.Note{Group: 2, Term: 2, LastTerm: 2, LastIndex: 2, Sets: sets}) // The file has those once.
+			o.losePower()
+		}
+		for _, c := range []struct {
+			group  uint64
+			silent int
+			holds  bool
+		}{{1, 3, true}, {2, 3, true}, {1, 4, false}, {3, 0, false}} {
+			if FenceWouldHold(s.t.Context(), s.mesh.Net(10), c.group, peersOf(upTo(10)[c.silent:]), nil) != c.holds {
+				s.t.Errorf("want %+v", c)
+			}
+		}
+	})
+}
+
+func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
+	onStrictStage(t, 3, 7, 1, func(s strictStage) {
+		ctx, machines, goBack := s.t.Context(), peersOf(upTo(7)), s.imageWhole(1, 4)
+		s.stop(6)
+		s.stop(7)
+		if unheard := RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9); len(unheard) != 2 {
+			s.t.Fatalf("without two of seven, %v are unheard", unheard)
+		}
+		s.bringBack(6)
+		s.eventually("six are enough", func() bool { return RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9) == nil })
+		s.stop(2)
+		s.stop(3)
+		s.stop(5)
+		s.offices[6].losePower()
+		s.bringBack(7)
+		goBack()
+		s.eventually("four can tell", func() bool {
+			index, known := s.host(1).LastRemoval(ctx, machines, 1)
+			if known && index != 9 {
+				s.t.Fatalf("they tell of entry %d", index)
+			}
+			return known
+		})
+		s.stop(6)
+		if _, known := s.host(1).LastRemoval(ctx, machines, 1); known {
+			s.t.Error("three that lack it are believed")
+		}
+	})
+}
