@@ -204,7 +204,8 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	}
 	recovered, err := operator.RecoverRoot(ctx, client.RecoverRootOptions{})
 	// In a small cluster, a namespace's replicas may be a voter of the root and its notaries.
-	if r.Total && len(victims) > 0 && client.Code(err) == client.Conflict && strings.Contains(err.Error(), "If it waits for") {
+	if r.Total && len(victims) > 0 && client.Code(err) == client.Conflict && strings.Contains(err.Error(), "If it waits for") ||
+		r.rootRecoveries.Load() > 0 && namesOnly(outsideTheRoot, err, victims) { // A rival's recovery may have left no other node outside the root.
 		recovered, err = operator.RecoverRoot(ctx, client.RecoverRootOptions{Force: true})
 	}
 	if r.Log.Info("root recover", "result", fmt.Sprintf("%+v", recovered), "error", err); err == nil {
@@ -218,7 +219,7 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
 	// Only a harsh run can lose a store as well as every replica, since a survivor on an old disk may rejoin without its own.
 	gone, others := silentKeepers(err, victims)
-	if r.hasCausedDoubt(err) || fearsOnly(err, victims) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
+	if r.hasCausedDoubt(err) || namesOnly(mayRunOn, err, victims) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
 		r.Log.Info("ns recover is forced", "name", name, "refusal", err)
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
 		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
@@ -240,11 +241,14 @@ func (r *run) hasCausedDoubt(refusal error) bool {
 	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(store string) bool { return !slices.Contains(r.disksTaken, store) })
 }
 
-var mayRunOn = regexp.MustCompile(` on (.+) may only be cut off`)
+var (
+	mayRunOn       = regexp.MustCompile(` on (.+) may only be cut off`)
+	outsideTheRoot = regexp.MustCompile(`outside the root must answer.* no answer from (.+); start`)
+)
 
-// fearsOnly reports whether a recovery's one objection is that some of these nodes may run on.
-func fearsOnly(refusal error, nodes []string) bool {
-	match := mayRunOn.FindStringSubmatch(fmt.Sprint(refusal))
+// namesOnly reports whether a recovery was refused in these words, for some of these nodes.
+func namesOnly(words *regexp.Regexp, refusal error, nodes []string) bool {
+	match := words.FindStringSubmatch(fmt.Sprint(refusal))
 	return match != nil && !slices.ContainsFunc(strings.Split(match[1], ", "), func(node string) bool { return !slices.Contains(nodes, node) })
 }
 

@@ -204,18 +204,19 @@ func (r *replica) electionClockRuns() bool {
 	return r.host.loop.ticks%(1<<r.doublings()) == 0
 }
 
-// waitsForVotes has a chosen successor wait twice as long as its own vote took to sync. The others' may be as slow, and have a sync
-// ahead of them. To stand again meanwhile would cost all those syncs once more. Other candidates may have split the vote (journal 309).
+// waitsForVotes has a candidate wait twice as long as its own vote took to sync. The others' may be as slow, and have a sync
+// ahead of them. To stand again meanwhile would cost all those syncs once more. Of those that have split the vote the best does not wait,
+// so that it has the next term to itself.
 func (r *replica) waitsForVotes() bool {
 	switch {
-	case r.leader != 0 || r.term != r.offeredTerm:
+	case r.leader != 0 || r.term != r.offeredTerm && r.term != r.stoodTerm:
 		r.ticksForVotes = 0
 	case r.unsyncedBallots.Load() > 0:
 		r.ticksForVotes = min(r.ticksForVotes+2, maxTicksForVotes)
 	case r.ticksForVotes > 0:
 		r.ticksForVotes--
 	}
-	return r.ticksForVotes > 0
+	return r.ticksForVotes > 0 && (r.term == r.offeredTerm || r.worseRivalTerm != r.term || r.betterRivalTerm == r.term)
 }
 
 // beginBallot reports whether an append changes the term or the vote, and if so counts it as unsynced.

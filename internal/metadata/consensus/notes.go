@@ -70,20 +70,20 @@ func (r *replica) newErrand(note *consensuspb.Note, sets [][]uint64, heard func(
 // send queues it for those that neither have it nor are being asked. So it may be called again and again.
 func (e *errand) send() { e.sendTo(func(transport.Peer) bool { return true }) }
 
-// sendToFew spares the rest of a set a call and its syncs. It asks those that made the set's last note count, be that another group's,
-// and as many more as it takes. The next tick sends it to all.
+// sendToFew spares the rest of a set a call and its syncs. It asks as many as it takes, and first those that made the set's last note
+// count, be that another group's. The next tick sends it to all.
 func (e *errand) sendToFew(enough func(noted func(transport.Peer) bool) bool) {
-	l := &e.replica.host.loop
-	few := slices.Clip(l.quickest[keyOf(e.sets[0])])
-	among := func(notary transport.Peer) bool { return slices.Contains(few, notary) }
-	if set := NotariesFromWire(e.sets[0]); len(e.sets) == 1 && len(few) > 0 && set.Wide() && set.Bears().Nodes > 0 {
-		for _, id := range set {
-			if enough(among) {
+	set, quickest := NotariesFromWire(e.sets[0]), e.replica.host.loop.quickest[keyOf(e.sets[0])]
+	if len(e.sets) == 1 && len(quickest) > 0 && set.Wide() && set.Bears().Nodes > 0 {
+		var few []transport.Peer
+		among := func(notary transport.Peer) bool { return slices.Contains(few, notary) }
+		for _, peer := range slices.Concat(quickest, set.peers()) {
+			if e.replica.voterOn(peer) != 0 || among(peer) {
+				continue
+			}
+			if few = append(few, peer); enough(among) {
 				e.sendTo(among)
 				return
-			}
-			if peer := id.Peer(); e.replica.voterOn(peer) == 0 && !among(peer) {
-				few = append(few, peer)
 			}
 		}
 	}

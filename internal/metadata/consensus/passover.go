@@ -88,7 +88,11 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 	return false, awaited
 }
 
+// othersAreSettled is false of a lone voter, since nobody else has what it may have forgotten.
 func (r *replica) othersAreSettled() bool {
+	if len(r.voters()) == 1 && NotariesFromWire(r.members().Notaries).Strict() {
+		return false
+	}
 	return !slices.ContainsFunc(r.voters(), func(id ReplicaID) bool { return id != r.id && !r.inquiry.answers[id].GetSettled() })
 }
 

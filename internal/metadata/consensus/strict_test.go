@@ -199,6 +199,30 @@ func TestWhatAGroupCommitsBeforeItsFirstNamingBearsTwoOldDisks(t *testing.T) {
 	})
 }
 
+func TestAnOldDiskOfALoneVoterWithASetSaysThatItLacksCommits(t *testing.T) {
+	onStrictStage(t, 1, 4, 0, func(s strictStage) {
+		s.stop(1)
+		s.bringBack(1)
+		s.commit(1, 1, 0)
+		goBack := s.imageWhole(1, 2)
+		s.commit(1, 3, 0)
+		goBack()
+		s.expectLackOfCommits(1)
+	})
+}
+
+func TestALoneVoterWithASetDecidesNothingOnceItsCopyHasRun(t *testing.T) {
+	onStrictStage(t, 1, 4, 0, func(s strictStage) {
+		wake := s.pauseAndCopy(1)
+		s.commit(1, 3, 0)
+		wake()
+		if s.fresh(1, 1) == nil || <-s.begin(1, 1, 0) == nil {
+			s.t.Fatal("the paused process has answered without its copy's commits")
+		}
+		s.expectLackOfCommits(1)
+	})
+}
+
 func TestASoundGroupSendsEachNoteToFewOfItsSet(t *testing.T) {
 	for silent, most := range []uint64{0, 2, 3, 4} {
 		onStrictStage(t, 3, 12, silent, func(s strictStage) {
