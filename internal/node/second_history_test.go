@@ -4,12 +4,10 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // With two fenced nodes back on old images, three replicas would have enough holders among seven machines, and not among ten.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -226,13 +227,16 @@ func TestALoneVoterWithASetDecidesNothingOnceItsCopyHasRun(t *testing.T) {
 func TestASoundGroupSendsEachNoteToFewOfItsSet(t *testing.T) {
 	for silent, most := range []uint64{0, 2, 3, 4} {
 		onStrictStage(t, 3, 12, silent, func(s strictStage) {
-			const commits = 20
-			before := s.host(1).NotesSent()
-			for range commits {
+			var calls []uint64
+			for range 21 {
+				before := s.host(1).NotesSent()
 				must(s.t, <-s.begin(1, 1, 0))
+				synctest.Wait()
+				calls = append(calls, s.host(1).NotesSent()-before)
 			}
-			if sent := s.host(1).NotesSent() - before; sent < commits*uint64(silent) || sent > commits*most {
-				s.t.Errorf("%d commits took %d calls", commits, sent)
+			// One that meets a tick goes to all.
+			if usual := slices.Sorted(slices.Values(calls))[len(calls)/2]; usual < uint64(silent) || usual > most {
+				s.t.Errorf("the commits took %v calls", calls)
 			}
 		})
 	}
