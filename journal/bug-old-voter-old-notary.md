@@ -15,8 +15,8 @@ The leaders name such sets when the upgrade is finished. The rule lies in spare 
 
 | question | chosen | set aside |
 | --- | --- | --- |
-| What holds a commit? | Logs and notes. Up to six machines, a sound group still calls no notary. A restart must then hear a voter's replica, and not only its node. | Notes alone: simpler, but a second round trip at any size. |
-| How large is *k*? | The largest with which a running group bears a voter and its blocks' protection, and each zone that leaves three machines. | Machines − 6: nine would bear three losses, where a voter and three shards are four. |
+| What holds a commit? | Logs and notes. Up to seven machines, a sound group still calls no notary. A restart must then hear a voter's replica, and not only its node. | Notes alone: simpler, but a second round trip at any size. |
+| How large is *k*? | The largest with which a running group bears a voter and its blocks' protection, and each zone that leaves three machines. | Machines − 6: seven to nine would bear three losses, where a voter and three shards are four. I first mended only nine, and a tester showed that smaller clusters have such stripes too. |
 | Machines that are marked down | Left out while four others are up, voters too. On five machines a voter can so restart beside one that is long dead. | Always all voters: every such restart would wait. |
 | Disks that are known to be lost | They count as holders, after 2 s in which nothing else would do. A disk that is lost before a commit is no worse than one that is lost just after it. A restart passes over a voter beside one of them at most. | Deleting that way out: a group of five machines that had lost three would need a recovery, though `node rm` is enough. |
 | Before the first naming | A namespace goes by the set that it would name, and passes over no voter. | The set in the root's record of each namespace: it would make the policy a rule of the level. |
@@ -27,8 +27,8 @@ The root presumes no set, since a node that it has just admitted may need it in 
 
 ## The cost
 
-From seven machines on, each commit takes a second round trip and the notary's two syncs, and each fresh read a second round trip. A leader sends a note to one more notary than it needs, and all its groups with that set use the same ones, in one call.
-Below seven machines a power cut needs every machine back, or `node rm`. Four machines in three zones stop with their zone of two. `docs/design/metadata.md` has the table.
+From eight machines on, each commit takes a second round trip and the notary's two syncs, and each fresh read a second round trip. A leader sends a note to one more notary than it needs, and all its groups with that set use the same ones, in one call.
+Below eight machines a power cut needs every machine back, or `node rm`. Four machines in three zones stop with their zone of two. `docs/design/metadata.md` has the table.
 
 ## Evidence
 

@@ -6,12 +6,12 @@
 
 **Cause.** The two were most of its three notaries, and to name others needed their note too.
 
-**Fix.** [Strict sets](bug-old-voter-old-notary.md) are chosen so that a running group bears a voter and two copies from six machines on, and a voter and three shards from nine.
+**Fix.** [Strict sets](bug-old-voter-old-notary.md) are chosen so that a running group bears a voter and two copies from six machines on, and a voter and three shards from seven.
 
-**What cannot be fixed.** On four or five machines those losses leave two disks at most. If two could commit, and both then went back while the rest returned, nothing would be left of the commit, and nobody could tell.
+**What cannot be fixed.** On fewer machines those losses leave two disks at most. If two could commit, and both then went back while the rest returned, nothing would be left of the commit, and nobody could tell.
 So the group waits there until `node rm` names one of the dead. Its snapshots and numbered versions read meanwhile.
-A namespace whose own stripe covers more than the cluster's default gets no smaller *k* for that.
+A namespace whose protection covers more than three losses gets no smaller *k* for that.
 
 **Tests.** `TestWhatAStrictSetBearsGoesByTheMachines` and `TestAGroupGoesOnWithoutAVoterAndAllThatItsProtectionCovers`.
 
-**Cost.** On six machines a restart bears no silent node, and on nine it bears two.
+**Cost.** Up to seven machines a restart bears no silent node, on eight it bears one, and on nine two.

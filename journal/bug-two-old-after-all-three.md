@@ -10,4 +10,4 @@
 
 **Tests.** `TestTwoOldVotersWaitForTheThirdThoughAllThreeHadTakenTheCommit` and `TestTwoOldVotersLoseNoCommitThatAllThreeTook`.
 
-**Cost.** From seven machines on, a second round trip for every commit and fresh read.
+**Cost.** From eight machines on, a second round trip for every commit and fresh read.

@@ -50,7 +50,7 @@ func TestFourMachinesWaitForAZoneOfTwoUntilEitherReturns(t *testing.T) {
 
 func TestAGroupGoesOnWithoutAVoterAndAllThatItsProtectionCovers(t *testing.T) {
 	t.Parallel()
-	for zones, covered := range map[string]int{"abcabc": 2, "abcabcabc": 3} {
+	for zones, covered := range map[string]int{"abcabc": 2, "abcabca": 3, "abcabcab": 3, "abcabcabc": 3} {
 		t.Run(zones, func(t *testing.T) {
 			o := newOutage(t, zones)
 			o.end(true, append(o.nonVoters()[:covered], o.voters[0])...)

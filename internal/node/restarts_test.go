@@ -51,7 +51,7 @@ func (o *outage) commitUnseen(keeper, victim, laggard string, disks ...node.Conf
 
 func TestAfterAPowerCutEveryGroupGoesOnWithoutANodeThatNeverReturns(t *testing.T) {
 	t.Parallel()
-	for _, zones := range []string{"abcabca", "abcabcab"} {
+	for _, zones := range []string{"abcabcab", "abcabcabc"} {
 		t.Run(zones, func(t *testing.T) {
 			o := newOutage(t, zones)
 			o.commit(o.voters[0])
@@ -94,7 +94,7 @@ func TestAfterAPowerCutASmallClusterWaitsForANodeUntilItReturnsOrIsRemoved(t *te
 }
 
 func TestTwoOldVotersLoseNoCommitThatAllThreeTook(t *testing.T) {
-	o := newOutage(t, "abcabca")
+	o := newOutage(t, "abcabcab")
 	images := []node.Config{o.image(o.voters[1]), o.image(o.voters[2])}
 	o.commit(o.voters[0])
 	o.end(true, o.voters...)
@@ -248,11 +248,11 @@ func (o *outage) goBackToImagesOfAVoterAnd(notary string) {
 
 func TestWithAVoterAwayAnotherRestartsAndTheGroupGoesOn(t *testing.T) {
 	t.Parallel()
-	for _, zones := range []string{"abcab", "abcabca"} {
+	for _, zones := range []string{"abcab", "abcabcab"} {
 		t.Run(zones, func(t *testing.T) {
 			o := newOutage(t, zones)
 			away := o.end(true, o.voters[0])[0]
-			if len(zones) < 7 {
+			if len(zones) < 8 {
 				o.awaitLeftOut(o.voters[0])
 			}
 			o.commit(o.voters[1])

@@ -271,7 +271,7 @@ func TestAChangeOfNamesIsNotAcknowledgedWhileOnlyTheRootHasIt(t *testing.T) {
 }
 
 func TestARootThatHasLostTwoVotersAndItsNotariesIsRecoveredByForce(t *testing.T) {
-	s := newSalvaging(t, "abcdefg", 7)
+	s := newSalvaging(t, "abcdefgh", 8)
 	voters, notaries := s.byRoot(s.nodes)
 	s.awaitRootNotaries(voters[0], notaries)
 	gone := append(notaries, voters[0], voters[2])

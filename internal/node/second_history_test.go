@@ -10,10 +10,10 @@ import (
 	"github.com/tidewater-imaging/varve/client"
 )
 
-// With two fenced nodes back on old images, three replicas would have enough holders among seven machines, and not among ten.
+// With two fenced nodes back on old images, three replicas would have enough holders among eight machines, and not among ten.
 func TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery(t *testing.T) {
 	t.Parallel()
-	for _, zones := range []string{"abcdefg", "abcdefghij"} {
+	for _, zones := range []string{"abcdefgh", "abcdefghij"} {
 		t.Run(zones, func(t *testing.T) {
 			s := newSalvaging(t, zones, 3)
 			old := s.replicasAt(s.nodes[0])
@@ -31,7 +31,7 @@ func TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery(t 
 				_, refusal = s.client(via).RecoverNamespace(t.Context(), "tiles", client.RecoverNamespaceOptions{})
 				return refusal == nil || strings.Contains(refusal.Error(), "may only be cut off")
 			})
-			if (refusal != nil) != (len(zones) == 7) {
+			if (refusal != nil) != (len(zones) == 8) {
 				t.Fatalf("the recovery gave %v", refusal)
 			}
 			if refusal != nil {

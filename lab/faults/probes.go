@@ -49,10 +49,10 @@ func (s *scene) holdAfterRestart(unharmed []string, out ...string) {
 	s.sleep(s.markedDown())
 }
 
-// restartsBearSilence follows docs/design/metadata.md: it takes seven machines, and no zone whose loss leaves just three.
+// restartsBearSilence follows docs/design/metadata.md: it takes eight machines, and no zone whose loss leaves just three.
 func (s *scene) restartsBearSilence() bool {
 	nodes := s.where(present)
-	return len(nodes) >= 7 && !slices.ContainsFunc(nodes, func(node string) bool {
+	return len(nodes) >= 8 && !slices.ContainsFunc(nodes, func(node string) bool {
 		zone := s.look(node).Zone
 		return len(s.where(func(m *member) bool { return present(m) && m.Zone != zone })) == 3
 	})

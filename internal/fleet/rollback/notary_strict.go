@@ -12,8 +12,8 @@ import (
 const (
 	leastHolders = consensus.FaultyDisks + 1
 	usualStrict  = 12
-	// A running group bears the loss of a voter and two copies, or from stripeMachines on of a voter and three shards.
-	lossesWithCopies, lossesWithStripes, stripeMachines = 3, 4, 9
+	// A running group bears the loss of a voter and three shards, or else of a voter and two copies.
+	lossesWithStripes, lossesWithCopies = 4, 3
 )
 
 // betterStrict leaves a set alone while this node's map is from before the upgrade. A lone voter that only leads in order to grow gets none.
@@ -74,11 +74,8 @@ func (p *notaryPool) oneOnEachMachine(chosen, others, voters []transport.Peer) [
 
 // runsOn reports whether a set decides after the losses that its blocks bear, after any that a restart bears, and without any zone that leaves enough disks.
 func (p *notaryPool) runsOn(set consensus.Notaries) bool {
-	losses, bears := lossesWithCopies, set.Bears()
-	if len(set) >= stripeMachines {
-		losses = lossesWithStripes
-	}
-	return set.Spare(func(transport.Peer) bool { return true }) >= losses && !slices.ContainsFunc(set, func(lost consensus.ReplicaID) bool {
+	bears := set.Bears()
+	return set.Spare(func(transport.Peer) bool { return true }) >= lossesWithStripes && !slices.ContainsFunc(set, func(lost consensus.ReplicaID) bool {
 		outside := func(peer transport.Peer) bool { return p.zone(peer) != p.zone(lost.Peer()) }
 		inside := slices.DeleteFunc(convert(set, consensus.ReplicaID.Peer), outside)
 		return (bears.Zone || len(set)-len(inside) >= leastHolders) && set.Spare(outside) < bears.Beside

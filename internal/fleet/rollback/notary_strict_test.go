@@ -18,8 +18,8 @@ func TestWhatAStrictSetBearsGoesByTheMachines(t *testing.T) {
 		machines, running int
 		restart           silence
 	}{
-		{"abcd", 4, 1, silence{}}, {"abc", 5, 2, silence{}}, {"abc", 6, 3, silence{}}, {"abc", 7, 3, silence{Nodes: 1}},
-		{"abcd", 8, 3, silence{Nodes: 2}}, {"abc", 9, 4, silence{Nodes: 2}}, {"abc", 10, 4, silence{Nodes: 3}},
+		{"abcd", 4, 1, silence{}}, {"abc", 5, 2, silence{}}, {"abc", 6, 3, silence{}}, {"abc", 7, 4, silence{}},
+		{"abcd", 8, 4, silence{Nodes: 1}}, {"abc", 9, 4, silence{Nodes: 2}}, {"abc", 10, 4, silence{Nodes: 3}},
 		{"abc", 11, 4, silence{Nodes: 3, Zone: true}}, {"abcd", 11, 4, consensus.WidestSilence()}, {"abcd", 400, 5, consensus.WidestSilence()},
 		{"abc", 14, 5, silence{Nodes: 3, Zone: true}}, {"abc", 15, 6, consensus.WidestSilence()}, {"a", 20, 6, silence{Nodes: 3}},
 		{"abcdaaaaaaaa", 12, 4, silence{}},

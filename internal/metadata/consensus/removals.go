@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -21,28 +22,47 @@ func recorders(machines int) int { return machines - confirmers(machines) + Faul
 // RecordRemoval tells one node of each machine that a group has removed something, in an entry up to `index`.
 // It returns once enough have synced that, or else with those that have not.
 func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport.Peer, group, index uint64) (unheard []transport.Peer) {
-	notes, answers := &consensuspb.Notes{Notes: []*consensuspb.Note{{Group: group, Removed: index}}}, make(chan transport.Peer, len(machines))
-	for _, peer := range machines {
-		net.Go(peer, transport.Control, kindNotes, notes, notePatience, func(_ []byte, err error) {
+	const relayAfter, relays = 100 * time.Millisecond, 6
+	answers, awaited := make(chan transport.Peer, (1+relays)*len(machines)), 0
+	tell := func(peer, through transport.Peer) {
+		notes := &consensuspb.Notes{Notes: []*consensuspb.Note{{Group: group, Removed: index}}}
+		if awaited++; through != peer {
+			notes.PassTo = uint64(NewReplicaID(peer, 0))
+		}
+		net.Go(through, transport.Control, kindNotes, notes, notePatience, func(_ []byte, err error) {
 			if err != nil {
 				peer = transport.Peer{}
 			}
 			answers <- peer
 		})
 	}
+	for _, peer := range machines {
+		tell(peer, peer)
+	}
+	var heard []transport.Peer
 	unheard = slices.Clone(machines)
-	for range machines {
+	for late := time.After(relayAfter); len(heard) < recorders(len(machines)); {
+		if awaited == 0 && late == nil {
+			return unheard
+		}
 		select {
-		case heard := <-answers:
-			unheard = slices.DeleteFunc(unheard, func(peer transport.Peer) bool { return peer == heard })
-			if len(machines)-len(unheard) >= recorders(len(machines)) {
-				return nil
+		case peer := <-answers:
+			awaited--
+			if i := slices.Index(unheard, peer); i >= 0 {
+				heard, unheard = append(heard, peer), slices.Delete(unheard, i, i+1)
+			}
+		case <-late:
+			late = nil
+			for _, relay := range heard[:min(len(heard), relays)] {
+				for _, peer := range unheard {
+					tell(peer, relay)
+				}
 			}
 		case <-ctx.Done():
 			return unheard
 		}
 	}
-	return unheard
+	return nil
 }
 
 // LastRemoval returns an entry after which no acknowledged removal lies, if enough machines can tell. Two of them must be others of the

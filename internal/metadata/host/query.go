@@ -51,6 +51,10 @@ func (s *Server) query(c call) {
 		s.queryFresh(c)
 		return
 	}
+	if status, _ := s.host.Status(c.Group); c.ThisReplica && c.Alone && status.Recovering {
+		s.queryInRecovery(c)
+		return
+	}
 	// However stale a replica is, a version that it has is right. That it has not got something proves nothing,
 	// and nor does what it has of a branch.
 	c.enqueueQuery(func() {
@@ -111,7 +115,12 @@ func (s *Server) answerNamespace(c call) {
 }
 
 // ask answers a query from this replica's rows as they are.
-func (s *Server) ask(c call) (*pb.Answer, error) {
+func (s *Server) ask(c call) (*pb.Answer, error) { return s.askIn(s.host.View, c) }
+
+// viewer opens a replica's rows.
+type viewer func(group uint64) (*tables.Reader, error)
+
+func (s *Server) askIn(view viewer, c call) (*pb.Answer, error) {
 	query := &pb.Query{}
 	if err := query.UnmarshalVT(c.Body); err != nil {
 		return nil, errs.New(errs.Invalid, "malformed query: %v", err)
@@ -136,7 +145,7 @@ func (s *Server) ask(c call) (*pb.Answer, error) {
 	if c.ThisReplica {
 		allowed = route.Timeout / 2 // Its caller asks once.
 	}
-	answer, err := s.answer(c.Group, query, allowed)
+	answer, err := s.answerIn(view, c.Group, query, allowed)
 	if err == nil && c.Alone && answer.Error == nil {
 		err = s.checkWord(c.Group)
 	}
@@ -166,7 +175,10 @@ func (s *Server) Ask(group uint64, query *pb.Query) (*pb.Answer, error) {
 }
 
 func (s *Server) answer(group uint64, query *pb.Query, allowed time.Duration) (*pb.Answer, error) {
-	view := s.host.View
+	return s.answerIn(s.host.View, group, query, allowed)
+}
+
+func (s *Server) answerIn(view viewer, group uint64, query *pb.Query, allowed time.Duration) (*pb.Answer, error) {
 	if query.GetListHeld() != nil {
 		view = s.host.ViewEvenInRecovery // A group that waits for a node has no other word on what that node holds.
 	}

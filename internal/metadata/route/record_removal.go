@@ -23,7 +23,7 @@ func (c *Client) RecordRemoval(ctx context.Context, group uint64, ended bool) (u
 	if m.ClusterLevel() < level.Two || len(machines) < consensus.LeastStrict {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, SlowTimeout)
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
 	if !ended {
 		if index, err = c.committed(ctx, group); err != nil {
