@@ -33,6 +33,7 @@ func TestOkToStopHasOnlyPacksWithNoMarginRead(t *testing.T) {
 
 func TestARemovalsReadingIsNotLostToANamespaceThatIsDeletedMeanwhile(t *testing.T) {
 	r := newRig(t)
+	r.runNotaries()
 	m := r.maps.Map()
 	reading := removal{Fleet: r.Fleet, nodes: []uint32{r.publish("cited").Shards[0].Node}, answered: r.callOut(m).answered}
 	_, err := r.gateway.DeleteNamespace(t.Context(), &varvepb.DeleteNamespaceRequest{Name: r.ns.Name, Id: r.ns.Id})
