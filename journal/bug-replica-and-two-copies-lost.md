@@ -9,6 +9,7 @@
 **Fix.** [Strict sets](bug-old-voter-old-notary.md) are chosen so that a running group bears a voter and two copies from six machines on, and a voter and three shards from seven.
 
 **What cannot be fixed.** On fewer machines those losses leave two disks at most. If two could commit, and both then went back while the rest returned, nothing would be left of the commit, and nobody could tell.
+Nor can two serve the newest version: they cannot tell dead notaries from a cut beyond which a later era commits, or the third voter with a copy of one of them.
 So the group waits there until `node rm` names one of the dead. Its snapshots and numbered versions read meanwhile.
 A namespace whose protection covers more than three losses gets no smaller *k* for that.
 

@@ -1,0 +1,11 @@
+# two-faulty-disks-of-three-machines
+
+**Found by** a reader (a model) of the limits, at de1d3e55. It stays open, and so does `root-passed-over-a-member`, which is the same with `node rm` in the place of an emptied disk.
+
+**How it shows.** A and B commit while C is away. A's disk is emptied, and B's goes back to an image. B and C go on without the commit.
+
+**Why no rule mends it.** Three machines must commit without one, so a commit can lie on two disks. When both are faulty, every disk holds just what it would if C had been away, nothing had been committed, B had restarted, and A had lost its disk.
+That is the loss of one replica, after which the first promise has the newest version read. Whatever the group does, it does in both cases.
+To ask for `--force` there would put the same loss behind a flag that every such restart needs.
+
+On four or more machines [strict sets](bug-old-voter-old-notary.md) mend both.
