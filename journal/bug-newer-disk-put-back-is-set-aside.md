@@ -6,13 +6,13 @@ Found by: an independent tester (a model) of [the fix for two old voters](bug-tw
 
 **Cause.** The image had run meanwhile, and its watchers had its counter, which the true disk lacks. The root admits such a disk if each group has a majority without it, and it counted the two voters that could not serve.
 
-**Fix.** A replica says when the notes are ahead of every voter that answers it. A disk of its group that seems old is then not admitted anew, and goes on as the incarnation that it was, with a new lineage of its counter.
+**Fix.** A replica says when the notes are ahead of every voter that answers it. A disk of its group that seems old is then not admitted anew. If every other voter says so, it goes on as the incarnation that it was, with a new lineage of its counter.
 That is safe for a disk that really is old too: every start is a recovery, and the notes still hold the group. While a group has yet to ask its notaries, the disk waits.
 
 Where an old disk is all that is left, `ns recover --force` calls on one such node by a new field of the greeting, and `root recover --force` does the same for the node that it is sent to. These replace the manual's step of deleting the file `ledger`, which contradicted its own rule.
 
 **Other ways, and wrong guesses.** The first fix only refused the disk, and told the operator to delete that file. To hold the counter back while any replica recovers would let one waiting group switch the alarm off for all.
-To let every needed disk go on would turn a wait into a silent loss where there are no notaries.
+At first it went on also beside a silent voter, and `test/healing` found a truly old disk that was never replaced. To let every needed disk go on would turn a wait into a silent loss where there are no notaries.
 
 **Cost.** Admitting an old disk takes one more round of questions, and up to a few seconds after its fellows' restart. For a node that goes on, its other groups rest on recovery alone, without the counter's alarm.
 

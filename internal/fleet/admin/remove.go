@@ -109,7 +109,7 @@ func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*
 		}
 	}
 	if len(down) > 0 {
-		if response.Notes, err = f.checkDown(ctx, m, down, t, waitingFor(rollback.AskWaits(ctx, f.net, m.Members()), down), r.Force); err != nil {
+		if response.Notes, err = f.checkDown(ctx, m, down, t, waitingFor(m, t, rollback.AskWaits(ctx, f.net, m.Members()), down), r.Force); err != nil {
 			return nil, err
 		}
 	}
@@ -287,10 +287,20 @@ func holdsOneOf(replicas []uint64, nodes leavers) bool {
 	return slices.ContainsFunc(replicas, func(replica uint64) bool { return nodes.has(peerOf(replica)) })
 }
 
-// waitingFor returns the groups that wait for one of the nodes under rule 8.
-func waitingFor(waits []rollback.Wait, nodes leavers) (waiting []uint64) {
+// waitingFor returns the groups that wait for one of the nodes under rule 8. So may one that names only another voter, since it lacks
+// them as its notaries. That counts if most of its voters answer, and none knows of commits that they lack.
+func waitingFor(m *cluster.Map, t turnout, waits []rollback.Wait, nodes leavers) (waiting []uint64) {
+	behind := map[uint64]bool{}
 	for _, wait := range waits {
-		waiting = appendIf(slices.ContainsFunc(wait.For, nodes.has), waiting, wait.Group)
+		behind[wait.Group] = behind[wait.Group] || wait.BehindNotes
+	}
+	for _, wait := range waits {
+		voters := m.Leaders(wait.Group)
+		present := countFunc(voters, func(voter uint64) bool {
+			return t.answered[peerOf(voter).Node] && !m.Lost(wait.Group, consensus.ReplicaID(voter))
+		})
+		lacksNotaries := wait.Group != cluster.RootGroup && !behind[wait.Group] && 2*present > len(voters)
+		waiting = appendIf(lacksNotaries || slices.ContainsFunc(wait.For, nodes.has), waiting, wait.Group)
 	}
 	return waiting
 }

@@ -21,7 +21,8 @@ func (f *Fleet) CheckReplaceable(ctx context.Context, holder *clusterpb.Node) er
 
 func (f *Fleet) checkReplaceable(ctx context.Context, holder *clusterpb.Node) error {
 	m, nodes := f.maps.Map(), leavers{holder}
-	t, waiting := f.callOut(m), waitingFor(rollback.AskWaits(ctx, f.net, m.Members()), nodes)
+	t := f.callOut(m)
+	waiting := waitingFor(m, t, rollback.AskWaits(ctx, f.net, m.Members()), nodes)
 	why, _, behind := f.knownNeeds(ctx, m, nodes, t, waiting)
 	if len(why) == 0 {
 		why = removal{Fleet: f, nodes: nodes.stores(), answered: t.answered, failed: t.failed, waiting: waiting}.objections(ctx, m, orderPatience)
