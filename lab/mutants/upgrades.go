@@ -7,6 +7,8 @@ func upgradeClauses() []clause {
 			"metadata/cluster/members.go", "max(join.NewestLevel, level.One)); err != nil", "§ && false"),
 		inFile("raise-the-level-past-a-newcomer", "TestTheLevelDoesNotRiseIfANodeHasJoinedSinceAllWereAsked",
 			"metadata/cluster/entry.go", "raise.SeenFatesEpoch != m.state.fatesEpoch", "false"),
+		inFile("forget-that-old-rows-are-silent", "TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind",
+			"metadata/namespace/owed.go", "askedDefault|askedUnknown,", "askedDefault,"),
 		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
 			"node/formats.go", "found.Level > level.Newest", "§ && false"),
 	}

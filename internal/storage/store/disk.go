@@ -238,7 +238,9 @@ func (d *disk) markMade() error {
 func (d *disk) emptyTemp() error {
 	names, err := d.fs.List(d.path(tempDir))
 	for _, name := range names {
-		if failure := d.fs.Remove(d.path(tempDir, name)); !errors.Is(failure, fs.ErrNotExist) {
+		if failure := d.fs.Remove(d.path(tempDir, name)); errors.Is(failure, syscall.EIO) {
+			d.log.Warn("could not remove a temporary file", "error", d.suspect(failure))
+		} else if !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // withBadFiles fails every call on a path with the error that has been stored for it.
@@ -91,4 +92,21 @@ func TestAStoreStartsThoughOneSegmentsNameGivesAnErrorOfTheDiskAndHasItsShardsOn
 			r.readAll([]int{1, 3}, small)
 		}
 	}
+}
+
+func TestAStoreStartsThoughTheNameOfAFileWithoutShardsGivesAnErrorOfTheDisk(t *testing.T) {
+	var bad sync.Map
+	r := newRig(t, withBadFiles(&bad))
+	temp, err := r.store.disk.createTemp()
+	must(t, errors.Join(err, temp.Close(), r.put(1, small)))
+	bad.Store(temp.path, syscall.EIO)
+	r = r.restart()
+	must(t, errors.Join(r.read(1, small), r.store.Close()))
+
+	bad.Store(r.store.disk.path("lock"), syscall.EIO)
+	s, err := Open(r.config)
+	if err == nil {
+		must(t, s.Close())
+	}
+	knownbug.Expect(t, "unreadable-inode-still-stops-a-start", err != nil, "the store does not open")
 }
