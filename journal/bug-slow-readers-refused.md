@@ -12,4 +12,4 @@ Found by: [journal 178](178-batches-over-slow-links.md), by arithmetic.
 
 **Cost.** A second reading for those who wait. Memory is bounded, so whoever finds none in 8 s is still told to come back.
 
-**Test.** `TestTwoHundredSlowReadersOfSmallFilesAreAllServed`, which now makes the door's two calls.
+**Test.** `TestSlowReadersOfReadFilesWaitTheirTurn`, through the door. `TestTwoHundredSlowReadersOfSmallFilesAreAllServed` makes the two calls itself, so a reviewer (a model) found it too weak alone.
