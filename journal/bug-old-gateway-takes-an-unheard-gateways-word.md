@@ -9,7 +9,7 @@ Found by: an independent tester (a model) of the fixes to keys.
 **Fix.** In part. Another gateway's word counts only if [the nodes that answer must have each change](bug-restart-in-an-outage.md), or if no map shows a second admin key, without which the first cannot be revoked.
 
 **Open.** If that second key too was made after the cut and the image, the first still works, until the same moment as at the removed gateway beside it. The two then see exactly what they would if the root had died, and one had restarted.
-To refuse that as well would leave a small cluster no way to read a snapshot through a gateway that restarts in an outage.
+To refuse that as well would close it, and ranks higher, but was not built. It would leave a small cluster no way to read a snapshot through a gateway that restarts in an outage.
 
 A lead said that a lapsed first key still lists namespaces and keys. It does not: both listings ask the root first, and check the key again. The test asserts that too.
 

@@ -7,6 +7,6 @@ Found by: a reader (a model) of [bug 21](bug-21-removed-snapshot.md). It is open
 **Cause.** A removal waits for one answer from each replica.
 
 **Why it stays.** The original hears nothing, just as the last replica of a dead group does, which must serve (P37). The others see a node that has restarted, as after any crash.
-So only a wait could end it: every removal would be pending for an hour after any restart of any replica, against P38. To wait only after a change of address would pass the test and miss a cloned machine. Neither was built.
+A design exists: a removal stays pending until the trust of each replica's former run has ended, which is up to an hour after any restart. To wait only after a change of address would pass the test and miss a cloned machine. Neither was built.
 
 **Test.** `TestTheOriginalOfACopiedNodeServesNoRemovedSnapshot` is expected to fail.

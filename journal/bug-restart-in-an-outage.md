@@ -8,7 +8,8 @@ Found by: a reader (a model) of the limits.
 
 **Fix.** In part. Each change of keys is synced on one to three nodes outside the root before it is answered. The gateway takes the maps of all nodes that answer. If fewer than that number are missing, itself included, it has every revocation, and trusts its map for the rest of another gateway's hour. No new message is needed.
 
-**Open, with a proof.** If the missing nodes could have made and deposited a revocation, as always in a small cluster, a gateway on an old disk behind a cut sees the same as one that restarts in an outage. It must refuse the first, and so refuses both.
+**Open.** If the missing nodes could have made and deposited a revocation, as always in a small cluster, a gateway on an old disk behind a cut sees the same as one that restarts in an outage. It must refuse the first, and so refuses both.
+A design exists, and was not built: a gateway keeps the rest of its time on its disk, and `key rm` waits that out before it answers.
 
 **Cost.** Such a gateway calls every node, once in 3 s at length, until it has word.
 

@@ -68,7 +68,15 @@ func (o *outage) growTo(nodes int) {
 // outgrow returns an image of n1 that lacks the group's other voters and a commit of theirs, and leaves n1 stopped.
 func (o *outage) outgrow() node.Config {
 	o.t.Helper()
-	image := o.image("n1")
+	image := o.stopSeen("n1")
+	founder := copyOf(image)
+	founder.SingleVoter = true
+	o.run(founder)
+	o.joinUpTo(3)
+	for _, disk := range o.end(false, "n1", "n2", "n3") {
+		disk.SingleVoter = false
+		o.run(disk)
+	}
 	o.growTo(3)
 	o.commit("n1")
 	o.await("both watchers know of the run", func() bool { return o.watchersKnow("n1") })

@@ -43,11 +43,7 @@ func (s *Salvage) RecoverNamespace(ctx context.Context, r *varvepb.RecoverNamesp
 		return s.awaitEra(ctx, ns, choice{heir: restoring[0], backups: backups{keeper: keeper, end: end}, fromBackup: true})
 	}
 	if err := cmp.Or(s.checkLost(ctx, m, ns, found, r.Force), route.Permitted(ctx)); err != nil {
-		// One old disk is enough, and more could make a majority that goes on in the old era.
-		holders := found.where(func(f finding) bool {
-			return silent(f) && (m.BetweenEras(ns.Id) || holdsOneOf(f.node, m.Leaders(ns.Id)))
-		})
-		if errs.Is(err, errs.Damaged) && r.Force && s.Member.Recall(ctx, holders.nodes()) {
+		if errs.Is(err, errs.Damaged) && r.Force && s.Member.Recall(ctx, found.recallable(m, ns.Id).nodes()) {
 			return nil, errs.New(errs.Unavailable, "only a disk that seems old may have a replica of %s; its node is starting, so ask again", ns.Name)
 		}
 		return nil, err
