@@ -7,6 +7,7 @@ from signal import SIGCONT, SIGSTOP
 from cluster import Node, together, tries
 from faults import fault
 from load import Client
+from model import BUSY
 from rare import syncs
 from rates import RateFault
 from wire import now
