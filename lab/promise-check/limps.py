@@ -71,17 +71,19 @@ class LimpFault(RateFault):
             self.run.carry_on("P187", [node, *self.gateways_but([node], 3)], [self.ns])
         return f"{node}"
 
-    def cut_from_keepers(self) -> list[Node]:
-        """Cuts the replicas from each store to which their backup moves, until no candidate is left. Returns the nodes that they still reach."""
-        group, began, cut = int(Client(self.run, self.ns, self.leader, 30).insist("GetNamespace")["id"]), time.time(), []
-
+    def keepers_among(self, nodes: list[Node], group: int, since: float) -> list[Node]:
+        """The stores that have written a group's backup lately. One that is no candidate any more may still have old files."""
         def keeps(node: Node) -> bool:
-            """A store that is no candidate any more may still have old files."""
             with contextlib.suppress(FileNotFoundError):
-                return any(file.stat().st_mtime > began for file in node.dir.glob(f"*/backup/{group:016x}-*"))
+                return any(file.stat().st_mtime > since for file in node.dir.glob(f"*/backup/{group:016x}-*"))
             return False
+        return [node for node in nodes if node not in self.group and keeps(node)]
+
+    def cut_from_keepers(self, group: int) -> list[Node]:
+        """Cuts the replicas from each store to which their backup moves, until no candidate is left. Returns the nodes that they still reach."""
+        began, cut = time.time(), []
         for _ in tries(60, .1):
-            if keepers := [node for node in self.net.rest(self.group + cut) if keeps(node)]:
+            if keepers := self.keepers_among(self.net.rest(cut), group, began):
                 self.net.cut(self.group, keepers)
                 cut += keepers
             if len(cut) >= CANDIDATES:
@@ -93,7 +95,8 @@ class LimpFault(RateFault):
         """A group's replicas reach each other and some notaries, but no store that may keep their backup. They commit, but show no new snapshot until the cut ends."""
         for self.ns in sorted(BUSY, key=lambda ns: ns != self.ns):
             self.group = [self.run.nodes[name] for name in self.voters()[0][self.ns]]
-            reached = self.cut_from_keepers()
+            group, began = int(Client(self.run, self.ns, self.group[0], 30).insist("GetNamespace")["id"]), time.time()
+            reached = self.cut_from_keepers(group)
             if all(sum(node.zone != zone for node in reached) >= HOLDERS_OUTSIDE_A_ZONE for zone in "abcd"):
                 break
             self.run.mend()
@@ -109,8 +112,12 @@ class LimpFault(RateFault):
         (call, _), _, *shown = together(lambda: clients[0].rpc("CreateSnapshot", name=name),
                                         lambda: self.run.probe("P161", self.group[0], self.ns, lambda c: c.attempt(c.plan())["code"] == "ok", times=10),
                                         *[lambda client=client: shows(client) for client in clients])
+        further = self.keepers_among(reached, group, began)  # A store becomes a candidate once another is marked down.
         self.run.mend()
-        self.run.observe("P162", "a snapshot with no backup is neither acknowledged nor seen", call["code"] == "ok" or any(shown), [False], [call, shown])
+        if further:
+            self.run.rec.setdefault("shortfalls", []).append(f"P162 was not judged, since the backup went on to {further}")
+        else:
+            self.run.observe("P162", "a snapshot with no backup is neither acknowledged nor seen", call["code"] == "ok" or any(shown), [False], [call, shown])
         after = clients[0].until_answered("List", ref=name, prefix="d/")[0][-1]
         if after["code"] != "ok":
             self.run.rec.setdefault("shortfalls", []).append(f"P162 was judged on a snapshot that was never made: {call}, {after}")
