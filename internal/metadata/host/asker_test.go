@@ -31,3 +31,29 @@ func TestOneKeysListingsHoldUpNoOthersInItsNamespace(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestTheListingsOfManyKeysHoldUpNoOtherNamespace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{shares: newWorkerShares(newWorkers())}
+		for range queryWorkers {
+			go s.shares.workers.work()
+		}
+		defer s.shares.workers.close()
+		ask := func(group, asker uint64, work func()) {
+			call{Request: &metapb.Request{Group: group, Body: route.Encode(&pb.Query{Asker: asker})}, server: s}.enqueueQuery(work)
+		}
+		const keys = 300
+		letGo, ended, served := make(chan struct{}), make(chan struct{}, keys), false
+		for key := range uint64(keys) {
+			ask(7, 1000+key, func() { ended <- <-letGo })
+		}
+		ask(8, 5000, func() { served = true })
+		if synctest.Wait(); !served {
+			t.Error("the other namespace waits")
+		}
+		close(letGo)
+		if synctest.Wait(); len(ended) != keys || len(s.shares.groups) > 0 {
+			t.Errorf("%d listings have ended, and %d shares are left", len(ended), len(s.shares.groups))
+		}
+	})
+}

@@ -18,7 +18,7 @@ import (
 const pageTime = route.SlowTimeout / 2
 
 // enqueue gives work to a worker, for as long as its caller is sure to wait. A caller that is still there after that asks again.
-func (c call) enqueue(work func()) { c.enqueueIn(c.Group, work) }
+func (c call) enqueue(work func()) { c.enqueueIn(sharer{group: c.Group}, work) }
 
 // enqueueQuery is for a call to a namespace.
 func (c call) enqueueQuery(work func()) {
@@ -27,7 +27,7 @@ func (c call) enqueueQuery(work func()) {
 	c.enqueueIn(shareOf(c.Group, &query), work)
 }
 
-func (c call) enqueueIn(share uint64, work func()) {
+func (c call) enqueueIn(share sharer, work func()) {
 	allowed := route.AttemptTimeout
 	if c.ThisReplica {
 		allowed = route.Timeout

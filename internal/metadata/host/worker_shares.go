@@ -9,12 +9,12 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// workerShares keeps the long jobs of some groups, such as listings, from taking all the workers or heading their queue.
-// A group gets one more worker only while it has fewer than are left, so one alone has half. Its other jobs wait here,
-// and the room for waiting is shared by the same rule.
+// workerShares keeps the long jobs of some groups or access keys, such as listings, from taking all the workers or heading their queue.
+// In each group a key gets one more worker only while it has fewer than are left, so one alone has half. All of a group's keys together
+// count as groupWeight of them. Their other jobs wait here, and the room for waiting is shared by the same rule.
 type workerShares struct {
 	workers *workers
-	// costly has a time for each group whose brief jobs have not been so. Until then they count as long ones.
+	// costly has a time for each sharer whose brief jobs have not been so. Until then they count as long ones.
 	costly sync.Map
 
 	mu              sync.Mutex
@@ -22,34 +22,42 @@ type workerShares struct {
 	passed, waiting int
 }
 
+const groupWeight = 2
+
 // workerShare lasts while its group has a job with the workers.
 type workerShare struct {
 	passed  int
 	waiting []*sharedJob
+	askers  map[uint64]*askerShare
 }
+
+type askerShare struct{ passed, waiting int }
+
+// sharer is an access key in a group.
+type sharer struct{ group, asker uint64 }
 
 type sharedJob struct {
 	job
+	sharer
 	shares   *workerShares
-	group    uint64
+	own      *askerShare
 	deadline time.Time
 	overdue  *time.Timer
 }
 
-// shareOf lets each access key in a group count as a group of its own here.
-func shareOf(group uint64, query *pb.Query) uint64 { return group + query.Asker }
+func shareOf(group uint64, query *pb.Query) sharer { return sharer{group, query.Asker} }
 
 func newWorkerShares(w *workers) *workerShares {
 	return &workerShares{workers: w, groups: map[uint64]*workerShare{}}
 }
 
 // add never blocks.
-func (s *workerShares) add(group uint64, j job, brief bool, allowed time.Duration) {
-	if brief && !s.isCostly(group) {
+func (s *workerShares) add(by sharer, j job, brief bool, allowed time.Duration) {
+	if brief && !s.isCostly(by) {
 		s.workers.add(j, true, allowed)
 		return
 	}
-	shared := &sharedJob{job: j, shares: s, group: group, deadline: time.Now().Add(allowed)}
+	shared := &sharedJob{job: j, shares: s, sharer: by, deadline: time.Now().Add(allowed)}
 	if passes, err := s.enter(shared); err != nil {
 		j.refuse(err)
 	} else if passes {
@@ -59,12 +67,12 @@ func (s *workerShares) add(group uint64, j job, brief bool, allowed time.Duratio
 
 const costlyFor = 5 * time.Second
 
-func (s *workerShares) noteCostly(group uint64) { s.costly.Store(group, time.Now().Add(costlyFor)) }
+func (s *workerShares) noteCostly(by sharer) { s.costly.Store(by, time.Now().Add(costlyFor)) }
 
-func (s *workerShares) isCostly(group uint64) bool {
-	until, found := s.costly.Load(group)
+func (s *workerShares) isCostly(by sharer) bool {
+	until, found := s.costly.Load(by)
 	if found && time.Now().After(until.(time.Time)) {
-		return !s.costly.CompareAndDelete(group, until)
+		return !s.costly.CompareAndDelete(by, until)
 	}
 	return found
 }
@@ -74,30 +82,46 @@ func (s *workerShares) enter(j *sharedJob) (passes bool, err error) {
 	defer s.mu.Unlock()
 	share := s.groups[j.group]
 	if share == nil {
-		share = &workerShare{}
+		share = &workerShare{askers: map[uint64]*askerShare{}}
 		s.groups[j.group] = share
 	}
-	switch {
-	case len(share.waiting) == 0 && s.hasRoom(share):
-		share.passed, s.passed = share.passed+1, s.passed+1
+	if j.own = share.askers[j.asker]; j.own == nil {
+		j.own = &askerShare{}
+		share.askers[j.asker] = j.own
+	}
+	if j.own.waiting == 0 && s.pass(share, j) {
 		return true, nil
-	case len(share.waiting) >= maxWaitingQueries-s.waiting:
+	}
+	if left := maxWaitingQueries - s.waiting; j.own.waiting >= left || len(share.waiting) >= groupWeight*left {
+		share.forgetIfIdle(j)
 		return false, errs.New(errs.Overloaded, "too many reads are waiting")
 	}
-	share.waiting, s.waiting = append(share.waiting, j), s.waiting+1
+	share.waiting, j.own.waiting, s.waiting = append(share.waiting, j), j.own.waiting+1, s.waiting+1
 	j.overdue = time.AfterFunc(time.Until(j.deadline), func() { s.expire(share, j) })
 	return false, nil
 }
 
-func (s *workerShares) hasRoom(share *workerShare) bool {
-	return share.passed == 0 || share.passed < queryWorkers-s.passed
+// pass counts a job as with the workers, if its key and its group have room.
+func (s *workerShares) pass(share *workerShare, j *sharedJob) bool {
+	if left := queryWorkers - s.passed; j.own.passed >= max(left, 1) || share.passed >= max(groupWeight*left, 1) {
+		return false
+	}
+	j.own.passed, share.passed, s.passed = j.own.passed+1, share.passed+1, s.passed+1
+	return true
+}
+
+func (share *workerShare) forgetIfIdle(j *sharedJob) {
+	if *j.own == (askerShare{}) {
+		delete(share.askers, j.asker)
+	}
 }
 
 func (s *workerShares) expire(share *workerShare, j *sharedJob) {
 	s.mu.Lock()
 	i := slices.Index(share.waiting, j)
 	if i >= 0 {
-		share.waiting, s.waiting = slices.Delete(share.waiting, i, i+1), s.waiting-1
+		share.waiting, j.own.waiting, s.waiting = slices.Delete(share.waiting, i, i+1), j.own.waiting-1, s.waiting-1
+		share.forgetIfIdle(j)
 	}
 	s.mu.Unlock()
 	if i >= 0 {
@@ -106,18 +130,20 @@ func (s *workerShares) expire(share *workerShare, j *sharedJob) {
 }
 
 // leave returns the jobs of the group that take the place of one which has ended.
-func (s *workerShares) leave(group uint64) (next []*sharedJob) {
+func (s *workerShares) leave(ended *sharedJob) (next []*sharedJob) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	share := s.groups[group]
-	share.passed, s.passed = share.passed-1, s.passed-1
-	for len(next) < len(share.waiting) && s.hasRoom(share) {
-		next = append(next, share.waiting[len(next)])
-		share.passed, s.passed = share.passed+1, s.passed+1
+	share := s.groups[ended.group]
+	ended.own.passed, share.passed, s.passed = ended.own.passed-1, share.passed-1, s.passed-1
+	share.forgetIfIdle(ended)
+	for _, j := range share.waiting {
+		if s.pass(share, j) {
+			next, j.own.waiting, s.waiting = append(next, j), j.own.waiting-1, s.waiting-1
+		}
 	}
-	share.waiting, s.waiting = slices.Delete(share.waiting, 0, len(next)), s.waiting-len(next)
+	share.waiting = slices.DeleteFunc(share.waiting, func(j *sharedJob) bool { return slices.Contains(next, j) })
 	if share.passed == 0 {
-		delete(s.groups, group)
+		delete(s.groups, ended.group)
 	}
 	return next
 }
@@ -133,7 +159,7 @@ func (j *sharedJob) refuse(err error) {
 }
 
 func (j *sharedJob) end() {
-	for _, next := range j.shares.leave(j.group) {
+	for _, next := range j.shares.leave(j) {
 		next.overdue.Stop()
 		j.shares.workers.add(next, false, time.Until(next.deadline))
 	}

@@ -32,14 +32,14 @@ func TestOneGroupsLongJobsLeaveWorkersForOthers(t *testing.T) {
 		letGo := make(chan struct{})
 		busy, hasty, quiet := &stuckJobs{letGo: letGo}, &stuckJobs{letGo: letGo}, &stuckJobs{letGo: letGo}
 		for range 100 {
-			shares.add(1, busy, false, time.Hour)
+			shares.add(sharer{group: 1}, busy, false, time.Hour)
 		}
 		for range maxWaitingQueries {
-			shares.add(1, hasty, false, time.Second)
+			shares.add(sharer{group: 1}, hasty, false, time.Second)
 		}
 		want(hasty, 0, maxWaitingQueries/2+100-queryWorkers/2)
-		shares.add(2, quiet, false, time.Second)
-		shares.add(1, quiet, true, time.Second)
+		shares.add(sharer{group: 2}, quiet, false, time.Second)
+		shares.add(sharer{group: 1}, quiet, true, time.Second)
 		want(quiet, 2, 0)
 		want(busy, queryWorkers/2, 0)
 		time.Sleep(time.Minute)
@@ -61,12 +61,12 @@ func TestCostlyLookupsLeaveWorkersForOthers(t *testing.T) {
 		defer shares.workers.close()
 		letGo := make(chan struct{})
 		costly := &stuckJobs{letGo: letGo}
-		shares.noteCostly(1)
+		shares.noteCostly(sharer{group: 1})
 		for range 100 {
-			shares.add(1, costly, true, time.Hour)
+			shares.add(sharer{group: 1}, costly, true, time.Hour)
 		}
-		if time.Sleep(2 * costlyFor); costly.began.Load() != queryWorkers/2 || shares.isCostly(1) {
-			t.Errorf("%d began, and later the group is costly: %v", costly.began.Load(), shares.isCostly(1))
+		if time.Sleep(2 * costlyFor); costly.began.Load() != queryWorkers/2 || shares.isCostly(sharer{group: 1}) {
+			t.Errorf("%d began, and later the group is costly: %v", costly.began.Load(), shares.isCostly(sharer{group: 1}))
 		}
 		close(letGo)
 		synctest.Wait()
