@@ -41,6 +41,10 @@ func TestAStoreWhoseVolumeGoesIsRepairedAroundAndItsNodeKeepsItsReplicas(t *test
 		t.Errorf("stopping the other two gets %v", verdict.Reasons)
 	}
 
+	if s.hasProblem(c, "GROUP_DEGRADED", "") {
+		t.Error("a group is short of a replica")
+	}
+
 	spare := blank("n4", "c", "n1:1")
 	spare.Roles = []string{"store"}
 	s.start(spare)
@@ -51,9 +55,10 @@ func TestAStoreWhoseVolumeGoesIsRepairedAroundAndItsNodeKeepsItsReplicas(t *test
 		})
 	}
 	ns, err := c.GetNamespace(ctx, "tiles")
-	if must(t, err); !slices.Contains(ns.Replicas, dying.Name) || s.hasProblem(c, "GROUP_DEGRADED", "") {
+	if must(t, err); !slices.Contains(ns.Replicas, dying.Name) {
 		t.Errorf("the node has lost a replica; the namespace's are %v", ns.Replicas)
 	}
+	s.await("the groups have named the fourth machine a notary, and lack no replica", func() bool { return !s.hasProblem(c, "GROUP_DEGRADED", "") })
 
 	_ = dying.stop() // Its store cannot close well.
 	must(t, dying.FS.Rename("/node/unmounted", "/node/store"))
