@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -97,9 +99,30 @@ func TestTwoOldVotersLoseNoCommitThatAllThreeTook(t *testing.T) {
 	o := newOutage(t, "abcabcab")
 	images := []node.Config{o.image(o.voters[1]), o.image(o.voters[2])}
 	o.commit(o.voters[0])
-	o.end(true, o.voters...)
+	disks := o.end(true, o.voters...)
 	o.run(images...)
 	o.expectNoAnswer(o.nonVoters()[0])
+	// Images that their counters give away never vote, so the newer disks are put back.
+	o.end(true, o.voters[1:]...)
+	o.run(disks...)
+	serves := o.reads(o.voters[0], "", 10*time.Second)
+	if serves {
+		o.commit(o.voters[0])
+	}
+	knownbug.ExpectSometimes(t, "newer-disks-back-and-no-service", !serves, "the group does not serve, though every voter has its newest disk again")
+}
+
+func TestTwoImagesFromTheSameBackupOfAStoppedClusterLoseNoCommit(t *testing.T) {
+	o := newOutage(t, "abcabcab")
+	keeper, victim, laggard, notary := o.voters[0], o.voters[1], o.voters[2], o.nonVoters()[0]
+	disks := o.end(false, o.everyone()...)
+	backup := []node.Config{copyOf(*diskOf(disks, victim)), copyOf(*diskOf(disks, notary)), *diskOf(disks, laggard)}
+	o.run(slices.DeleteFunc(disks, func(disk node.Config) bool { return disk.Name == laggard })...)
+	o.commit(keeper)
+	o.end(false, victim, notary)
+	o.cutOff(keeper)
+	o.run(backup...)
+	o.expectNoAnswer(laggard)
 }
 
 func (o *outage) awaitRootCommit(via, namespace string) {
