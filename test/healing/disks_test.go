@@ -22,9 +22,14 @@ type diskScene struct {
 }
 
 // newDiskScene keeps the replicas of nodes that are away, since its tests are about those very replicas.
-func newDiskScene(t *testing.T) *diskScene {
+func newDiskScene(t *testing.T) *diskScene { return newDiskSceneOf(t, 7) }
+
+// restartsWithoutOne is the fewest machines on which a voter's restart bears another's silence.
+const restartsWithoutOne = 8
+
+func newDiskSceneOf(t *testing.T, nodes int) *diskScene {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Nodes: 7, ServeArgs: []string{"--replace-after", "1h", "--max-log-bytes", "4MiB"}})
+	cluster := harness.Start(t, harness.Options{Nodes: nodes, ServeArgs: []string{"--replace-after", "1h", "--max-log-bytes", "4MiB"}})
 	s := &diskScene{Cluster: cluster, t: t, c: cluster.Client()}
 	_, err := s.c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{})
 	s.must(err)
@@ -255,7 +260,7 @@ func TestAWholeClusterComesBackAsItWasAfterAKillOrAStop(t *testing.T) {
 }
 
 func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testing.T) {
-	s := newDiskScene(t)
+	s := newDiskSceneOf(t, restartsWithoutOne)
 	replicas := s.replicas()
 	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
 	gone := replicas[slices.IndexFunc(replicas, func(name string) bool { return slices.Contains(root, name) })]
@@ -269,7 +274,7 @@ func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testin
 }
 
 func TestWithAVoterAwayAnotherRestartsAndWithTwoAwayTheLastWaits(t *testing.T) {
-	s := newDiskScene(t)
+	s := newDiskSceneOf(t, restartsWithoutOne)
 	replicas := s.replicas()
 	s.Kill(replicas[0])
 	for _, end := range []func(...string){s.Stop, s.Kill} {
@@ -298,9 +303,9 @@ func (s *diskScene) awaitWaiting(words string) {
 	})
 }
 
-// Of seven nodes, the two that are no voters of the root are its notaries.
+// Of eight nodes, the three that are no voters of the root are its notaries.
 func TestARootThatWaitsForAVoterTakesTheOperatorsWordThatItIsGone(t *testing.T) {
-	s := newDiskScene(t)
+	s := newDiskSceneOf(t, restartsWithoutOne)
 	replicas := s.replicas()
 	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
 	notary := s.Names(root...)[0]
@@ -312,5 +317,5 @@ func TestARootThatWaitsForAVoterTakesTheOperatorsWordThatItIsGone(t *testing.T) 
 	s.Varve("node", "rm", away).OK(t)
 	s.Restart(notary)
 	s.expectServing()
-	s.awaitStatus("to be healthy without it", func(status client.Status) bool { return status.Health == "ok" && status.NodesUp == 6 })
+	s.awaitStatus("to be healthy without it", func(status client.Status) bool { return status.Health == "ok" && status.NodesUp == 7 })
 }
