@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -64,6 +65,8 @@ type Newcomer struct {
 	obstacle string
 	// recalled says that a recovery has asked for the directory as it was.
 	recalled bool
+	// recalling counts the calls of RecallIfLast. Others hear of it, so that of two nodes that are asked at once at most one goes on.
+	recalling atomic.Int32
 }
 
 // NewNewcomer starts from a saved identity, blank or not. `describe` gives the record that the node asks for.
@@ -117,13 +120,15 @@ func (n *Newcomer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.recalled = n.recalled || recalled
-		return &membershippb.Standing{ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name, Recalled: n.recalled}, nil
+		return &membershippb.Standing{ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name, Recalled: n.recalled || n.recalling.Load() > 0}, nil
 	})
 }
 
 // RecallIfLast has a directory that seems old go on as it was, for a forced recovery of the root, and reports whether it will.
 // It does not beside a member, where the root can be recovered as well: two old disks could be a majority of the old era.
 func (n *Newcomer) RecallIfLast(ctx context.Context) bool {
+	n.recalling.Add(1)
+	defer n.recalling.Add(-1)
 	goesOn := func(other *membershippb.Standing) bool {
 		return other.GetDiskId() != n.Identity().DiskId && (other.GetClusterId() != "" || other.GetRecalled())
 	}
