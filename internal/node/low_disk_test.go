@@ -6,8 +6,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -91,4 +93,25 @@ func TestADrainMovesNoReplicaToADiskThatIsLowOnRoom(t *testing.T) {
 		return len(ns.Replicas) == 3 && !slices.Contains(ns.Replicas, "m3") && slices.Contains(ns.Replicas, "m1") && slices.Contains(ns.Replicas, "m5")
 	})
 	g.await("files are added", func() bool { return g.change(g.c, client.Put("new", client.Bytes(nil))) == nil })
+}
+
+// On a crowded machine a dip may pass unmeasured, or last until the leader hands over.
+func TestALeaderThatIsLowOnRoomForASecondAtATimeIsGoneRound(t *testing.T) {
+	const dips = 3
+	g := newGauged(t)
+	leader, refused := g.leaderOfTiles(g.c, g.voters), 0
+	put := func() error { return g.change(g.c, client.Put("new", client.Bytes(nil))) }
+	for range dips {
+		g.gauges[leader.Name].Store(lowBytes)
+		var last error
+		for began := time.Now(); time.Since(began) < time.Second; time.Sleep(50 * time.Millisecond) {
+			last = put()
+		}
+		if g.gauges[leader.Name].Store(roomyBytes); client.Code(last) == client.Full {
+			refused++
+		}
+		g.await("files are added", func() bool { return put() == nil })
+		time.Sleep(1500 * time.Millisecond) // So that two dips do not pass for one.
+	}
+	knownbug.ExpectSometimes(t, "short-dips-refuse-puts", refused == dips, "puts are full in every dip of the leader's disk, though the other voters have room")
 }

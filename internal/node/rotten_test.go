@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 )
 
@@ -125,4 +126,20 @@ func TestAStoreOpensWhicheverOfItsInodesHasRotted(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestAStoreOpensThoughTheInodeOfItsIndexsFolderHasRotted(t *testing.T) {
+	d := &rottenDisk{T: t, dir: t.TempDir()}
+	start := func() error {
+		s, err := store.Open(store.Config{FS: d.mount(), Dir: d.path(storeFolder), Log: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			return err
+		}
+		return s.Close()
+	}
+	d.must(start())
+	d.rotten.Store(new(filepath.Join(d.path(storeFolder), "index")))
+	knownbug.Expect(t, "rotten-folder-stops-a-start", store.IsRottenInode(start()), "the store does not open, though the folder has no shard")
+	d.rotten.Store(nil)
+	d.must(start())
 }

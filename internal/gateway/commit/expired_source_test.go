@@ -1,9 +1,11 @@
 package commit
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -23,4 +25,24 @@ func TestACopyFromARelativeRefOutlastsTheVersionThatThisNamed(t *testing.T) {
 	r.wantFile("e/a", data)
 	p.Close()
 	r.eventually("the version is let go", func() bool { return errs.Is(r.change("", copyOfFolder("d/", "v1", "f/")), errs.NotFound) })
+}
+
+func TestACopyFromMoreRelativeRefsThanItMayHoldOutlastsTheirVersions(t *testing.T) {
+	t.Parallel()
+	const refs = maxSourceHolds + 1
+	r := newRig(t, &varvepb.Settings{KeepVersions: new(uint64(refs + 1))}, 0)
+	for range refs + 1 {
+		r.put(Destination{}, "d/a", random(100))
+	}
+	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
+	must(t, err)
+	defer p.Close()
+	for back := 1; back <= refs; back++ {
+		must(t, p.Add(copyOfFolder("d/", fmt.Sprint("~", back), fmt.Sprint("e", back, "/")), nil))
+	}
+	r.put(Destination{}, "other", random(100))
+	r.eventually("version 1 has expired", func() bool { return r.describe().Oldest > 1 })
+	_, err = p.Commit(nil)
+	knownbug.Expect(t, "moving-ref-expires", errs.Is(err, errs.NotFound), "a copy from 17 relative refs is not_found, though each has had its source at every moment")
+	r.mustChange("", copyOfFolder("d/", fmt.Sprint("~", refs), "f/"))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -179,4 +181,43 @@ func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 		r.wantFile(fmt.Sprint("d/", i), data)
 	}
 	return heldUp
+}
+
+// crawlingFS, while it is slow, reads one large shard at a time, and takes crawlTime for each.
+type crawlingFS struct {
+	vfs.FS
+	slow atomic.Bool
+	arm  sync.Mutex
+	read sync.Map
+}
+
+const crawlTime = 10 * time.Second
+
+func (f *crawlingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if f.slow.Load() && strings.Contains(name, "/large/") {
+		if _, again := f.read.LoadOrStore(name, true); !again {
+			f.arm.Lock()
+			defer f.arm.Unlock()
+			if f.slow.Load() {
+				time.Sleep(crawlTime)
+			}
+		}
+	}
+	return f.FS.Open(name, options...)
+}
+
+func TestALargeWriteThatCannotAskAgainIsAnsweredThoughItsReadingCrawls(t *testing.T) {
+	t.Parallel()
+	disks := &crawlingFS{FS: vfs.Default}
+	r := newRigOn(t, disks, &varvepb.Settings{Protection: new(block.Replicated)}, 0)
+	for i := range int(answerWithin/crawlTime) + 2 {
+		r.put(Destination{}, fmt.Sprint("old/", i), random(block.MaxBytes/8)) // Each is a question of its own.
+	}
+	branch := r.beginRef("branch")
+	disks.slow.Store(true)
+	defer disks.slow.Store(false)
+	late := time.AfterFunc(answerWithin, func() { disks.slow.Store(false) })
+	err := r.change(branch, copyOf("old/", "new/", false))
+	knownbug.Expect(t, "long-questions", !late.Stop(), "a write to a branch with no request ID has no answer for 75 s while its reading makes progress")
+	must(t, err)
 }

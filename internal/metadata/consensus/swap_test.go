@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // duringSwap has the last voter share its vote with the node after it. Node 1 leads.
@@ -153,5 +155,22 @@ func TestAnOldVoterWaitsForAVoterAndItsSuccessorThatHaveItsCommits(t *testing.T)
 		s.staysLeaderless(1, 2)
 		s.bringBack(3, 4)
 		s.verify(1, upTo(4)...)
+	})
+}
+
+func TestAVoterThatRestartsWhileAVoterAndItsSuccessorAreSilentRecovers(t *testing.T) {
+	onStrictStage(t, 3, 9, 3, func(s strictStage) {
+		s.beginSwap(3)
+		s.stop(3)
+		s.stop(4)
+		s.commit(1, 3, 0)
+		s.stop(2)
+		s.bringBack(2)
+		s.passTicks(2, silenceTicks+3*maxProbeTicks)
+		knownbug.Expect(s.t, "restart-during-a-swap", s.status(2, 1).Recovering, "it waits for one of the pair, though the group has just committed without both")
+		s.bringBack(3)
+		s.awaitRecovered(2)
+		s.commit(1, 3, 0)
+		s.verify(1, 1, 2, 3)
 	})
 }

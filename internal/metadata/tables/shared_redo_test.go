@@ -1,6 +1,7 @@
 package tables
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -40,4 +42,33 @@ func TestDamageToARedoFileIsMendedFromMemoryAndCostsNoGroup(t *testing.T) {
 			wantRows(t, db, group, row)
 		}
 	}
+}
+
+// Tables that open as damaged have the node set all its replicas aside.
+func TestDamageToARedoFileThatAStartMeetsFirstCostsNoOtherGroup(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	db := open(t, Options{FS: disk, MemoryBytes: 8 << 20})
+	row := "a=" + strings.Repeat("x", 20_000)
+	for _, groups := range [][]uint64{{1}, {2, 3}} {
+		for _, group := range groups {
+			put(t, db, group, row)
+		}
+		must(t, db.Flush(t.Context()))
+	}
+	files, err := db.tableFiles()
+	must(t, errors.Join(err, db.Close()))
+	path := slices.Max(slices.Collect(maps.Keys(files)))
+	if !isRedoKey(files[path].first) {
+		t.Fatalf("%s is not of the redo log", path)
+	}
+	file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = file.WriteAt([]byte("rotten"), 8)
+	must(t, errors.Join(err, file.Close()))
+	if db, err = Open(Options{FS: disk, Dir: db.dir}); err == nil {
+		wantRows(t, db, 1, row)
+		must(t, db.Close())
+	}
+	knownbug.Expect(t, "redo-damage-at-a-start", errors.Is(err, ErrDamaged), "no group's tables open, though the file has nothing of group 1")
 }
