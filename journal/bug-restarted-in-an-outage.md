@@ -8,7 +8,8 @@
 
 **Fix.** A gateway records each removal with the notaries of all machines, as an index of the log, before it tells the replicas. A replica in recovery asks them, and serves snapshots and numbered versions if it has applied that far.
 Those who must record and those who must answer have three machines in common (`model/removals.pml`). The new field of a note covers an old disk in an outage, and replaces nothing.
-The group's own set would not do: a group waits just when too few of that answer. The model has no change of machines; for that, two who answer must be of the replica's set.
+The group's own set would not do: a group waits just when too few of that answer. The model has no change of machines; for that, enough of the replica's own set must answer too.
+I first asked only two of those, and a tester (a model) had machines that had joined since confirm a removed snapshot (`TestMachinesThatHaveJoinedSinceARemovalConfirmNoReplica`).
 
 **What is left.** On three machines, or where fewer than three answer, the replica still refuses: two old disks could be all that it hears.
 

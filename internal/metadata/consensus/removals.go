@@ -65,8 +65,8 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 	return nil
 }
 
-// LastRemoval returns an entry after which no acknowledged removal lies, if enough machines can tell. Two of them must be others of the
-// replica's own set, since nodes that have joined later know of no earlier removal. Rows without a strict set may lack one that was never recorded.
+// LastRemoval returns an entry after which no acknowledged removal lies, if enough machines can tell. They must be enough of the
+// replica's own set too, since nodes that have joined later know of no earlier removal. Rows without a strict set may lack one that was never recorded.
 func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, group uint64) (index uint64, known bool) {
 	status, _ := h.Status(group)
 	set := Notaries(status.Notaries)
@@ -85,5 +85,5 @@ func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, group
 			ofTheSet++
 		}
 	}
-	return index, answered >= confirmers(len(machines)) && ofTheSet >= FaultyDisks
+	return index, answered >= confirmers(len(machines)) && 1+ofTheSet >= confirmers(len(set))
 }

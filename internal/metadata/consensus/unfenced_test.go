@@ -25,6 +25,20 @@ func TestNotariesAloneCanTellWhetherAFenceWouldHoldAlsoAfterAPowerCut(t *testing
 	})
 }
 
+func TestMachinesThatHaveJoinedSinceARemovalConfirmNoReplica(t *testing.T) {
+	onStrictStage(t, 3, 12, 3, func(s strictStage) {
+		ctx := s.t.Context()
+		must(s.t, s.host(1).NameNotaries(ctx, 1, strictSet("abcdefgh", Silence{Nodes: 1})))
+		s.commit(1, 1, 0)
+		for n := 4; n <= 8; n++ {
+			s.stop(n)
+		}
+		if _, known := s.host(1).LastRemoval(ctx, peersOf(upTo(12)), 1); known {
+			s.t.Error("three of the set and four newcomers are believed")
+		}
+	})
+}
+
 func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
 	onStrictStage(t, 3, 7, 1, func(s strictStage) {
 		ctx, machines, goBack := s.t.Context(), peersOf(upTo(7)), s.imageWhole(1, 4)
