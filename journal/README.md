@@ -258,6 +258,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [320](320-opening-level-2.md) Opening level 2
 - [321](321-three-guards.md) Three guards, and the scripts of open bugs
 - [322](322-checking-the-fixes-of-level-2.md) Checking the fixes of level 2
+- [323](323-checking-the-fixes-of-two-faulty-disks.md) Checking the fixes of two faulty disks, and of the wrong answers
 
 ## Bugs
 
@@ -620,3 +621,104 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Zarr 2 read zeros once its key was revoked](bug-zarr-2-reads-zeros-when-it-is-denied.md)
 - [A new grid was committed over other jobs' chunks](bug-zarr-grid-overwrite.md)
 - [A notary whose files read as zeros answered as if it had noted nothing](bug-zeroed-notes-pass-for-none.md)
+- [A line end after a body got a 400 that nobody had asked for](bug-a-line-end-after-a-body-gets-an-unasked-400.md)
+- [After a short fault the windows stayed shut](bug-a-short-cut-shuts-the-windows-for-good.md)
+- [An aborted transaction's multipart parts stayed staged](bug-aborted-transactions-parts-stay-staged.md)
+- [A recovery on three machines was refused for a backup that could not be newer](bug-cluster-of-three-needs-force.md)
+- [A large commit was refused for what an older version had](bug-conflict-names-a-version-from-before-its-head.md)
+- [Two dead keepers blocked each other's removal](bug-dead-keepers-block-each-other.md)
+- [Bug. The digests did not show a row that the index had lost](bug-digest-skips-index.md)
+- [empty-and-moved](bug-empty-and-moved.md)
+- [empty-while-root-down](bug-empty-while-root-down.md)
+- [Uploads whose blocks repeat kept room under a quota](bug-equal-tiles-use-up-the-quota.md)
+- [A folder that was spelt by `glob.escape` was passed over](bug-escaped-folder-is-passed-over-in-silence.md)
+- [A forced `root recover` let every old disk go on](bug-forced-root-recovery-revives-every-old-disk.md)
+- [`fsspec.open` dropped a key, and `cp` dropped `mode="create"`](bug-fsspec-open-drops-a-key-and-cp-drops-create.md)
+- [Bug. A download to a descriptor replaced the job's log](bug-get-to-a-descriptor-replaces-the-log.md)
+- [`/readyz` said `ok` on a node that no other could reach](bug-health-says-ok.md)
+- [Bug. An idle leader's wrong rows hid a store's crash](bug-idle-leader-misses-crash.md)
+- [An image of a cluster's first node grew into a second cluster](bug-image-grows-again.md)
+- [Bug. A filter took a linked folder, and its files came under no name](bug-include-of-a-linked-folder-publishes-nothing-and-deletes.md)
+- [Bug. A folder behind a link that could not be listed was passed over](bug-include-passes-over-an-unreadable-folder.md)
+- [An inventory check counted spoiled shards as sound](bug-inventory-samples.md)
+- [A large write to a branch waited for as long as room was short](bug-job-waits-for-room.md)
+- [A keyed job that had deleted a file was not replayed](bug-keyed-job-that-deletes-is-not-replayed.md)
+- [Bug. A keyed repeat was still full for a pipe, Python and plain HTTP](bug-keyed-repeat-is-still-full-for-a-pipe-and-python.md)
+- [A keyed transaction was `full` when it ran again](bug-keyed-transaction-is-full-when-repeated.md)
+- [A keyed `fs.transaction` read another namespace in the past](bug-keyed-transaction-reads-another-namespace-in-the-past.md)
+- [Bug. A keyed write applied again in a mirror](bug-keyed-write-applies-again-in-a-mirror.md)
+- [A keyed Zarr job was not replayed after an upgrade](bug-keyed-zarr-job-is-not-replayed-after-an-upgrade.md)
+- [A large put to a branch was proposed on old receipts](bug-large-put-to-a-branch-rests-on-old-receipts.md)
+- [A cluster whose free room lay in one zone refused all namespaces at once](bug-largest-first-comes-late.md)
+- [A `node rm` that ended in `unknown` took effect much later](bug-late-node-rm.md)
+- [Bug. A link through another link was published dangling](bug-link-through-a-link-is-published-dangling.md)
+- [lone-voter-copies](bug-lone-voter-copies.md)
+- [Writers got no answer for minutes behind busy disks](bug-long-questions.md)
+- [A lost commit's shards were erased within the week](bug-lost-transactions-shards-skip-the-quarantine.md)
+- [Replicas stayed on disks that were low on room, and were moved onto them](bug-low-replica-stays.md)
+- [majority-without-notaries](bug-majority-without-notaries.md)
+- [Many keys' listings starved other namespaces](bug-many-keys-listings-starve-other-namespaces.md)
+- [Bug. A mirror of an earlier release can give a snapshot's name again](bug-mirror-gives-a-name-again.md)
+- [Bug. A mirror's log lacked a deletion](bug-mirror-log-lacks-a-deletion.md)
+- [Bug. A mirror's repeat passed over files on dead stores](bug-mirror-repeat-passes-files-on-dead-stores.md)
+- [Bug. Some mirrors keep their version numbers apart only by chance](bug-mirror-strangers-meet.md)
+- [A move by a pattern took half of another's write to a branch](bug-move-splits-a-branchs-write.md)
+- [A write from `~1` lost its source](bug-moving-ref-expires.md)
+- [No key could free a waiting root once the first admin key was revoked](bug-no-key-can-end-a-wait-after-a-power-cut.md)
+- [Blocks from before level 2 missed raises of a protection that was chosen for them](bug-old-blocks-second-protection.md)
+- [A gateway on an old disk took a removed gateway's word for the first admin key](bug-old-gateway-takes-an-unheard-gateways-word.md)
+- [old-voter-old-notary](bug-old-voter-old-notary.md)
+- [One key's connections got others' new ones cut](bug-one-keys-connections-take-all.md)
+- [One key's listings failed another's in the same namespace](bug-one-keys-listings-fail-anothers-in-its-namespace.md)
+- [Only the lean path said `Varve-Busy`](bug-only-one-door-says-busy.md)
+- [`fsspec.open_files` of a list read a neighbour](bug-open-files-of-a-list-reads-a-neighbour.md)
+- [The name from `fsspec.open_local` could be missing](bug-open-local-name-gone.md)
+- [The cut-off original of a copied node serves a removed snapshot](bug-original-serves-removed.md)
+- [Brackets beside a star removed other names](bug-pattern-characters-still-match.md)
+- [Bug. Places that were taken before the upgrade barred every mirror](bug-places-taken-before-the-upgrade-bar-every-mirror.md)
+- [A presigned PUT with a tab in its metadata got 403](bug-presigned-tab-in-metadata.md)
+- [A download to a link to `/dev/stdout` replaced the log](bug-python-download-to-a-link-to-stdout-replaces-the-log.md)
+- [Python published what a failed sync had set aside](bug-python-publishes-what-a-sync-set-aside.md)
+- [`rclone sync --checksum` missed a change of equal size](bug-rclone-checksum.md)
+- [Readers of one very large file starved other namespaces](bug-readers-of-one-large-file-starve-other-namespaces.md)
+- [recover-beside-running](bug-recover-beside-running.md)
+- [A recovery dropped an acknowledged entry that its survivor had](bug-recovery-drops-noted-entries.md)
+- [A recovered group never served beside a node with damaged tables](bug-recovery-never-serves-beside-damaged-tables.md)
+- [Bug. Refused mirrors used up an access key's places](bug-refused-mirrors-use-up-the-places.md)
+- [A removed machine can work out every key's secret](bug-removed-node-keeps-token.md)
+- [The repeat of a failed `close` succeeded, and published nothing](bug-repeated-commit-of-a-file-succeeds-and-publishes-nothing.md)
+- [No command told of a recovery's loss if its gateway had died](bug-repeated-recovery-hides-its-loss.md)
+- [A new machine shut out a last copy if the other stores were slow to read](bug-replacement-ignores-slow-readings.md)
+- [Slow replacements of replicas piled up on one node](bug-replacements-pile-up.md)
+- [replica-and-two-copies-lost](bug-replica-and-two-copies-lost.md)
+- [A gateway that restarted while the root was down refused the labs' keys](bug-restart-in-an-outage.md)
+- [restarted-in-an-outage](bug-restarted-in-an-outage.md)
+- [Bug. A resumed mirror weakened files in silence](bug-resumed-mirror-weakens-files-in-silence.md)
+- [A transaction that started over published an open file as empty](bug-retried-transaction-publishes-an-open-file-as-empty.md)
+- [A restart gave a revoked first key another hour](bug-revoked-first-key-works-again-after-a-restart.md)
+- [An upload that fitted a cap was refused when its packs were written again](bug-rewrite-needs-room-twice.md)
+- [Bug. A root whose two running voters differ stands still](bug-root-differs-for-good.md)
+- [A root that one zone could stop kept all its voters](bug-root-never-shrinks.md)
+- [A rotten inode outside the shards kept a node from starting](bug-rotten-inode-in-the-index-keeps-a-node-from-starting.md)
+- [A copy with another checksum was refused at a full quota](bug-s3-copy-with-another-checksum-is-full.md)
+- [A proxy's copy of a first PUT undid a later write](bug-s3-resend-applies-twice.md)
+- [A restore as of a moment left rewritten files out](bug-s3-restore-still-leaves-rewritten-files-out.md)
+- [Damage to one redo file cost a node all its replicas](bug-shared-redo-damage.md)
+- [A very slow node was not marked among peers that were short of cores](bug-slow-among-starved.md)
+- [slow-elections](bug-slow-elections.md)
+- [Slow readers of small files were refused by an idle gateway](bug-slow-readers-refused.md)
+- [Bug. A wrong record in one node's map hid a namespace](bug-spoiled-map-spreads.md)
+- [status-ok-while-naming](bug-status-ok-while-naming.md)
+- [A restarted store counted on a copy that was not on its disk](bug-store-trusts-a-copy-that-failed.md)
+- [two-faulty-disks-of-three-machines](bug-two-faulty-disks-of-three-machines.md)
+- [two-old-after-all-three](bug-two-old-after-all-three.md)
+- [two-old-of-five](bug-two-old-of-five.md)
+- [Two writers won on one ETag in a branch](bug-two-s3-writers-win-on-one-etag-in-a-branch.md)
+- [Bug. A replica that is alone is believed](bug-unaided-leader-believed.md)
+- [A segment whose name gave an I/O error kept its node from starting](bug-unreadable-inode-stops-a-start.md)
+- [Bug. An outvoted replica that crashed forgot the verdict](bug-verdict-lost-in-sync.md)
+- [voter-stays-in-recovery](bug-voter-stays-in-recovery.md)
+- [A namespace that waited for one node kept another from being removed](bug-waiting-namespace-blocks-a-removal.md)
+- [Zarr 2 over s3fs read zeros from a bucket that had gone](bug-zarr-2-reads-zeros-from-a-bucket-that-has-gone.md)
+- [zone-lost-after-a-move](bug-zone-lost-after-a-move.md)
+- [zone-lost-during-a-drain](bug-zone-lost-during-a-drain.md)

@@ -63,7 +63,10 @@ func TestAMirrorsLogHasADeletionThatItsSourceExpiresBeforeTheEnd(t *testing.T) {
 		}
 		listed = listed || entry.Version == deleted && entry.Action == "deleted"
 	}
-	if to.describe().Oldest == deleted && !listed {
+	if oldest := to.describe().Oldest; oldest != deleted {
+		t.Fatalf("the mirror begins at version %d, and not with the deletion", oldest)
+	}
+	if !listed {
 		t.Error("the mirror has the version that deleted a file, and the file's log lacks it")
 	}
 }

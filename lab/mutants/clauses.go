@@ -62,7 +62,7 @@ func notaryClauses() []clause {
 		without("note-with-no-disk-to-spare", "TestARestartHearsOfEveryNoteThatCounts",
 			"notary_quorum.go", " - n.field(oldDisksField)", ""),
 		without("note-within-a-zone", "TestARestartHearsOfEveryNoteThatCounts",
-			"notary_quorum.go", "exceededBy(count, besideAZone) -", "exceededBy(count, count) -"),
+			"notary_quorum.go", "exceededBy(count, besideAZone) -", "exceededBy(count, max(count, besideAZone)) -"),
 		without("leave-the-former-notaries-out", "TestAnImageFromBeforeAChangeOfNotariesHearsOfItFromTheFormer",
 			"naming.go", "sets = append(sets, n.notaries)", "sets = [][]uint64{n.notaries}"),
 		without("ask-only-the-former-notaries", "TestNotariesThatAnyLogNamesAreAskedToo",

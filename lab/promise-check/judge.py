@@ -28,9 +28,7 @@ REVOKED_WITHIN = 10
 CONNECTED = {"kill_one", "drain", "destroy", "flip_bits", "hot", "stalled_uploads"}
 RESTARTED_ALONE = "a snapshot reads at the one replica that is left, though that has restarted"
 # Known issues by their exact symptoms, each with its name and the fault that must show it. They excuse nothing else.
-KNOWN_BUGS = {
-    ("P37", RESTARTED_ALONE): ("restarted-in-an-outage", "restarted_in_an_outage"),
-}
+KNOWN_BUGS: dict[tuple[str, str], tuple[str, str]] = {}
 
 
 class Verdict:

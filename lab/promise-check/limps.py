@@ -87,8 +87,8 @@ class LimpFault(RateFault):
                 self.net.cut(self.group, keepers)
                 cut += keepers
             if len(cut) >= CANDIDATES:
-                break
-        return self.net.rest(cut)
+                return self.net.rest(cut)
+        raise RuntimeError(f"the backup went only to {cut}")
 
     @fault
     def cut_from_backups(self):

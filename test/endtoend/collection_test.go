@@ -119,7 +119,8 @@ func TestNsShowTellsLiveHistoricalStagedAndReclaimableBytes(t *testing.T) {
 }
 
 func TestNsRmIsRefusedWhileAnythingIsHeldAndThenReturnsTheDiskSpace(t *testing.T) {
-	s := scene.New(t, 5, client.Settings{}, scene.Hasty()...)
+	// On fewer machines a removal is pending while any is away.
+	s := scene.New(t, 7, client.Settings{Protection: "replicated"}, scene.Hasty()...)
 	scene.Create(t, s.C, "other", client.CreateOptions{})
 	scene.Put(t, s.C, "other/a", scene.Content("0", 3*mib))
 	used := s.StoreBytes()

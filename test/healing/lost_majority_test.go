@@ -17,8 +17,8 @@ import (
 )
 
 // newDrill has a snapshot of a file that outlasts three nodes, and a root that outlasts two.
-func newDrill(t *testing.T) (o operator, root, replicas []string) {
-	o = newOperator(t, 9, client.Settings{Protection: "replicated", Copies: 4})
+func newDrill(t *testing.T, nodes int) (o operator, root, replicas []string) {
+	o = newOperator(t, nodes, client.Settings{Protection: "replicated", Copies: 4})
 	o.must(o.put("a", []byte("a")))
 	o.Varve("snapshot", "create", "varve://tiles", "paper").OK(t)
 	o.awaitProblem("", "")
@@ -69,7 +69,7 @@ func (o operator) expectRoutineWork() {
 }
 
 func TestTheDrillForANamespaceWhoseMajorityIsGone(t *testing.T) {
-	o, _, replicas := newDrill(t)
+	o, _, replicas := newDrill(t, 9)
 	o.Varve("ns", "recover", "tiles").Fails(t, "invalid")
 	o.Varve("ns", "recover", "tiles", "--yes").Fails(t, "conflict")
 	o.destroy(replicas[:2]...)
@@ -139,7 +139,7 @@ func (o operator) recoverRootIfLost() {
 }
 
 func TestTheDrillForANamespaceWithNoReplicaLeft(t *testing.T) {
-	o, _, replicas := newDrill(t)
+	o, _, replicas := newDrill(t, 10) // Fewer need --force, which would hide any other refusal.
 	o.wantWords(o.Varve("status").OK(t).Stdout, "backup_lag_seconds")
 	o.must(o.put("b", []byte("b")))
 	o.Varve("snapshot", "create", "varve://tiles", "erratum").OK(t)
@@ -156,7 +156,7 @@ func TestTheDrillForANamespaceWithNoReplicaLeft(t *testing.T) {
 }
 
 func TestTheDrillForANamespaceWithNoBackupEither(t *testing.T) {
-	o, _, replicas := newDrill(t)
+	o, _, replicas := newDrill(t, 9)
 	o.destroy(replicas...)
 	o.destroyBackups()
 	o.recoverRootIfLost()
@@ -169,7 +169,7 @@ func TestTheDrillForANamespaceWithNoBackupEither(t *testing.T) {
 }
 
 func TestTheDrillForARootWhoseMajorityIsGone(t *testing.T) {
-	o, root, replicas := newDrill(t)
+	o, root, replicas := newDrill(t, 9)
 	o.Varve("root", "recover", "--yes").Fails(t, "conflict")
 	o.Run(harness.Command{Args: []string{"--json", "root", "recover", "--yes"}, Env: []string{"VARVE_TOKEN="}}).Fails(t, "denied")
 	slices.SortStableFunc(root, func(a, b string) int { return slices.Index(replicas, a) - slices.Index(replicas, b) })

@@ -1,0 +1,84 @@
+# 323. Checking the fixes of two faulty disks, and of the wrong answers
+
+All testers and readers named here are models that wrote none of the code that they checked. This is about the commits after ffca9222.
+
+## What the testers found
+
+Three testers of ffca9222 found 20 bugs. One of them held about 725,000 requests, under power cuts, failed syncs and rot, against the promises, and that record had no breach.
+Four testers of the fixes then found 20 more. Most have entries of their own. These are told with the bug whose fix had missed them:
+
+| find | entry |
+| --- | --- |
+| `eight-machines-stop-within-their-protection` | [replica-and-two-copies-lost](bug-replica-and-two-copies-lost.md) |
+| `get-to-a-link-to-a-descriptor-replaces-the-log` | [get-to-a-descriptor-replaces-the-log](bug-get-to-a-descriptor-replaces-the-log.md) |
+| `keyed-job-beside-another-writer-is-not-replayed` | [keyed-job-that-deletes-is-not-replayed](bug-keyed-job-that-deletes-is-not-replayed.md) |
+| `keyed-transaction-is-still-full-when-repeated` | [keyed-transaction-is-full-when-repeated](bug-keyed-transaction-is-full-when-repeated.md) |
+| `open-files-of-a-pattern-reads-a-neighbour` | [open-files-of-a-list-reads-a-neighbour](bug-open-files-of-a-list-reads-a-neighbour.md) |
+| `open-local-name-is-still-gone` | [open-local-name-gone](bug-open-local-name-gone.md) |
+| `recovered-root-never-serves-beside-damaged-tables` | [recovery-never-serves-beside-damaged-tables](bug-recovery-never-serves-beside-damaged-tables.md) |
+| `removed-snapshot-reads-again-after-growth` | [restarted-in-an-outage](bug-restarted-in-an-outage.md) |
+| `repeated-close-still-succeeds-and-publishes-nothing` | [repeated-commit-of-a-file…](bug-repeated-commit-of-a-file-succeeds-and-publishes-nothing.md) |
+| `zarr-2-still-reads-zeros`, which is open | [zarr-2-reads-zeros-from-a-bucket-that-has-gone](bug-zarr-2-reads-zeros-from-a-bucket-that-has-gone.md) |
+
+The last tester's finds came late. No fix has been tried for these, and their scripts are in `test/cases`:
+
+| open bug | cause |
+| --- | --- |
+| `unforced-root-recovery-leaves-the-old-root-running` | `checkRootLost` has nothing like a namespace's `checkOldEraWouldStop`. |
+| `waiting-snapshots-fail-with-two-nodes-a-machine` | `LastRemoval` compares nodes where it means machines. |
+| `waiting-majority-stops-reading-snapshots` | `checkWord` applies in recovery too, and only a leader renews the word. |
+
+Another, `two-forced-root-recoveries-revive-both-old-disks`, is mended by 2cf833f8: a node announces its recall before it asks the others. That has no test in this repository.
+
+Leads that nobody has followed:
+
+- `fenceNotaries` and `weighTail` do not count voters' logs as holders, so a recovery might wrongly say that nothing was lost.
+- With only two sound meta nodes, a recovered group serves on one voter.
+- `RecallIfLast` asks only the `--join` addresses.
+- A removal on three machines is never recorded, which may matter once the cluster grows.
+- A place for a mirror is acknowledged before it is backed up. `ns recover` prints "cannot be read: 0 files" when it could not list them.
+- Raising only the copies widens de1d3e55's stripes too, on seven stores to all seven, which leaves no store to repair onto.
+- `Word.AddRead` lets any shard's store answer the roll call, though only one copy was read.
+- S3 says 410 for a version ID that only a snapshot holds. The dates of `ListObjectVersions` depend on the page's size.
+
+## The promise check
+
+Seeds 51731 to 51736 met all 89 faults at 7e752b31, on a machine with a load of about 300. Nothing acknowledged was lost, and no read was wrong. P53 held.
+P185 and P187 were broken; 5e88f863 came later, and those seeds have not run since. P55 was judged at too low a rate.
+
+`cut_from_backups` broke P161. It cut the voters from every other node, and a commit now needs six holders. It now cuts them only from the stores to which the backup moves.
+Two first forms of that each showed a snapshot once. The likely causes were a former keeper's old files, counted as a candidate's, and a store that became a candidate when others were marked down.
+Neither was proved, since those runs kept no disks. The last form looks for such a keeper, and passed four times of four.
+
+`restarted_in_an_outage` no longer breaks P37 (one run), so the check excuses nothing.
+
+## Simulation
+
+1,426 seeds from 42000001 ran at 5bd58ebb. None lost anything. Seed 42000335 showed [a slow leader that finishes a move](bug-slow-leader-finishes-a-move.md).
+Seed 42000428 proved too little: six machines waited for a dead one through most of its load, and `extend` adds no round for that. Fourteen waits for `node rm` were counted as unexplained. `causeOfWait` has the rule of level 1, which may be why; their logs were not kept.
+Several changes to consensus came with no change of a model: the election after a split vote, `weighTail`, `TakeBack`, and how replicas compare their rows.
+
+## Changed tests and proofs
+
+A reader went through the tests that were changed up to 915600f4. These are still eased:
+
+- `recoverWith`, and `lab/disaster`, add `--force` after "may only be cut off" at any size of cluster.
+- `outgrow` no longer takes the image of a clean stop.
+
+The reader found a design that each of these "proofs" overlooks, so they are reasons and no proofs:
+
+| bug | the design |
+| --- | --- |
+| `verdict-lost-in-sync` | The other voters hold the verdict, and can give it in their answer to a start. |
+| `mirror-gives-a-name-again` | Ask the source about each new name, or need consent for it. |
+| `unaided-leader-believed` | Check a snapshot against a digest on which a majority agreed earlier. |
+| `root-differs-for-good` | A third party replays the log. |
+| `restart-in-an-outage` | Keep the lease on the disk, and have `key rm` wait it out. |
+| `original-serves-removed`, `old-gateway-takes-an-unheard-gateways-word`, `old-blocks-second-protection` | Each entry names a design, and rejects it for its cost. |
+
+No reader has checked the last changes. Three tests of restarts moved from seven machines to eight, that of `ns rm` beside an absent store from five to seven, and the drill with no replica left from nine to ten.
+Each now runs at a size where its outcome is still promised. `TestAStoreWhoseVolumeGoes…` waits for the naming of a fourth machine.
+
+## The race detector aborted once
+
+It did so in `internal/base/admission`, by a check of its own. In Go 1.26's source the timers of a synctest bubble share one context of the detector, and these tests fire very many. They now run on one thread under it. That cause is inferred.
