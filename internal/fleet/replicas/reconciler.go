@@ -182,8 +182,12 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 		if next.action == promote {
 			next = u.afterNaming(c, status, next)
 		}
-		if leads && (next.action == rest || next.action == await) {
+		idle := next.action == rest || next.action == await
+		if leads && idle {
 			u.makeWay(ctx, m, c, status)
+		}
+		// A slow leader leaves a move to its heir, who is quicker. Once each has had a turn, the move comes first: it may bring the only fit one.
+		if leads && (idle || c.turn < len(status.Voters)-1) {
 			u.leaveIfSlow(ctx, m, c, status)
 		}
 		if leads && c.group != cluster.RootGroup && !c.handingOver {
