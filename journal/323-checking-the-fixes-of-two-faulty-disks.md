@@ -78,6 +78,7 @@ The reader found a design that each of these "proofs" overlooks, so they are rea
 
 No reader has checked the last changes. Three tests of restarts moved from seven machines to eight, that of `ns rm` beside an absent store from five to seven, and the drill with no replica left from nine to ten.
 Each now runs at a size where its outcome is still promised. `TestAStoreWhoseVolumeGoes…` waits for the naming of a fourth machine.
+The probes of `test/promises` demanded that a restarted replica refuse its snapshots, which was the bug `restarted-in-an-outage`. They now demand the read.
 
 ## The race detector aborted once
 

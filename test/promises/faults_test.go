@@ -181,15 +181,11 @@ func (r *run) probe(fault check.Fault) {
 		}
 		var probes sync.WaitGroup
 		probes.Go(func() { rec.Probe(ctx, expect, doors...) })
-		// A replica that has crashed and still waits may not answer, not even for a snapshot.
-		reader, readable := check.Door(r.patient), check.ExpectSuccess
-		if fault.AllStopped && fault.TakesMajority(rec.Replicas) ||
-			!slices.ContainsFunc(rec.Replicas, func(node string) bool { return !slices.Contains(fault.WithCrashed().Nodes, node) }) {
-			reader, readable = hasty, check.ExpectRefusal
-		}
+		// A snapshot reads even at a replica that has restarted, and still waits.
 		for path, striped := range map[string]bool{"d0/f0": rec.Protection == "erasure", "d0/f1": rec.Protection != "replicated"} {
 			if left >= 0 && (striped || len(fault.Nodes) < 3) {
-				probes.Go(func() { rec.Read(ctx, reader, check.Call{Snapshot: check.FirstSnapshot, Path: path, Expect: readable}) })
+				read := check.Call{Snapshot: check.FirstSnapshot, Path: path, Expect: check.ExpectSuccess}
+				probes.Go(func() { rec.Read(ctx, r.patient, read) })
 			}
 		}
 		probes.Wait()

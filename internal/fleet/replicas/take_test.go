@@ -46,7 +46,7 @@ func foundOnThree(t *testing.T) (hosts []*consensus.Host, disks []*disktest.FS, 
 			t.Fatal("cannot found the group: ", err)
 		}
 		hosts[i] = host
-		t.Cleanup(func() { host.Close() })
+		t.Cleanup(func() { _ = host.Close() })
 	}
 	eventually(t, "all follow a leader", func() bool {
 		leader = (leader + 1) % 3
