@@ -79,6 +79,7 @@ The reader found a design that each of these "proofs" overlooks, so they are rea
 No reader has checked the last changes. Three tests of restarts moved from seven machines to eight, that of `ns rm` beside an absent store from five to seven, and the drill with no replica left from nine to ten.
 Each now runs at a size where its outcome is still promised. `TestAStoreWhoseVolumeGoes…` waits for the naming of a fourth machine.
 The probes of `test/promises` demanded that a restarted replica refuse its snapshots, which was the bug `restarted-in-an-outage`. They now demand the read.
+Likewise the random histories demanded that some job pause for room, which was `job-waits-for-room`. They now demand that none does, and so no longer cover the pause of level 1.
 
 ## The race detector aborted once
 

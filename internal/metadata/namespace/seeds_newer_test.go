@@ -19,9 +19,12 @@ import (
 // The other seeds draw none of this, so each of them stays the history that it has always been.
 func TestRandomHistoriesWithTheFieldsOfFormat3(t *testing.T) {
 	reached := runSeeds(t, func(s *sim) { s.newer = drawNewer(s) })
+	if paused := reached["job paused"]; paused > 0 {
+		t.Errorf("in %d seeds a job waited for room, though its trial sets that aside", paused)
+	}
 	for _, path := range []string{
 		"vouched", "refused by the stores", "asked again when overtaken", "commit overtaken", "write overtaken", "call replayed",
-		"repeat waits", "refused for room", "write refused for room", "job paused", "said removed",
+		"repeat waits", "refused for room", "write refused for room", "said removed",
 	} {
 		if t.Logf("%8d  %s", reached[path], path); reached[path] == 0 && *seedCount >= seedsToReachAll && !t.Failed() {
 			t.Errorf("no seed reached %q", path)
