@@ -219,7 +219,7 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
 	// Only a harsh run can lose a store as well as every replica, since a survivor on an old disk may rejoin without its own.
 	gone, others := silentKeepers(err, victims)
-	if r.hasCausedDoubt(err) || namesOnly(mayRunOn, err, victims) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
+	if r.hasCausedDoubt(err) || namesOnly(mayRunOn, err, slices.Concat(victims, r.disksTaken)) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
 		r.Log.Info("ns recover is forced", "name", name, "refusal", err)
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
 		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
