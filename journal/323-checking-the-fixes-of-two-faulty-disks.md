@@ -84,3 +84,9 @@ Likewise the random histories demanded that some job pause for room, which was `
 ## The race detector aborted once
 
 It did so in `internal/base/admission`, by a check of its own. In Go 1.26's source the timers of a synctest bubble share one context of the detector, and these tests fire very many. They now run on one thread under it. That cause is inferred.
+
+## Two rigs that lagged the new rules
+
+That of `internal/upkeep/collect` ran no notaries, so a removal stayed pending. It now runs them where it deletes a namespace.
+In `two_operators_recover_at_once`, a recovery was refused for the two victims and the survivor. The operator forced it only if victims alone were named, and now does so also for a node that it has put on an old disk.
+An earlier failure of that test, in which three paused nodes ended with no reason, came just as the shell that had begun the run ended. I take that for the kernel's SIGHUP.

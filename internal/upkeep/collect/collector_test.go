@@ -283,6 +283,7 @@ func TestAnUnknownNamespaceKeepsItsShardsAndHoldsUpNoOther(t *testing.T) {
 
 func TestADeletedNamespaceLosesEveryShard(t *testing.T) {
 	r := newRig(t)
+	r.runNotaries()
 	gone, other, kept := r.create("gone", 4096), r.create("other", 4096), files{"a": random(1000)}
 	// More shards on each store than a listing's first page has.
 	r.commit(gone, files{"a": random(4096 * 3 * firstPageShards)})
