@@ -94,10 +94,10 @@ func (o operator) awaitProblem(code, culprit string) {
 	})
 }
 
-func (o operator) awaitOkToStop(name string) {
+func (o operator) awaitOkToStop(names ...string) {
 	o.t.Helper()
-	harness.Eventually(o.t, "leave to stop "+name, func() error {
-		verdict, err := o.api.OkToStop(o.t.Context(), name)
+	harness.Eventually(o.t, "leave to stop "+strings.Join(names, " "), func() error {
+		verdict, err := o.api.OkToStop(o.t.Context(), names...)
 		if err == nil && !verdict.OK {
 			err = fmt.Errorf("%v", verdict.Reasons)
 		}

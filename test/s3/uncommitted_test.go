@@ -23,3 +23,19 @@ func TestWhatATransactionHasDeletedIsNotListedAsTheLatestVersion(t *testing.T) {
 		}
 	}})
 }
+
+func TestWritesToATransactionsBucketAreUnseenUntilItsCommitPublishesThemAll(t *testing.T) {
+	t.Parallel()
+	inBuckets(t, map[string]func(user, *harness.Cluster){"tiles": func(u user, c *harness.Cluster) {
+		txn, inTransaction := begin(u, c, "tiles", 0)
+		for _, name := range []string{"a", "b"} {
+			u.ok("PUT "+inTransaction+"/"+name, []byte(name))
+			u.wantObject(inTransaction+"/"+name, name)
+			u.want("NoSuchKey", "GET /tiles/"+name, nil)
+		}
+		_, err := txn.Commit(u.t.Context(), client.PublishOptions{})
+		must(u.t, err)
+		u.wantObject("/tiles--v1/a", "a")
+		u.wantObject("/tiles--v1/b", "b")
+	}})
+}
