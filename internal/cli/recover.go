@@ -95,7 +95,7 @@ func (a *app) rootGroupCommand() *cobra.Command {
 It is refused while a majority answers. It needs the cluster's token, and no access key. Start every node that can be started first.`
 	// This lets a cluster that has lost most of its machines go on; no gain was measured. It is off because the silent nodes may be
 	// the cluster, and this one cut off (journal 171). Turn it on only when they are known to be gone.
-	command.Flags().BoolVar(&options.Force, "force", false, "go on without an answer from most of the nodes outside the root, or where there are none")
+	command.Flags().BoolVar(&options.Force, "force", false, "go on though the silent nodes could run on behind a cut, or are most of those outside the root")
 	tokenFile := addTokenFlag(command)
 	command.PreRun = func(*cobra.Command, []string) {
 		a.writes, a.asNode = true, func() (client.Config, error) {

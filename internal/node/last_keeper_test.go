@@ -28,7 +28,7 @@ func (s salvaging) recoverRootOn(p *process) *process {
 	config.Roles = []string{"gateway", "store", "meta"}
 	p = s.start(config)
 	s.await("the root is recovered", func() bool {
-		_, err := s.client(p).RecoverRoot(s.t.Context(), client.RecoverRootOptions{})
+		_, err := s.client(p).RecoverRoot(s.t.Context(), client.RecoverRootOptions{Force: true})
 		return err == nil
 	})
 	return p

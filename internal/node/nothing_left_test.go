@@ -62,6 +62,8 @@ func TestAClusterThatHasLostEveryMetaNodeIsRecoveredOnAStore(t *testing.T) {
 	store = s.start(promoted)
 	s.await("the store is back", func() bool { return s.mapAt(store).Epoch() > 0 })
 	_, err = s.client(store).RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	s.expectConflict(err, "may only be cut off")
+	_, err = s.client(store).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
 	left := []*process{s.nodes[3], s.nodes[4], store, s.start(blank("n7", "a", store.Advertise)), s.start(blank("n8", "b", store.Advertise))}
 	s.awaitSettled(left)

@@ -221,12 +221,14 @@ func TestARootWithNoSurvivorIsRecoveredFromTheMapsOfMostOtherNodes(t *testing.T)
 	s.lose(slices.Concat(voters, others[1:])...)
 	c := s.client(others[0])
 	_, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
-	s.expectConflict(err, "--force")
+	s.expectConflict(err, "most of the nodes outside the root must answer")
 	for i, p := range others[1:] {
 		others[i+1] = s.start(p.Config)
 		s.await("the node is back", func() bool { return s.mapAt(p).Epoch() > 0 })
 	}
-	recovered, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	_, err = c.RecoverRoot(t.Context(), client.RecoverRootOptions{})
+	s.expectConflict(err, "may only be cut off") // That is the last objection.
+	recovered, err := c.RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	if must(t, err); recovered.Namespaces != 1 || len(recovered.Silent) != len(voters) {
 		t.Errorf("the report is %+v", recovered)
 	}

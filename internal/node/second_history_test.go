@@ -48,6 +48,38 @@ func TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery(t 
 	}
 }
 
+// Three of the root's five voters are enough holders among seven machines. Among ten they are not, even beside two on old images.
+func TestARootThatRunsOnBehindACutAcknowledgesNothingAfterAnUnforcedRecovery(t *testing.T) {
+	t.Parallel()
+	for _, zones := range []string{"abcdefg", "abcdefghij"} {
+		t.Run(zones, func(t *testing.T) {
+			s := newSalvaging(t, zones, 3)
+			voters, others := s.byRoot(s.nodes)
+			s.awaitRootNotaries(voters[0], others)
+			isOld := func(address string) bool {
+				return slices.ContainsFunc(voters[:3], func(p *process) bool { return p.Advertise == address })
+			}
+			s.partition(func(from, to string) bool { return from != tester && isOld(from) != isOld(to) })
+			var refusal error
+			s.await("the root is out of reach", func() bool {
+				_, refusal = s.client(others[0]).RecoverRoot(t.Context(), client.RecoverRootOptions{})
+				return refusal == nil || !strings.Contains(refusal.Error(), "needs no recovery")
+			})
+			if len(zones) == 7 {
+				s.expectConflict(refusal, "may only be cut off")
+				return
+			}
+			must(t, refusal)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			_, err := s.client(voters[0]).CreateNamespace(ctx, "late", copiesOn(2))
+			if err == nil || s.mapAt(voters[0]).Namespace("late") != nil {
+				t.Errorf("the old root has made a namespace in the era that has ended: %v", err)
+			}
+		})
+	}
+}
+
 // The image's --join names only n2, whose disk is new.
 func TestAnImageOfALoneNodeDoesNotGrowIntoASecondCluster(t *testing.T) {
 	o := newLoneOutage(t, downAfter)

@@ -205,6 +205,7 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	recovered, err := operator.RecoverRoot(ctx, client.RecoverRootOptions{})
 	// In a small cluster, a namespace's replicas may be a voter of the root and its notaries.
 	if r.Total && len(victims) > 0 && client.Code(err) == client.Conflict && strings.Contains(err.Error(), "If it waits for") ||
+		namesOnly(mayRunOn, err, slices.Concat(victims, r.disksTaken)) ||
 		r.rootRecoveries.Load() > 0 && namesOnly(outsideTheRoot, err, victims) { // A rival's recovery may have left no other node outside the root.
 		recovered, err = operator.RecoverRoot(ctx, client.RecoverRootOptions{Force: true})
 	}

@@ -127,10 +127,11 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 	o.must(o.check("", "kept", []byte("kept")))
 }
 
-// recoverRootIfLost follows the loss of nodes on which the root may have had its majority, or a voter and its notaries. Only the latter may need force.
+// recoverRootIfLost follows the loss of nodes on which the root may have had its majority, or a voter and its notaries. The latter may need force,
+// and under ten machines so does the former.
 func (o operator) recoverRootIfLost() {
 	result := o.Varve("root", "recover", "--yes")
-	if _, message := result.Failure(); strings.Contains(message, "If it waits for") {
+	if _, message := result.Failure(); strings.Contains(message, "If it waits for") || len(o.Names()) < 10 && strings.Contains(message, "may only be cut off") {
 		result = o.Varve("root", "recover", "--yes", "--force")
 	}
 	if result.Exit != 0 {
@@ -169,7 +170,7 @@ func TestTheDrillForANamespaceWithNoBackupEither(t *testing.T) {
 }
 
 func TestTheDrillForARootWhoseMajorityIsGone(t *testing.T) {
-	o, root, replicas := newDrill(t, 9)
+	o, root, replicas := newDrill(t, 10) // Fewer need --force.
 	o.Varve("root", "recover", "--yes").Fails(t, "conflict")
 	o.Run(harness.Command{Args: []string{"--json", "root", "recover", "--yes"}, Env: []string{"VARVE_TOKEN="}}).Fails(t, "denied")
 	slices.SortStableFunc(root, func(a, b string) int { return slices.Index(replicas, a) - slices.Index(replicas, b) })

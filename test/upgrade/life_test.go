@@ -162,9 +162,9 @@ func (c *chronicle) loseEveryReplica() {
 	c.Kill(lost...)
 	via := c.ConfigFor(c.gateway)
 	harness.Eventually(c.t, "the recovery", func() error {
-		// Three nodes of nine may be the root's majority too, or a voter and its notaries. Otherwise this is refused. Only the latter may need force.
+		// Three nodes of nine may be the root's majority too, or a voter and its notaries. Otherwise this is refused. Either may need force.
 		root := c.Varve("--config", via, "root", "recover", "--yes")
-		if _, message := root.Failure(); strings.Contains(message, "If it waits for") {
+		if _, message := root.Failure(); strings.Contains(message, "If it waits for") || strings.Contains(message, "may only be cut off") {
 			root = c.Varve("--config", via, "root", "recover", "--yes", "--force")
 		}
 		if code, message := c.Varve("--config", via, "ns", "recover", c.name, "--yes").Failure(); code != "" {

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,9 @@ func (s *Salvage) RecoverRoot(ctx context.Context, r *varvepb.RecoverRootRequest
 	if err := checkRootLost(newest.Map(), found, r.Force); err != nil {
 		return nil, err
 	}
-	if err := ctx.Err(); err != nil {
-		return nil, errs.From(err, errs.Unavailable) // Nodes may have seemed silent only for that.
+	refusal := s.checkOldRootWouldStop(ctx, newest.Map(), found, r.Force)
+	if err := cmp.Or(ctx.Err(), refusal); err != nil {
+		return nil, errs.From(err, errs.Unavailable) // Nodes may have seemed silent only since ctx has ended.
 	}
 	// The root serves nothing from here on, so a caller that goes away does not end the work.
 	response, err := s.beginRootEra(context.WithoutCancel(ctx), newest, found)

@@ -15,10 +15,34 @@ import (
 // checkOldEraWouldStop refuses a recovery if the silent nodes may only be cut off, and could go on committing.
 // A cluster too small for notaries has lost its root with them, and the operator has given that word already.
 func (s *Salvage) checkOldEraWouldStop(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace, found findings, force bool) error {
-	voters := m.Leaders(ns.Id)
+	if force || m.BetweenEras(ns.Id) || m.ClusterLevel() < level.Two || len(m.Machines()) < consensus.LeastStrict {
+		return nil
+	}
+	if unheard := s.mayRunOn(ctx, m, ns.Id, found); len(unheard) > 0 {
+		return errs.New(errs.Conflict, "the replicas of %s on %v may only be cut off, and could go on acknowledging commits that would be lost; "+
+			"make sure that they have stopped, and then `varve node rm` them or give --force", ns.Name, unheard)
+	}
+	return nil
+}
+
+// checkOldRootWouldStop is the same for the root. No word has been given before it, so it holds in any cluster.
+func (s *Salvage) checkOldRootWouldStop(ctx context.Context, m *cluster.Map, found findings, force bool) error {
+	if force {
+		return nil
+	}
+	if unheard := s.mayRunOn(ctx, m, cluster.RootGroup, found); len(unheard) > 0 {
+		return errs.New(errs.Conflict, "the replicas of the root on %v may only be cut off, and could go on acknowledging changes that would be lost; "+
+			"make sure that they have stopped, and give --force", unheard)
+	}
+	return nil
+}
+
+// mayRunOn returns a group's silent voters, if they could still decide once the nodes that answer are fenced.
+func (s *Salvage) mayRunOn(ctx context.Context, m *cluster.Map, group uint64, found findings) findings {
+	voters := m.Leaders(group)
 	unheard := found.where(func(f finding) bool { return silent(f) && holdsOneOf(f.node, voters) })
 	// Half of an even number are a majority before a move, or after it.
-	if force || 2*len(unheard) < len(voters) || m.BetweenEras(ns.Id) || m.ClusterLevel() < level.Two || len(m.Machines()) < consensus.LeastStrict {
+	if 2*len(unheard) < len(voters) {
 		return nil
 	}
 	var nodes []transport.Peer
@@ -28,9 +52,8 @@ func (s *Salvage) checkOldEraWouldStop(ctx context.Context, m *cluster.Map, ns *
 			known = append(known, consensus.NotariesFromWire(f.Notaries))
 		}
 	}
-	if consensus.FenceWouldHold(ctx, s.Net, ns.Id, nodes, known) {
+	if consensus.FenceWouldHold(ctx, s.Net, group, nodes, known) {
 		return nil
 	}
-	return errs.New(errs.Conflict, "the replicas of %s on %v may only be cut off, and could go on acknowledging commits that would be lost; "+
-		"make sure that they have stopped, and then `varve node rm` them or give --force", ns.Name, unheard)
+	return unheard
 }
