@@ -7,7 +7,7 @@ Found by a reader (a model) of journal 154.
 **Cause.** The gateway put a version in the place of the ref, and nothing kept that from expiring.
 
 **Fix.** In a namespace whose versions expire, the gateway holds that version until the write has ended, as it does for a long read. A large write to a branch keeps the hold between its attempts.
-If the version has expired before even the hold reaches the log, that takes what the ref names then.
+If the version has expired before even the hold reaches the log, that takes what the ref names then, [unless other refs count from the same head](bug-refs-of-one-commit-count-from-different-heads.md).
 
 **Left.** A write takes at most 16 holds, and goes on without one that the log refuses, since its repeat must still get its first answer.
 

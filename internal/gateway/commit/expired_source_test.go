@@ -27,6 +27,33 @@ func TestACopyFromARelativeRefOutlastsTheVersionThatThisNamed(t *testing.T) {
 	r.eventually("the version is let go", func() bool { return errs.Is(r.change("", copyOfFolder("d/", "v1", "f/")), errs.NotFound) })
 }
 
+func TestTheRelativeRefsOfOneCommitNeverCountFromDifferentHeads(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &varvepb.Settings{KeepVersions: new(uint64(2))}, 0)
+	overwrite := func(times int) {
+		for range times {
+			r.put(Destination{}, "d/a", random(100))
+		}
+	}
+	overwrite(2)
+	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
+	must(t, err)
+	defer p.Close()
+	must(t, p.Add(copyOfFolder("d/", "~0", "newer/"), nil))
+	overwrite(2)
+	r.eventually("version 1 has expired", func() bool { return r.describe().Oldest > 1 })
+	if err := p.Add(copyOfFolder("d/", "~1", "older/"), nil); !errs.Is(err, errs.Unavailable) {
+		t.Fatalf("beside version 2 as ~0, a copy from ~1 gives %v", err)
+	}
+	again, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
+	must(t, err)
+	defer again.Close()
+	must(t, again.Add(copyOfFolder("d/", "~0", "newer/"), nil))
+	must(t, again.Add(copyOfFolder("d/", "~1", "older/"), nil))
+	_, err = again.Commit(nil)
+	must(t, err)
+}
+
 func TestACopyFromMoreRelativeRefsThanItMayHoldOutlastsTheirVersions(t *testing.T) {
 	t.Parallel()
 	const refs = maxSourceHolds + 1

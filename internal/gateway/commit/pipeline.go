@@ -127,7 +127,7 @@ type Publish struct {
 	// lastSource is the ref that a source last gave, and what the log is given for it.
 	lastSource struct{ given, logged string }
 	// sourceVersions has what each date has named, and under "" the head. unresolved is set if one named nothing.
-	sourceVersions map[string]uint64
+	sourceVersions map[string]*sourceBase
 	unresolved     *errs.Error
 	// sourceHolds keep the versions that such refs have named from expiring.
 	sourceHolds map[string]*bind.Held

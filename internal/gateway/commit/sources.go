@@ -12,6 +12,14 @@ import (
 // maxSourceHolds bounds the places for transactions that one publish takes.
 const maxSourceHolds = 16
 
+// sourceBase is the version that the head or a date has named, from which all of a publish's refs with that base count back.
+type sourceBase struct {
+	version  uint64
+	firstRef string
+	// several is set once another ref has counted from it, and overtaken once a ref has been held at a later version.
+	several, overtaken bool
+}
+
 // resolveSource spares many changes from one ref a query each. An idempotency key compares the ref as it was given, since
 // another attempt may find another version under it.
 func (p *Publish) resolveSource(added *pb.Change, ref *string) error {
@@ -37,8 +45,8 @@ func (p *Publish) fixSource(ref *string) error {
 		return nil //nolint:nilerr // The check of the change says what is wrong with it.
 	}
 	base, _, _ := strings.Cut(*ref, "~")
-	version, known := p.sourceVersions[base]
-	if !known {
+	given, from := *ref, p.sourceVersions[base]
+	if from == nil {
 		answer, err := p.pl.namespaces.Ask(p.ctx, p.ns, &pb.Query{Ref: base + "~0", Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
 		if base != "" && errs.Is(err, errs.NotFound) {
 			// The log says so too, unless it has an earlier answer to the request or its idempotency key.
@@ -48,17 +56,20 @@ func (p *Publish) fixSource(ref *string) error {
 			return err
 		}
 		if p.sourceVersions == nil {
-			p.sourceVersions = map[string]uint64{}
+			p.sourceVersions = map[string]*sourceBase{}
 		}
-		version, p.sourceVersions[base] = answer.DatedVersion, answer.DatedVersion
+		from = &sourceBase{version: answer.DatedVersion, firstRef: given}
+		p.sourceVersions[base] = from
 		if kept := answer.Description.GetSettings(); p.sourceHolds == nil && (kept.GetKeepVersions() != 0 || kept.GetKeepForMs() != 0) {
 			p.sourceHolds = map[string]*bind.Held{}
 		}
 	}
-	given := *ref
-	*ref = names.VersionRef(version) + strings.TrimPrefix(given, base)
+	*ref = names.VersionRef(from.version) + strings.TrimPrefix(given, base)
 	if p.sourceHolds != nil && p.sourceHolds[given] == nil && len(p.sourceHolds) < maxSourceHolds {
-		p.holdSource(given, *ref)
+		from.overtaken = p.holdSource(given, *ref) || from.overtaken
+	}
+	if from.several = from.several || given != from.firstRef; from.several && from.overtaken {
+		return errs.New(errs.Unavailable, "a version that %s or %s named expired before it could be held, so they would not count from the same one", from.firstRef, given)
 	}
 	if held := p.sourceHolds[given]; held != nil {
 		*ref = names.VersionRef(held.Base)
@@ -68,14 +79,15 @@ func (p *Publish) fixSource(ref *string) error {
 
 // holdSource takes what a ref names now, if what it named a moment ago has expired already. A failure is left to the log, which may have
 // an earlier answer to the request.
-func (p *Publish) holdSource(given, fixed string) {
+func (p *Publish) holdSource(given, fixed string) (overtaken bool) {
 	held, err := p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, fixed)
-	if errs.Is(err, errs.NotFound) {
+	if overtaken = errs.Is(err, errs.NotFound); overtaken {
 		held, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, given)
 	}
 	if err == nil {
 		p.sourceHolds[given] = held
 	}
+	return overtaken && err == nil
 }
 
 func releaseAll(holds map[string]*bind.Held) {
