@@ -32,6 +32,18 @@ and versions go on from a far higher number. If the other nodes can return with 
 type recoveredNamespace struct {
 	client.RecoveredNamespace
 	LostFiles []client.LostFile `json:"lost_files"`
+	// LostFilesCut says that there may be more, since they are too many or could not be listed.
+	LostFilesCut bool `json:"lost_files_cut,omitempty"`
+}
+
+func (r recoveredNamespace) countLost() string {
+	switch files := count(len(r.LostFiles), "file"); {
+	case !r.LostFilesCut:
+		return files
+	case len(r.LostFiles) > 0:
+		return "at least " + files
+	}
+	return "not known yet"
 }
 
 func (a *app) recoverNamespace(ctx context.Context, c *client.Client, name string, options client.RecoverNamespaceOptions) error {
@@ -45,9 +57,10 @@ func (a *app) recoverNamespace(ctx context.Context, c *client.Client, name strin
 	if err != nil {
 		return err
 	}
-	report := recoveredNamespace{recovered, []client.LostFile{}}
+	report := recoveredNamespace{RecoveredNamespace: recovered, LostFiles: []client.LostFile{}}
 	for file, err := range c.ListLost(ctx, name) {
 		if err != nil || len(report.LostFiles) == maxLostShown {
+			report.LostFilesCut = true
 			report.Notes = append(report.Notes, "the list of files that cannot be read is not complete; `varve lost "+name+"` has them all")
 			break
 		}
@@ -67,7 +80,7 @@ func (a *app) recoverNamespace(ctx context.Context, c *client.Client, name strin
 		for _, note := range report.Notes {
 			p.line("note: %s", note)
 		}
-		if p.line("cannot be read: %s", count(len(report.LostFiles), "file")); len(report.LostFiles) > 0 {
+		if p.line("cannot be read: %s", report.countLost()); len(report.LostFiles) > 0 {
 			describeLost(p, report.LostFiles)
 		}
 	})

@@ -211,6 +211,25 @@ func TestWhileTheBackupStallsACommitIsSettledAndASnapshotIsNot(t *testing.T) {
 	}
 }
 
+func TestAPlaceForAMirrorIsGivenOnlyOnceItIsBackedUp(t *testing.T) {
+	s, stores := newBackedUp(t)
+	s.cite(s.nodes[0], "paper")
+	take := func(refused bool, within time.Duration) (*uint32, error) {
+		for _, store := range stores {
+			store.FS.(*refusingFS).refuses.Store(refused)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		return s.client(s.nodes[0]).TakeMirrorPlace(ctx, "tiles")
+	}
+	if place, err := take(true, 2*time.Second); err == nil {
+		t.Errorf("place %d is given, though a recovery would forget that", *place)
+	}
+	if place, err := take(false, patience); err != nil || place == nil {
+		t.Errorf("with the backup going on, it gives %v, %v", place, err)
+	}
+}
+
 func TestASnapshotAndItsRemovalAreSeenOnlyOnceTheyAreBackedUp(t *testing.T) {
 	s, stores := newBackedUp(t)
 	replicas := s.replicasAt(s.nodes[0])

@@ -25,7 +25,9 @@ func TestTwoOfThreeMachinesReadSnapshotsAfterAPowerCut(t *testing.T) {
 
 func TestStatusWarnsFourMachinesOfTheirZoneOfTwo(t *testing.T) {
 	o := newOutage(t, "abca")
-	knownbug.Expect(t, "status-ok-though-one-zone-stops-all", o.problem(o.client(o.nodes["n1"]), "TOO_FEW_ZONES") == "", "nothing says that one zone's loss would stop every group")
+	o.await("status says that a zone's loss would stop every group", func() bool {
+		return o.hasProblem(o.client(o.nodes["n1"]), "TOO_FEW_ZONES", "(root), tiles")
+	})
 }
 
 func TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAForcedRecovery(t *testing.T) {

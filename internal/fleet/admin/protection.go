@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -17,7 +19,7 @@ const smallShardBytes = 4 << 10
 
 // addProtection holds each namespace's schemes against the stores. Of one that has not answered, it takes those that it was created with.
 func (r report) addProtection(counts []finding[*pb.Counted], lackingRoom map[uint64]bool) {
-	zones := r.m.StoresByZone()
+	zones, lopsided := r.m.StoresByZone(), r.aZoneLeavesTooFewHolders()
 	var crowded, unplaceable, refusing, unprotected, rising []string
 	refusals, firstRefusal := map[string]string{}, ""
 	for _, c := range counts {
@@ -27,7 +29,7 @@ func (r report) addProtection(counts []finding[*pb.Counted], lackingRoom map[uin
 		all := slices.Concat(schemes, c.answer.Schemes)
 		exposed := func(s *block.Scheme) bool { return block.ZoneLimit(s, zones) > max(1, int(s.GetParity())) }
 		// Its packs count as crowded only once its log has heard of a new zone, so until then this warning stays.
-		crowded = appendIf(slices.ContainsFunc(all, exposed) || c.answer.TooFewZones || r.needsOneZone(c.ns.Replicas, c.ns.ReplicaSet), crowded, name)
+		crowded = appendIf(slices.ContainsFunc(all, exposed) || c.answer.TooFewZones || lopsided || r.needsOneZone(c.ns.Replicas, c.ns.ReplicaSet), crowded, name)
 		unplaceable = appendIf(some(func(s *block.Scheme) bool { return block.Width(s) > total(zones) }), unplaceable, name)
 		if why := r.refusal(schemes, refusals); why != "" {
 			refusing, firstRefusal = append(refusing, name), cmp.Or(firstRefusal, "their shards have no place ("+why+")")
@@ -45,8 +47,8 @@ func (r report) addProtection(counts []finding[*pb.Counted], lackingRoom map[uin
 		rising = appendIf(c.answer.Raising, rising, name)
 	}
 	// As for packs, nothing is at risk while there is no namespace.
-	crowded = appendIf(len(counts) > 0 && r.needsOneZone(r.m.Root(), r.m.ReplicaSet(cluster.RootGroup)), crowded, rootName)
-	r.addIfAny(healthWarn, "TOO_FEW_ZONES", "the shards or replicas of these lie in too few zones to survive the loss of one", crowded)
+	crowded = appendIf(len(counts) > 0 && (lopsided || r.needsOneZone(r.m.Root(), r.m.ReplicaSet(cluster.RootGroup))), crowded, rootName)
+	r.addIfAny(healthWarn, "TOO_FEW_ZONES", "the shards, replicas or notaries of these lie in too few zones to survive the loss of one", crowded)
 	r.addIfAny(healthWarn, "TOO_FEW_STORES", "too few stores are in service to write or repair these namespaces", unplaceable)
 	r.addIfAny(healthWarn, "WRITES_REFUSED", "writes are being refused, since "+firstRefusal, refusing)
 	r.addIfAny(healthWarn, "DATA_UNPROTECTED", "data survives no loss of a node; add nodes, and raise protection with `varve ns set`", unprotected)
@@ -67,6 +69,18 @@ func (r report) needsOneZone(voters []uint64, replicaSet *clusterpb.ReplicaSet) 
 		}
 	}
 	return len(voters) >= 3 && (2*most > len(voters) || 2*most == len(voters) && !moving)
+}
+
+// aZoneLeavesTooFewHolders reports whether the loss of a zone would stop every group, wherever its voters are.
+func (r report) aZoneLeavesTooFewHolders() bool {
+	machines := r.m.Machines()
+	zones, most := map[string]int{}, 0
+	for _, machine := range machines {
+		zone := r.m.Node(machine.Node).Zone
+		zones[zone]++
+		most = max(most, zones[zone])
+	}
+	return r.m.ClusterLevel() >= level.Two && len(machines) >= consensus.LeastStrict && len(machines)-most <= consensus.FaultyDisks
 }
 
 // leastMargin is never too high. Whole packs are not looked at: they have one of the schemes.

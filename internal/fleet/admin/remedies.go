@@ -24,7 +24,7 @@ func Remedies() []Remedy {
 		{"STORE_DISK_FAILED", "Look at the disk, and restart the node on it or on a new one."},
 		{"STORE_FULL", "Add stores, or let old versions expire with `varve ns set NS --keep-for`."},
 		{"TOO_FEW_STORES", "Add stores, or bring back those that are written off or draining."},
-		{"TOO_FEW_ZONES", "Add stores in another zone. Replicas need meta nodes in three zones. A root of four or five needs five, with at most two in a zone."},
+		{"TOO_FEW_ZONES", "Add stores in another zone. Replicas need meta nodes in three zones, and from four machines on, three must lie outside each zone. A root of four or five needs five, with at most two in a zone."},
 		{"WRITES_REFUSED", "Bring stores back, or add some. Beside META_DISK_LOW or META_DISK_FULL, make room on those disks."},
 		{"DATA_UNPROTECTED", "Add nodes, and then raise the protection with `varve ns set`."},
 		{"PROTECTION_RISING", "Wait until the older blocks are re-coded. If there are too few zones, that waits for another."},

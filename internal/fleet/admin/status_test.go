@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -76,6 +77,20 @@ func TestHalfOfTheRootInOneZoneIsToldUnlessAVoterIsOnItsWayOut(t *testing.T) {
 		})
 		if told != c.told {
 			t.Errorf("%s: status says %v", name, r.Problems)
+		}
+	}
+}
+
+func TestAZoneThatLeavesTwoMachinesIsToldWhereACommitNeedsThree(t *testing.T) {
+	for zones, told := range map[string]bool{"abc": false, "abca": true, "abcd": false, "abcaaa": true, "abcab": false} {
+		for _, atLevel := range []uint32{level.One, level.Two} {
+			delta := &clusterpb.Delta{Level: atLevel, Nodes: []*clusterpb.Node{{Id: 99, Incarnation: 1, Gateway: true, Zone: "z"}}}
+			for i, zone := range zones {
+				delta.Nodes = append(delta.Nodes, &clusterpb.Node{Id: uint32(i + 1), Incarnation: 1, Store: true, Zone: string(zone)})
+			}
+			if got := (report{m: cluster.NewMap(delta)}).aZoneLeavesTooFewHolders(); got != (told && atLevel == level.Two) {
+				t.Errorf("%s at level %d: told is %v", zones, atLevel, got)
+			}
 		}
 	}
 }

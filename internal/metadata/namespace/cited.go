@@ -73,7 +73,7 @@ func shownBy(awaited *pb.Awaited, rows *tables.Reader, h *pb.Header, changes []*
 func (s step) markShown(command *pb.Command, result *pb.Result) *pb.Result {
 	if s.header.SnapshotsIndex > s.header.BackedUp {
 		create, begin, commit := command.GetCreateSnapshot(), command.GetBegin(), command.GetCommit()
-		return withAwaited(result, shownBy(nil, s.rows, s.header, commit.GetChanges(),
+		return withAwaited(result, shownBy(result.Awaited, s.rows, s.header, commit.GetChanges(),
 			create.GetName(), create.GetRef(), command.GetDeleteSnapshot().GetName(), begin.GetRef(), begin.GetBranch()))
 	}
 	return result

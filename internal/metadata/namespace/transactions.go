@@ -110,6 +110,10 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		s.takePlaceBack(*begin.UnusedPlace, begin.Holder)
 	} else if begin.OwnPlace != nil && s.header.Level >= level.One {
 		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt, begin.Holder)
+		if result.Outcome.MirrorPlace != nil && s.header.Level >= level.Two {
+			// A recovery that lost the place could give it again. Like a removal, it need not wait for stores that are full.
+			result.Awaited = &pb.Awaited{Removed: s.index}
+		}
 	}
 	return result
 }
