@@ -82,14 +82,12 @@ func (o operator) awaitState(name, want string) {
 }
 
 // awaitProblem waits until the status has a problem that names the culprit, or with "" until it has none at all.
-// Four machines in three zones always have one: their zone of two.
 func (o operator) awaitProblem(code, culprit string) {
 	o.t.Helper()
 	harness.Eventually(o.t, "the problem "+code, func() error {
 		status, err := o.api.Status(o.t.Context())
-		well := status.Health == "ok" || len(status.Nodes) == 4 && len(status.Problems) == 1 && status.Problems[0].Code == "TOO_FEW_ZONES"
 		named := func(p client.Problem) bool { return p.Code == code && strings.Contains(p.Message, culprit) }
-		if err == nil && !slices.ContainsFunc(status.Problems, named) && (code != "" || !well) {
+		if err == nil && !slices.ContainsFunc(status.Problems, named) && (code != "" || status.Health != "ok") {
 			err = fmt.Errorf("the problems are %v", status.Problems)
 		}
 		return err

@@ -164,8 +164,7 @@ func awaitHealthy(t *testing.T, c *harness.Cluster) {
 	asker := c.Client()
 	harness.Eventually(t, "the cluster is healthy", func() error {
 		status, err := asker.Status(t.Context())
-		// Four machines in three zones are always warned of their zone of two.
-		if err == nil && (len(status.Problems) != 1 || status.Problems[0].Code != "TOO_FEW_ZONES") {
+		if err == nil && status.Health != "ok" {
 			err = fmt.Errorf("%+v", status.Problems)
 		}
 		return err
