@@ -12,4 +12,5 @@
 
 **Test.** `TestAPlaceForAMirrorIsGivenOnlyOnceItIsBackedUp`.
 
-**Cost.** One round trip and one sync for each new mirror. It is `unknown` while the backup stalls.
+**Cost.** One round trip and one sync for each new mirror. It is `unknown` while the backup stalls. So a source that has been recovered on its last node needs `node rm` of the lost stores first, as for a snapshot.
+`TestAMirrorOfARecoveredSourceIsItselfRecovered` showed that, and now takes that step.

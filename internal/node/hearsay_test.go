@@ -8,14 +8,23 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
+// revokeFirstKey waits until every gateway has heard. It reports whether the revocation has then succeeded, or is pending for the hour.
+func (l locked) revokeFirstKey(successor *client.Client) (succeeded bool) {
+	l.await("every gateway has heard", func() bool {
+		err := successor.RevokeKey(l.t.Context(), "admin")
+		succeeded = err == nil
+		return succeeded || client.Code(err) == client.Unknown && strings.Contains(err.Error(), "every gateway refuses it")
+	})
+	return succeeded
+}
+
 // revokeBesideARemovedGateway has a gateway that heard of the first key's revocation return on an old disk, behind a cut with one
-// that did not and was removed. It reports whether the key then works there.
-func revokeBesideARemovedGateway(t *testing.T, successorKnown bool) (works bool) {
+// that did not and was removed. It reports whether the revocation had succeeded, and whether the key then works there.
+func revokeBesideARemovedGateway(t *testing.T, successorKnown bool) (succeeded, works bool) {
 	l := newLocked(t)
 	config, disk := l.newcomer("gateway", "gateway"), disktest.New()
 	config.FS = disk
@@ -39,7 +48,7 @@ func revokeBesideARemovedGateway(t *testing.T, successorKnown bool) (works bool)
 		_, err := successor.RemoveNode(t.Context(), far.Name, client.RemoveOptions{})
 		return err == nil
 	})
-	l.await("every gateway has heard", func() bool { return successor.RevokeKey(t.Context(), "admin") == nil })
+	succeeded = l.revokeFirstKey(successor)
 	must(t, gateway.stop())
 
 	l.cutOffTogether(far.Advertise, gateway.Advertise)
@@ -56,17 +65,19 @@ func revokeBesideARemovedGateway(t *testing.T, successorKnown bool) (works bool)
 			t.Errorf("%s gives %d %s", listing, a.status, a.body)
 		}
 	}
-	return works
+	return succeeded, works
 }
 
 func TestAGatewayOnAnOldDiskTakesNoRevokedFirstKeyOnTheWordOfARemovedGateway(t *testing.T) {
-	if revokeBesideARemovedGateway(t, true) {
+	if _, works := revokeBesideARemovedGateway(t, true); works {
 		t.Error("the revoked key works")
 	}
 }
 
-func TestAGatewayOnADiskFromBeforeThereWasASecondAdminTakesNoRevokedFirstKey(t *testing.T) {
-	knownbug.ExpectSometimes(t, "old-gateway-takes-an-unheard-gateways-word", revokeBesideARemovedGateway(t, false), "the revoked key works for as long as at the removed gateway")
+func TestAGatewayOnADiskFromBeforeThereWasASecondAdminTakesTheFirstKeyOnlyWhileItsRevocationIsPending(t *testing.T) {
+	if succeeded, works := revokeBesideARemovedGateway(t, false); succeeded && works {
+		t.Error("the key works, though its revocation has succeeded")
+	}
 }
 
 func TestAGatewayThatRestartsWhileTheRootIsDownTakesTheKeysThatTheOtherNodesVouchFor(t *testing.T) {

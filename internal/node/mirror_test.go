@@ -31,6 +31,7 @@ func (s salvaging) keepOne() {
 func TestAMirrorOfARecoveredSourceIsItselfRecovered(t *testing.T) {
 	source := newSalvaging(t, "abc", 3)
 	source.keepOne()
+	source.removeByForce(source.nodes[0], source.nodes[1:]...) // A place for a mirror would wait for their backups.
 	want := source.history(source.nodes[0])
 	for name, finished := range map[string]bool{"before it is finished": false, "after it is finished": true} {
 		t.Run(name, func(t *testing.T) {

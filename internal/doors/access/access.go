@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -65,6 +66,7 @@ type Guard struct {
 	root      RootGroup
 	news      news
 	gateways  Gateways
+	sighted   atomic.Pointer[sighting]
 	// secrets has those of the map's keys that have been used, by access key.
 	secrets sync.Map
 	// proved has the access key of each Authorization header that has shown the secret of one in the map. That is all that is

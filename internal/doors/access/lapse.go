@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
-	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 // TrustFor has the guard open no namespace after so long without word from the root, and from its start until the first.
@@ -35,9 +33,10 @@ func (g *Guard) KeepWord(ctx context.Context) {
 	for retry := askGap; usual > 0 && ctx.Err() == nil; {
 		pause := usual
 		if g.news.catchUp(ctx) {
-			// A disk that hangs must not hold up the next question.
-			if retry = askGap; g.gateways.SaveWord != nil && !saving.Swap(true) {
-				asking.Go(func() { g.gateways.SaveWord(g.LastWord()); saving.Store(false) })
+			// Saved word serves only a map with no other admin. A disk that hangs must not hold up the next question.
+			word := g.LastWord()
+			if retry = askGap; g.sightOtherAdmin() == nil && g.gateways.SaveWord != nil && !saving.Swap(true) {
+				asking.Go(func() { g.gateways.SaveWord(word); saving.Store(false) })
 			}
 		} else {
 			retry = min(2*retry, usual)
@@ -76,10 +75,9 @@ func (g *Guard) LastWord() time.Time {
 // If all gateways have restarted, that is for the rest of the time that this node had.
 func (g *Guard) trustsHearsay(accessKey string) bool {
 	since := g.LastWord()
-	otherAdmin := func(key *clusterpb.Key) bool { return key.Admin && key.AccessKey != trust.FirstAccessKey }
 	switch {
 	case g.news.whole.Load() && !since.IsZero():
-	case accessKey != trust.FirstAccessKey || !g.news.compared.Load() || slices.ContainsFunc(g.maps.Map().Keys(), otherAdmin):
+	case accessKey != trust.FirstAccessKey || !g.news.compared.Load() || otherAdmin(g.maps.Map()) != nil:
 		return false
 	case since.IsZero():
 		since = g.gateways.SavedWord

@@ -33,7 +33,7 @@ func (d *door) listMethods(f *admin.Fleet, s *salvage.Salvage) map[string]endpoi
 		"OkToStop":   method(f.OkToStop, operator),
 		"CreateKey":  method(deposited(g, d.guard.CreateKey), operator),
 		"UpdateKey":  method(deposited(g, w.updateKey), operator),
-		"RevokeKey":  method(deposited(g, w.revokeKey), operator),
+		"RevokeKey":  method(w.untilEnded(deposited(g, w.revokeKey)), operator),
 		"ListKeys":   method(d.guard.ListKeys, operator),
 
 		"GetUpgrade":       method(f.GetUpgrade, operator),

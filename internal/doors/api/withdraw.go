@@ -25,6 +25,19 @@ func (w withdrawals) revokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest)
 	return key, errs.Pending(w.fleet.TellGateways(ctx), "key %q is revoked", key.Name)
 }
 
+type revocation = func(context.Context, *varvepb.RevokeKeyRequest) (*varvepb.Key, error)
+
+// untilEnded keeps a revocation pending that has gone through, while only time can end the key everywhere.
+func (w withdrawals) untilEnded(revoke revocation) revocation {
+	return func(ctx context.Context, r *varvepb.RevokeKeyRequest) (*varvepb.Key, error) {
+		key, err := revoke(ctx, r)
+		if err != nil {
+			return key, err
+		}
+		return key, w.guard.CheckEnded(key)
+	}
+}
+
 // updateKey does not wait if it only adds rights. One that stays as it is may be the repeat of one that was lowered.
 func (w withdrawals) updateKey(ctx context.Context, r *varvepb.UpdateKeyRequest) (*varvepb.Key, error) {
 	// The request's epoch sees to it that the key is still as it is listed here.

@@ -125,8 +125,9 @@ func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 // needsThirdDisk reports whether the root may decide on two disks, as four voters do while one replaces another, and three are left whichever zone or machine is away.
 func needsThirdDisk(m *cluster.Map) bool {
 	members := m.Members()
-	// From level 2 the root itself stops on two machines, so a zone's loss need not be allowed for.
-	ignoreZones := m.ClusterLevel() >= level.Two || !slices.ContainsFunc(members, func(node *clusterpb.Node) bool { return node.Zone != members[0].Zone })
+	// A root with a strict set itself stops on two machines, so a zone's loss need not be allowed for.
+	strict := m.ClusterLevel() >= level.Two && len(m.Machines()) >= consensus.LeastStrict
+	ignoreZones := strict || !slices.ContainsFunc(members, func(node *clusterpb.Node) bool { return node.Zone != members[0].Zone })
 	return len(m.Root()) > 1 && (len(m.Root())+1)/2 < leastDisks && !slices.ContainsFunc(members, func(away *clusterpb.Node) bool {
 		return len(slices.DeleteFunc(slices.Clone(members), func(node *clusterpb.Node) bool {
 			return node == away || cluster.SameMachine(node, away) || !ignoreZones && node.Zone == away.Zone
