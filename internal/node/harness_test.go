@@ -251,7 +251,19 @@ func (s *site) found(zones string) []*process {
 	}
 	s.initAt(nodes[0], client.InitOptions{})
 	s.awaitSettled(nodes)
+	s.awaitNamings(nodes)
 	return nodes
+}
+
+// awaitNamings waits until each group has the notaries that suit its leader's map. Which losses a group bears depends on that.
+func (s *site) awaitNamings(nodes []*process) {
+	s.t.Helper()
+	for _, p := range nodes {
+		s.await("the groups on "+p.Name+" have named their notaries", func() bool {
+			_, metrics, _ := s.tryRequest("GET", p, "/metrics")
+			return strings.Contains(metrics, "\nvarve_namings_due 0\n")
+		})
+	}
 }
 
 // rootIsShort reports whether the root has fewer voters than it will have. It passes over a newcomer for a while if that was slow to catch up.

@@ -136,5 +136,7 @@ func witnessMetrics(current func() *running) []prometheus.Collector {
 	return []prometheus.Collector{
 		gauge("varve_disk_counter", "The counter by which an old image of this disk would be known.", (*rollback.Witness).Count),
 		gauge("varve_disk_counter_witnessed", "The highest value of it that half of this node's watchers have.", (*rollback.Witness).Witnessed),
+		gauge("varve_namings_due", "Groups with a voter on this node that have yet to name the notaries which suit the cluster now.",
+			func(w *rollback.Witness) uint64 { return uint64(len(w.LackingNotaries())) }),
 	}
 }

@@ -64,13 +64,7 @@ func newOutageWith(t *testing.T, zones string, downAfter time.Duration) *outage 
 			return strings.Contains(metrics, fmt.Sprintf("\nvarve_replicas %d\n", replicas))
 		})
 	}
-	// Only three nodes have none to spare.
-	for _, name := range o.voters[:min(len(zones)-3, 1)*len(o.voters)] {
-		o.await("its groups have notaries", func() bool {
-			_, metrics := o.request("GET", o.nodes[name], "/metrics")
-			return strings.Contains(metrics, "\nvarve_replicas_without_notaries 0\n")
-		})
-	}
+	o.awaitNamings(all)
 	return o
 }
 

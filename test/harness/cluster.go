@@ -69,6 +69,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.must(os.WriteFile(filepath.Join(c.Dir(), "token"), []byte(Token), 0o600))
 	t.Cleanup(c.finish)
 	c.StartDev()
+	c.AwaitNotaries()
 	return c
 }
 

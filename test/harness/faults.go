@@ -102,13 +102,30 @@ func (c *Cluster) Restart(names ...string) {
 }
 
 // AwaitRecovery is AwaitMap, and then waits until the replicas of restarted nodes count again. Until then a group may
-// have to wait for any other that fails (rule 8).
+// have to wait for any other that fails (rule 8). If all nodes run, it is AwaitNotaries too.
 func (c *Cluster) AwaitRecovery() {
 	c.t.Helper()
 	c.AwaitMap()
 	Eventually(c.t, "recovery to end", func() error {
 		if left := c.Metric("varve_replicas_recovering"); left > 0 {
 			return fmt.Errorf("%v replicas are on it", left)
+		}
+		return nil
+	})
+	if len(c.Running()) == len(c.Nodes()) {
+		c.AwaitNotaries()
+	}
+}
+
+// AwaitNotaries waits until each group has named the set that suits its leader's map. Which losses a group bears depends on that.
+// An earlier release cannot tell.
+func (c *Cluster) AwaitNotaries() {
+	c.t.Helper()
+	Eventually(c.t, "the groups to name their notaries", func() error {
+		for _, name := range c.Running() {
+			if due, _ := c.metricIfAny(name, "varve_namings_due"); due > 0 {
+				return fmt.Errorf("%v on %s have not", due, name)
+			}
 		}
 		return nil
 	})

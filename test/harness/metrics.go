@@ -26,6 +26,15 @@ func (c *Cluster) NodeMetric(name, metric string) float64 {
 
 func (c *Cluster) metric(name, metric string) float64 {
 	c.t.Helper()
+	value, found := c.metricIfAny(name, metric)
+	if !found {
+		c.t.Fatalf("%s has no metric %s", name, metric)
+	}
+	return value
+}
+
+func (c *Cluster) metricIfAny(name, metric string) (value float64, found bool) {
+	c.t.Helper()
 	response, err := http.Get(c.Node(name).Metrics)
 	c.must(err)
 	defer response.Body.Close()
@@ -33,11 +42,8 @@ func (c *Cluster) metric(name, metric string) float64 {
 	c.must(err)
 	_, rest, _ := strings.Cut(string(text), "\n"+metric+" ")
 	figure, _, _ := strings.Cut(rest, "\n")
-	value, err := strconv.ParseFloat(figure, 64)
-	if err != nil {
-		c.t.Fatalf("%s has no metric %s", name, metric)
-	}
-	return value
+	value, err = strconv.ParseFloat(figure, 64)
+	return value, err == nil
 }
 
 // StoreBytes returns the size of the files that hold shards, on all nodes.

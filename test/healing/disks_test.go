@@ -263,7 +263,8 @@ func TestAClusterThatStoppedCleanlyGoesOnWithoutAVoterThatNeverReturns(t *testin
 	s := newDiskSceneOf(t, restartsWithoutOne)
 	replicas := s.replicas()
 	root := s.awaitStatus("to have a root", func(status client.Status) bool { return len(status.RootReplicas) == 5 }).RootReplicas
-	gone := replicas[slices.IndexFunc(replicas, func(name string) bool { return slices.Contains(root, name) })]
+	// It is a voter of the root too, unless the namespace lies on the three nodes that are not.
+	gone := replicas[max(0, slices.IndexFunc(replicas, func(name string) bool { return slices.Contains(root, name) }))]
 	for _, name := range replicas {
 		s.commitWitnessed(name)
 	}
