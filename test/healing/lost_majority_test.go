@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/test/harness"
+	"github.com/tidewater-imaging/varve/test/scene"
 )
 
 // newDrill has a snapshot of a file that outlasts three nodes, and a root that outlasts two.
@@ -23,11 +24,9 @@ func newDrill(t *testing.T, nodes int) (o operator, root, replicas []string) {
 	o.Varve("snapshot", "create", "varve://tiles", "paper").OK(t)
 	o.awaitProblem("", "")
 	o.AwaitRecovery()
-	status, err := o.api.Status(t.Context())
-	o.must(err)
 	ns, err := o.api.GetNamespace(t.Context(), "tiles")
 	o.must(err)
-	return o, status.RootReplicas, ns.Replicas
+	return o, o.rootVoters(), ns.Replicas
 }
 
 // drill runs the commands under a heading of the operator's guide, as they are written, and returns what they print.
@@ -108,12 +107,16 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 	}
 	awaitCollection()
 	o.AwaitRecovery()
-	o.Stop(stale)
+	root := o.rootVoters()
+	o.leaveOut(stale)
 	o.Varve("rm", "varve://tiles/erased").OK(t)
 	awaitCollection()
 	o.destroy(ns.Replicas[:2]...)
 	o.destroyBackups()
 	o.Restart(stale)
+	if len(scene.Without(ns.Replicas, root...)) == 0 {
+		o.recoverRootThatWaits(ns.Replicas[:2]...)
+	}
 
 	var report struct {
 		client.Recovery
@@ -125,6 +128,38 @@ func TestARecoveryFromAStaleReplicaNamesTheFilesWhoseShardsHaveGone(t *testing.T
 		t.Fatalf("the report is %+v", report)
 	}
 	o.must(o.check("", "kept", []byte("kept")))
+}
+
+func (o operator) rootVoters() []string {
+	status, err := o.api.Status(o.t.Context())
+	o.must(err)
+	return status.RootReplicas
+}
+
+// leaveOut stops a node, and waits until the groups' notaries are the other machines.
+func (o operator) leaveOut(name string) {
+	o.Stop(name)
+	o.AwaitMap()
+	o.AwaitNotaries()
+}
+
+// recoverRootThatWaits is the guide's way out for a root that has its majority, and waits for nodes that are gone.
+func (o operator) recoverRootThatWaits(gone ...string) {
+	for _, words := range append([]string{"(root) for "}, gone...) {
+		o.awaitProblem("GROUP_WAITING", words)
+	}
+	o.wantWords(o.Varve("root", "recover", "--yes").Fails(o.t, "conflict"), "If it waits for")
+	o.Varve("root", "recover", "--yes", "--force").OK(o.t)
+}
+
+// Eight machines bear one that is silent at a restart. These two could have made a commit with two others that have since gone back to old images.
+func TestARootWhoseThirdVoterRestartsBesideTwoLostOnesWaitsForItsOperator(t *testing.T) {
+	o, root, _ := newDrill(t, 9)
+	o.leaveOut(root[0])
+	o.destroy(root[1:3]...)
+	o.Restart(root[0])
+	o.recoverRootThatWaits(root[1:3]...)
+	o.Varve("ns", "create", "later", "--protection", "replicated").OK(t)
 }
 
 // recoverRootIfLost follows the loss of nodes on which the root may have had its majority, or a voter and its notaries. The latter may need force,
