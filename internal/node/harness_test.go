@@ -319,7 +319,8 @@ func (s *site) expectUntouched(before *cluster.Map, nodes []*process) {
 	for _, p := range nodes {
 		was, is := before.NodeNamed(p.Name), now.NodeNamed(p.Name)
 		marked := was.CloneVT()
-		marked.Epoch, marked.Slow = is.GetEpoch(), is.GetSlow()
+		// A founder's record leaves its fate's epoch out until it first changes.
+		marked.Epoch, marked.FateEpoch, marked.Slow = is.GetEpoch(), cluster.FateEpoch(was), is.GetSlow()
 		if was.Epoch != is.GetEpoch() && (!p.limps.seen.Load() || !proto.Equal(marked, is)) {
 			s.t.Errorf("the record of %s was %v, and is %v", p.Name, was, is)
 		}
