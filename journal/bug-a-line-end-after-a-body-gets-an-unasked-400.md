@@ -8,7 +8,7 @@ Found by: an independent tester (a model) of the doors.
 
 **Fix.** The lean path passes over it, both when it takes a connection and between requests.
 
-**What else was weighed.** After a large PUT net/http keeps the connection and refuses the line, as in any Go server. Only a POST is known to be followed by one.
+A large PUT [was mended later](bug-a-line-end-after-a-large-put-gets-a-400.md).
 
 **Cost.** None.
 

@@ -9,7 +9,6 @@ package lean
 import (
 	"bytes"
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -116,22 +115,31 @@ func (s *Server) remove(c *conn) {
 	s.crowded.Store(len(s.conns) >= crowd)
 }
 
-// serveFully is net/http's handler. It takes the connection over after a request that could have been lean.
+// serveFully is net/http's handler. It takes the connection over after a request that could have been lean, and after
+// any PUT, since net/http passes over a line end that follows a body only if that is a POST's.
 func (s *Server) serveFully(w http.ResponseWriter, r *http.Request) {
 	s.setBusy(w.Header())
-	if r.Header["Expect"] != nil && r.ContentLength != 0 {
-		s.serveAsking(w, r)
-		return
-	}
-	if !s.suits(r) {
+	put := r.Method == http.MethodPut && r.Proto == "HTTP/1.1" && !r.Close && r.Header["Upgrade"] == nil
+	switch {
+	case r.Header["Expect"] != nil && r.ContentLength != 0:
+		if ended := s.serveAsking(w, r); ended && put {
+			s.takeOver(w, r)
+		}
+	case put || s.suits(r):
+		body, watched := &watchedBody{ReadCloser: r.Body}, *r
+		watched.Body = body
+		if s.handleFully(w, &watched); !endsConnection(w.Header()) && body.finish(r.ContentLength) {
+			s.takeOver(w, r)
+		}
+	default:
 		s.handleFully(w, r)
-		return
 	}
-	body, counted := &io.LimitedReader{R: r.Body, N: r.ContentLength}, *r
-	counted.Body = io.NopCloser(body)
-	s.handleFully(w, &counted)
+}
+
+// takeOver follows a request whose body has been read to its end.
+func (s *Server) takeOver(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
-	if body.N > 0 || endsConnection(w.Header()) || control.Flush() != nil {
+	if endsConnection(w.Header()) || control.Flush() != nil {
 		return
 	}
 	raw, buffered, err := control.Hijack()

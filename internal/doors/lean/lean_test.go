@@ -401,3 +401,34 @@ func TestALineEndAfterABodyIsPassedOver(t *testing.T) {
 		})
 	}
 }
+
+func TestALineEndAfterTheBodyOfAPutIsPassedOver(t *testing.T) {
+	put := func(path, body string, fields ...string) string {
+		return "PUT" + post(path, body, fields...)[len("POST"):]
+	}
+	for name, request := range map[string]string{
+		"large":   put("/v1/echo", strings.Repeat("x", 2*maxBodyBytes)),
+		"S3's":    put("/bucket/a", "a"),
+		"empty":   put("/bucket/a", ""),
+		"asking":  put("/bucket/a", "a", "Expect: 100-continue\r\n"),
+		"chunked": "PUT /v1/echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n",
+	} {
+		for _, pieces := range [][]string{{request + "\r\n"}, {request, "", "\r\n"}, {request + "\r", "", "\n"}} {
+			withRig(t, func(r *rig) {
+				r.send(append(pieces, "", request)...)
+				for range 2 {
+					status, _, err := r.read()
+					if status == http.StatusContinue {
+						status, _, err = r.read()
+					}
+					if status != http.StatusOK {
+						r.t.Errorf("%s, in %d pieces, got %d, %v", name, len(pieces), status, err)
+					}
+				}
+				time.Sleep(idleTimeout - time.Second)
+				r.send(post("/v1/echo", "later"))
+				r.expect("lean later")
+			})
+		}
+	}
+}
