@@ -46,4 +46,5 @@ A longer wait that is answered now pardons all that ran out of time (`collect/al
 
 **Still open.** A client's or an operator's query that needs over 40 s fails, with an error that says so, since a gateway is to answer within 75 s. `TestAClientsQueryThatNeedsMostOfAMinuteIsAnsweredAtLast` is expected to fail.
 And while syncs take over 5 s, a commit may outlast its search and end in `unknown`. That is true, and `Settle` or the same ID ends the doubt once an entry gets through in time.
+The census is the only such query whose work grows with a namespace. Pages for it were weighed, and not built: they would be of different moments, so a pack that is moved between two could be missed, and `ok-to-stop` would then say yes wrongly.
 A longer wait only moves that bound, and `TestACommandThatIsTooSlowEndsAndDoesNotBlameTheLeader` holds a call to 12 s.

@@ -10,12 +10,13 @@ Found by a reader (a model) of the limits, in [an earlier entry](bug-new-admitte
 
 - The last question goes on between attempts, as the reading before it does, and its client hears "in progress" every 5 s. Only an answer that comes while an attempt waits is used, and the stores' roll is then called as always.
 - A client that cannot ask again gets `unavailable` once the stores have been silent for 40 s.
+- One that could have given a request ID, and has sent no bytes, gets `unavailable` after 50 s of a reading that makes progress. The error says to give one.
 - From level 2, a rollback holds its folder for 20 s at most. A write after that overtakes it, so it asks again.
 
 **Another way, not built.** To acknowledge on the roll alone, when the disks do not answer, would serve everybody. But those disks may have died since the reading.
 
-**Left.** A client that cannot ask again still waits for a reading that makes progress, however large. It could only be refused.
+**Left.** A write that has sent bytes, or comes through S3, still waits for a reading that makes progress, and so does a large commit with no ID. The first two could only be refused, and then at every try: a later write cannot use an earlier one's reading (P104). The last could be told `unknown`, which it has no ID to settle. That was not built.
 
-**Cost.** A rollback does not end while its questions take over 20 s and its folder is written during each.
+**Cost.** A long copy to a branch by plain HTTP, which once succeeded at last, now needs an ID. A rollback does not end while its questions take over 20 s and its folder is written during each.
 
 **Tests.** `internal/gateway/commit/long_questions_test.go`.

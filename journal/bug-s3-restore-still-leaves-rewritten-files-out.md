@@ -6,8 +6,8 @@ Found by: an independent tester (a model) of the fixes to the doors and clients.
 
 **Cause.** [The first fix](bug-delete-marker-is-dated-after-the-put-that-follows.md) made a marker and the next version tie, and rclone breaks a tie only for the latest.
 
-**Fix.** Both have milliseconds. Within a page, an entry that is not older than the next newer one of its key is dated a millisecond before that. Versions and markers also come in one order now.
+**Fix.** Both have milliseconds. An entry that is not older than the next newer one of its key is dated a millisecond before that. Versions and markers also come in one order now.
 
-**Cost.** A version's date in this listing can be up to a second after its `Last-Modified`. Of two that were made in one millisecond, the older's date depends on whether they share a page.
+**Cost.** A version's date in this listing can be up to a second after its `Last-Modified`. At first [that held only within a page](bug-s3-dates-depend-on-the-page.md).
 
 **Test.** `TestAnObjectsHistory/dated`, which no longer allows a tie.

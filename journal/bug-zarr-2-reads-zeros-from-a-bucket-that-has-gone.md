@@ -6,7 +6,7 @@ Found by: an independent tester (a model) of the clients and connectors.
 
 **Cause.** s3fs makes an `OSError` of every error of S3's, and Zarr 2 takes any `OSError` for an absent chunk. An outage or a revoked key does the same.
 
-**Fix.** When aiobotocore's read of an object gets 410, a status from 500 on at its last attempt, or `InvalidAccessKeyId`, the reply has a header with a byte that is not UTF-8. HTTP allows that, and aiobotocore raises `HTTPClientError`, which is no `OSError`. The status and the document stay.
+**Fix.** When aiobotocore's read of a chunk fails ([which reads, and which failures](bug-zarr-2-reads-zeros-without-the-right.md)), the reply has a header with a byte that is not UTF-8. HTTP allows that, and aiobotocore raises `HTTPClientError`, which is no `OSError`. The status and the document stay.
 
 **What else was weighed.** These were tried with s3fs 2026.9.0 against a mock.
 
@@ -17,10 +17,8 @@ Found by: an independent tester (a model) of the clients and connectors.
 | 307, with the reason as the bucket's region | `InvalidRegionError` with the reason, but the status is false | 0.3 s |
 | 410 with that header (chosen) | `HTTPClientError` | 2 to 12 s |
 
-At first every 503 was marked. A tester (a model) suspected that plain aiobotocore would then not retry it, and against a mock it did not.
-
 A body that is cut short cannot help, since s3fs asks for the head first.
 
-**Cost.** Every user of aiobotocore gets an error for those reads that speaks of the byte 0xa7, and not of the cause. `AccessDenied` is left alone, since programs catch `PermissionError`; so a key that merely loses its right still reads zeros in Zarr 2. So does a deleted namespace, since s3fs's `exists` needs its 404, and any store that first asks `in`, such as `LRUStoreCache`, since fsspec takes every exception there for "no".
+**Cost.** The error of those reads speaks of the byte 0xa7, and not of the cause.
 
 **Test.** `TestOtherLibrariesHideNoFailure/zarr_2_over_s3fs`.

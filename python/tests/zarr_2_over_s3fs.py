@@ -24,9 +24,23 @@ store.fs.retries = 1
 array = zarr.open(store, mode="w", shape=(6,), chunks=(2,), dtype="i4")
 array[:4] = [1, 2, 3, 4]
 assert array[:].tolist() == [1, 2, 3, 4, 0, 0]
-stranger = zarr.storage.FSStore(f"s3://{ns}--work/cube", **options | {"key": None, "secret": None, "anon": True})
-with suppress(Exception):
-    print("denied", zarr.Array(store, chunk_store=stranger)[:].tolist())
+array.attrs["scale"] = 2
+for bucket, changed, plain in (
+    (f"{ns}--work", {"key": None, "secret": None, "anon": True}, PermissionError),
+    (f"{ns}--work", {"secret": "another"}, PermissionError),
+    (f"{ns}-deleted", {}, FileNotFoundError),
+):
+    refused = zarr.storage.FSStore(f"s3://{bucket}/cube", **options | changed)
+    refused.fs.retries = 1
+    with pytest.raises(Exception, match="0xa7"):
+        print(zarr.Array(store, chunk_store=refused)[:])
+    with pytest.raises(Exception, match="0xa7"):
+        print(zarr.attrs.Attributes(refused).asdict())
+    with pytest.raises(plain):
+        refused.fs.cat_file(f"{bucket}/scan.tif")
+cached = zarr.Array(zarr.LRUStoreCache(store, None))
 branch.commit()
 with pytest.raises(Exception, match="0xa7"):
     print(array[:])
+with suppress(Exception):
+    print("cached", cached[:].tolist())

@@ -2,7 +2,9 @@ package s3
 
 import (
 	"fmt"
+	"net/url"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +16,10 @@ import (
 
 func TestAnObjectsHistory(t *testing.T) {
 	t.Parallel()
-	inBuckets(t, map[string]func(user, *harness.Cluster){"dated": aMarkerIsEarlierThanTheNextPut, "expiring": aKeptVersionReadsWhileOthersExpire})
+	inBuckets(t, map[string]func(user, *harness.Cluster){
+		"dated": aMarkerIsEarlierThanTheNextPut, "expiring": aKeptVersionReadsWhileOthersExpire,
+		"cited": aVersionReadsWhileASnapshotHasIt, "paged": datesAreTheSameInPagesOfAnySize,
+	})
 }
 
 func aMarkerIsEarlierThanTheNextPut(u user, _ *harness.Cluster) {
@@ -64,6 +69,66 @@ func aKeptVersionReadsWhileOthersExpire(u user, c *harness.Cluster) {
 	for more := true; more; more = left.Load() > 0 {
 		if a := u.ok("GET /expiring/model?versionId="+id, nil); string(a.body) != "good" {
 			u.t.Fatal(a)
+		}
+	}
+}
+
+func aVersionReadsWhileASnapshotHasIt(u user, c *harness.Cluster) {
+	u.ok("PUT /cited/other", nil)
+	for _, step := range [][2]string{{"a-before", ""}, {"z-first", "cited"}, {"b-later", "rewritten"}} {
+		if step[1] != "" {
+			u.ok("PUT /cited/a", []byte("a draft"))
+			u.ok("PUT /cited/a", []byte(step[1]))
+			u.ok("PUT /cited/other", nil)
+		}
+		c.Varve("snapshot", "create", "varve://cited", step[0]).OK(u.t)
+	}
+	u.ok("DELETE /cited/a", nil)
+	keepVersions(u, c, "cited", 1)
+	harness.Eventually(u.t, "expiry", func() error {
+		if a := u.do("GET /cited--v6", nil); a.code() != "Gone" {
+			return fmt.Errorf("%v", a)
+		}
+		return nil
+	})
+	for _, bucket := range []string{"cited", "cited--b-later"} {
+		for id, want := range map[string]string{"v3": "cited", "v6": "rewritten"} {
+			if a := u.ok("GET /"+bucket+"/a?versionId="+id, nil); string(a.body) != want || a.header.Get("X-Amz-Version-Id") != id {
+				u.t.Errorf("%s gives %v", id, a)
+			}
+		}
+		if a := u.do("GET /"+bucket+"/a?versionId=v2", nil); a.code() != "Gone" {
+			u.t.Errorf("a version that no snapshot has gives %v", a)
+		}
+	}
+	u.ok("PUT /cited/restored", nil, "X-Amz-Copy-Source", "cited/a?versionId=v3")
+	if a := u.ok("GET /cited/restored", nil); string(a.body) != "cited" {
+		u.t.Error(a)
+	}
+}
+
+// Commits of one batch have one time.
+func datesAreTheSameInPagesOfAnySize(u user, c *harness.Cluster) {
+	var writers sync.WaitGroup
+	writer := c.Client()
+	for range 64 {
+		writers.Go(func() {
+			if _, err := writer.Publish(u.t.Context(), "paged", []client.Change{client.Put("a", client.Bytes(nil))}, client.PublishOptions{}); err != nil {
+				u.t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	whole := u.ok("GET /paged?versions", nil).text("LastModified")
+	for _, marker := range []string{"NextKeyMarker", "Key"} {
+		var dates []string
+		for after, more := "", true; more; {
+			page := u.ok("GET /paged?versions&max-keys=1"+after, nil)
+			after = "&key-marker=" + url.QueryEscape(page.text(marker)) + "&version-id-marker=" + page.text("VersionId")
+			dates, more = append(dates, page.text("LastModified")), page.text("IsTruncated") == "true"
+		}
+		if got := strings.Join(dates, " "); got != whole {
+			u.t.Errorf("by %s the dates are\n%s, and in one page\n%s", marker, got, whole)
 		}
 	}
 }

@@ -31,11 +31,9 @@ func (r *request) sharesIDs() bool {
 }
 
 // attemptNumber is "" if the request does not say.
-func (r *request) attemptNumber() string { return ofAttempt(r.Request, "attempt=") }
-
-func ofAttempt(r *http.Request, prefix string) string {
+func (r *request) attemptNumber() string {
 	for field := range strings.SplitSeq(r.Header.Get("Amz-Sdk-Request"), ";") {
-		if number, ok := strings.CutPrefix(strings.TrimSpace(field), prefix); ok {
+		if number, ok := strings.CutPrefix(strings.TrimSpace(field), "attempt="); ok {
 			return number
 		}
 	}

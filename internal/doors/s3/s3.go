@@ -24,6 +24,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/patient"
 	"github.com/tidewater-imaging/varve/internal/gateway"
+	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -137,6 +138,8 @@ func (d *door) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	}()
 	if err := r.serve(); err != nil {
 		WriteError(r.w, req, r.explainAbsence(r.refuseCall(err)))
+	} else if h := r.w.Header(); req.Method == http.MethodPut && h["Content-Length"] == nil {
+		h.Set("Content-Length", "0") // So the server knows that the reply is whole.
 	}
 }
 
@@ -146,7 +149,7 @@ func (r *request) serve() (err error) {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		r.ctx = r.gateway.Namespaces.WithUnboundWrite(r.ctx, r.namespace)
+		r.ctx = commit.WithNoRequestIDs(r.gateway.Namespaces.WithUnboundWrite(r.ctx, r.namespace))
 	}
 	if err := r.authenticate(); err != nil {
 		return err

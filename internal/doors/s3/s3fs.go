@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
 
 	"github.com/versity/versitygw/s3err"
@@ -15,15 +16,17 @@ const (
 	notUTF8         = "\xa7"
 )
 
-// keepFromPassingForAbsent marks the failure to read an object that a running job could read a moment ago.
+// zarrKey matches the names whose absence is no error to Zarr: those of chunks, and of what describes them.
+var zarrKey = regexp.MustCompile(`(^|/)(c?\d+(\.\d+)*|\.z(attrs|array|group|metadata))$`)
+
+// keepFromPassingForAbsent leaves other names alone, since programs catch errors by their kind, and aiobotocore does not retry this one.
+// s3fs does.
 func keepFromPassingForAbsent(w http.ResponseWriter, r *http.Request, failure s3err.S3Error) {
 	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	status, code := failure.StatusCode(), failure.BaseError().Code
-	reads := key != "" && (r.Method == http.MethodGet || r.Method == http.MethodHead)
-	// By default aiobotocore does not retry that kind, so a failure that may pass is marked only at its last attempt.
-	last := ofAttempt(r, "max=") != "" && ofAttempt(r, "max=") == ofAttempt(r, "attempt=")
-	if reads && strings.Contains(r.UserAgent(), "aiobotocore/") &&
-		(status == http.StatusGone || status >= http.StatusInternalServerError && last || code == "InvalidAccessKeyId") {
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	failed := status == http.StatusForbidden || status == http.StatusGone || status >= http.StatusInternalServerError || code == "NoSuchBucket"
+	if reads && failed && strings.Contains(r.UserAgent(), "aiobotocore/") && zarrKey.MatchString(key) {
 		w.Header().Set(headerNotAbsent, notUTF8+" "+code)
 	}
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -74,7 +75,7 @@ func (r *request) setAt(version uint64) {
 type opener func(context.Context, read.Address) (*read.Download, error)
 
 // openVersion finds an object, at a version ID unless that is empty. The commit that wrote it may have expired while the object
-// lived on: at the bucket's own ref, at the newest version, or until the commit that replaced it.
+// lived on: at the bucket's own ref, at the newest version, until the commit that replaced it, or in a snapshot.
 func (r *request) openVersion(open opener, a read.Address, id string) (*read.Download, error) {
 	if id == "" {
 		return open(r.ctx, a)
@@ -117,10 +118,36 @@ func (r *request) openVersion(open opener, a read.Address, id string) (*read.Dow
 	if err != nil {
 		return nil, err
 	}
-	if version != 0 && version < ns.Oldest {
-		return nil, errGone("version %d has expired, and no version that is kept has %.200q as it was then", version, a.Path)
+	if version == 0 || version >= ns.Oldest {
+		return nil, s3err.GetNoSuchVersionErr(a.Path, id)
 	}
-	return nil, s3err.GetNoSuchVersionErr(a.Path, id)
+	// A snapshot may be removed meanwhile, and the next may have the object too.
+	snapshots, err := r.snapshotsBetween(a.Namespace, version, ns.Oldest)
+	if err != nil {
+		return nil, err
+	}
+	for _, snapshot := range snapshots {
+		if d, err := at(snapshot.Name); !errs.Is(err, errs.NotFound) {
+			return d, err
+		} else if noSuchKey(err) {
+			break
+		}
+	}
+	return nil, errGone("version %d has expired, and no version that is kept has %.200q as it was then", version, a.Path)
+}
+
+// snapshotsBetween returns those of the versions from one up to another, the oldest first.
+func (r *request) snapshotsBetween(namespace string, first, end uint64) (found []*varvepb.Snapshot, _ error) {
+	for from, more := "", true; more; more = from != "" {
+		page, err := r.gateway.Reads.ListSnapshots(r.ctx, &varvepb.ListSnapshotsRequest{Namespace: namespace, From: from})
+		if err != nil {
+			return nil, err
+		}
+		others := func(s *varvepb.Snapshot) bool { return s.Version < first || s.Version >= end }
+		found, from = append(found, slices.DeleteFunc(page.Snapshots, others)...), page.Next
+	}
+	slices.SortFunc(found, func(a, b *varvepb.Snapshot) int { return cmp.Compare(a.Version, b.Version) })
+	return found, nil
 }
 
 // replacedBy returns the first kept version after the given one that wrote or deleted the object, or 0.
@@ -167,6 +194,9 @@ func (r *request) listVersions() error {
 		return notImplemented("listing the versions of a transaction or a branch; list its objects, or the namespace's versions")
 	}
 	from, id := r.followMarker(r.query.Get("key-marker")), r.query.Get("version-id-marker")
+	// Only a transaction's listing has a moment of its own, so here that place of the marker says how early its entry was dated.
+	earlyMs := int64(from.Began)
+	from.Began = 0
 	if id != "" {
 		if from.AfterVersion, err = parseVersionID(id); err != nil {
 			return err
@@ -179,9 +209,19 @@ func (r *request) listVersions() error {
 	if err := r.fill(l, from, true); err != nil {
 		return err
 	}
+	var dates dater
+	if len(l.entries) > 0 && l.entries[0].File.Path == from.After {
+		if dates, err = r.datesUpTo(from, l.last.At, earlyMs); err != nil {
+			return err
+		}
+	}
+	events := r.eventsOf(l, &dates)
+	if dates.path == l.last.After {
+		l.last.Began = uint64(dates.earlyMs)
+	}
 	result.CommonPrefixes, result.IsTruncated, result.NextKeyMarker = l.folders, &l.last.More, r.next(l)
 	if l.last.More {
 		result.NextVersionIdMarker = new(r.versionID(l.last.AfterVersion))
 	}
-	return r.reply(history{result, r.eventsOf(l)})
+	return r.reply(history{result, events})
 }

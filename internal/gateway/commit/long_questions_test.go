@@ -2,6 +2,7 @@ package commit
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -206,18 +207,46 @@ func (f *crawlingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	return f.FS.Open(name, options...)
 }
 
-func TestALargeWriteThatCannotAskAgainIsAnsweredThoughItsReadingCrawls(t *testing.T) {
-	t.Parallel()
+// crawlingCopy writes to a branch, with no request ID, a copy whose reading makes progress for longer than a call may last.
+func crawlingCopy(t *testing.T, within func(context.Context) context.Context, withBytes bool) (inTime bool, _ error) {
 	disks := &crawlingFS{FS: vfs.Default}
 	r := newRigOn(t, disks, &varvepb.Settings{Protection: new(block.Replicated)}, 0)
 	for i := range int(answerWithin/crawlTime) + 2 {
 		r.put(Destination{}, fmt.Sprint("old/", i), random(block.MaxBytes/8)) // Each is a question of its own.
 	}
-	branch := r.beginRef("branch")
+	p, err := r.Begin(within(t.Context()), Destination{Namespace: tiles, Transaction: r.beginRef("branch")}, upload.UnknownSize)
+	must(t, err)
+	defer p.Close()
+	must(t, p.Add(copyOf("old/", "new/", false), nil))
+	if withBytes {
+		must(t, p.Add(putOf("note"), upload.Whole{Reader: bytes.NewReader(random(block.MaxBytes))}))
+	}
 	disks.slow.Store(true)
 	defer disks.slow.Store(false)
 	late := time.AfterFunc(answerWithin, func() { disks.slow.Store(false) })
-	err := r.change(branch, copyOf("old/", "new/", false))
-	knownbug.Expect(t, "long-questions", !late.Stop(), "a write to a branch with no request ID has no answer for 75 s while its reading makes progress")
-	must(t, err)
+	_, err = p.Commit(nil)
+	return late.Stop(), err
+}
+
+func TestALargeWriteThatCannotAskAgainIsAnsweredThoughItsReadingCrawls(t *testing.T) {
+	t.Parallel()
+	if inTime, err := crawlingCopy(t, context.WithoutCancel, false); !inTime || !errs.Is(err, errs.Unavailable) || !strings.Contains(err.Error(), "request_id") {
+		t.Errorf("it gave %v; in time: %v", err, inTime)
+	}
+}
+
+func TestALargeWriteThatHasNoBetterWayIsNotRefusedThoughItsReadingCrawls(t *testing.T) {
+	t.Parallel()
+	var writes sync.WaitGroup
+	for name, within := range map[string]func(context.Context) context.Context{"bytes": context.WithoutCancel, "S3": WithNoRequestIDs} {
+		writes.Go(func() {
+			t.Run(name, func(t *testing.T) {
+				inTime, err := crawlingCopy(t, within, name == "bytes")
+				if must(t, err); name == "bytes" {
+					knownbug.Expect(t, "long-questions", !inTime, "a write to a branch that has sent bytes has no answer for 75 s while its reading makes progress")
+				}
+			})
+		})
+	}
+	writes.Wait()
 }

@@ -23,7 +23,16 @@ const (
 	namelessReadingLimit = 2 * time.Minute
 	// A client that cannot be told to ask again waits so long for stores that are alive and say nothing.
 	longestSilence = 40 * time.Second
+	// One that could have given an ID waits so long for a reading, and so has its answer within 75 s.
+	longestReading = 50 * time.Second
 )
+
+type noRequestIDsKey struct{}
+
+// WithNoRequestIDs is for a door whose clients have no way to give one. To refuse their long readings would be to refuse them for ever.
+func WithNoRequestIDs(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noRequestIDsKey{}, true)
+}
 
 // readings are the stores' read-backs for large writes to branches and transactions, which cannot wait in the log as commits do. Their clients
 // are told to ask again, and a reading goes on meanwhile. It serves that write alone, since it is older than any later one.
@@ -136,7 +145,7 @@ func (all *readings) end(r *reading) {
 	}
 }
 
-// awaitReading has the stores read all of some references. A client that has sent bytes, or cannot ask again, is kept waiting.
+// awaitReading has the stores read all of some references. A client that has sent bytes, or has no way to ask again, is kept waiting.
 func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
 	reading, err := p.joinReading(r, asked)
 	if err != nil {
@@ -161,7 +170,10 @@ func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
 			}
 			p.readings = nil // Its client may only have lost patience.
 		case <-time.After(p.pl.readingPatience):
-			if !p.mayAskAgain(r) {
+			if !r.askable && time.Since(reading.began) > longestReading && !p.sentBytes() && p.ctx.Value(noRequestIDsKey{}) == nil {
+				return errs.New(errs.Unavailable, "the stores need longer to check the bytes that it names than a call may last; "+
+					"give the write a request_id and a write_name, so that it can ask again; nothing was applied")
+			} else if !p.mayAskAgain(r) {
 				continue
 			}
 		}
@@ -169,9 +181,9 @@ func (p *Publish) awaitReading(r *request, asked *pb.ListReferences) error {
 	}
 }
 
-func (p *Publish) mayAskAgain(r *request) bool {
-	return r.askable && (p.upload == nil || !p.upload.Began())
-}
+func (p *Publish) mayAskAgain(r *request) bool { return r.askable && !p.sentBytes() }
+
+func (p *Publish) sentBytes() bool { return p.upload != nil && p.upload.Began() }
 
 func (p *Publish) renewReadings() {
 	for _, each := range p.readings {
