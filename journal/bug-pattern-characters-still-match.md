@@ -13,3 +13,11 @@ Found by: the author (a model) of the fix to fsspec's patterns.
 **Cost.** `rm("part-[0-9]*")` needs `fs.glob`, as its error says. So does a copy by such a pattern onto files that exist.
 
 **Test.** `test_a_name_beside_a_star_stands_for_itself`. What is open is `test/cases/testdata/pattern-characters-still-match.py`.
+
+## An attempt at the rest, undone
+
+The looser rule was taken out, so that `cp`, `get` and `put` read a path as `cat` does. The case then passed. But the suite has 11 such patterns for each of the three calls, `subdir[0-1]/*fil[e]*` among them, and all 33 cases would have had to be rewritten.
+Programs that are right by fsspec's rules, such as `get("2024-0[1-6]/*.nc", …)`, failed with `FileNotFoundError`.
+
+That is a new bug which nothing can mend, since the call that must match and the call that must not are the same, on the same tree. The old bug is the lesser: it needs an absent name of that very form, and its copy replaces no file and keeps its true name.
+To refuse only names that the namespace's history has had would serve a repeated job, but not `put`, nor once that history has expired. It was not built.

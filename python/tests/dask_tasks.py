@@ -1,8 +1,9 @@
-"""A task of dask's `distributed` fails if it drops a file, and no other does. test/python runs this with dask on its path."""
+"""A task of dask's `distributed` fails just if it leaves a file unclosed. test/python runs this with dask on its path."""
 
 import os
 
 import fsspec
+import pytest
 from distributed import Client, get_worker, wait
 
 
@@ -17,6 +18,22 @@ def keep_open(url: str) -> None:
     get_worker().kept = fsspec.filesystem("varve").open(url, "wb")
 
 
+def close_kept() -> None:
+    get_worker().kept.close()
+
+
+class Holder:
+    def __init__(self, url: str) -> None:
+        self.file = fsspec.filesystem("varve").open(url, "wb")
+
+    def go_on(self, url: str) -> None:
+        self.file.close()
+        self.file = fsspec.filesystem("varve").open(url, "wb")
+
+    def end(self) -> None:
+        self.file.close()
+
+
 if __name__ == "__main__":
     import varve
 
@@ -25,7 +42,13 @@ if __name__ == "__main__":
         tasks = [dask.submit(write, f"{ns}/{n}", n % 2 == 1) for n in range(8)]
         wait(tasks)
         errors = [task.exception() for task in tasks]
-        print("kept open:", dask.submit(keep_open, f"{ns}/kept").exception())
+        for task in lambda: dask.submit(keep_open, f"{ns}/kept"), lambda: dask.submit(close_kept):
+            with pytest.raises(varve.Invalid, match=f"{ns}/kept was not published"):
+                task().result()
+        actor = dask.submit(Holder, f"{ns}/first", actor=True).result()
+        actor.go_on(f"{ns}/second").result()
+        dask.submit(write, f"{ns}/9", True).result()
+        actor.end().result()
     assert errors[1::2] == [None] * 4, errors
     assert all(isinstance(errors[n], varve.Invalid) and f"{ns}/{n} " in str(errors[n]) for n in range(0, 8, 2)), errors
-    assert [file.path for file in varve.Client().ls(ns)] == ["1", "3", "5", "7"]
+    assert [file.path for file in varve.Client().ls(ns)] == ["1", "3", "5", "7", "9", "first", "second"]

@@ -129,3 +129,56 @@ def test_open_files_of_one_pattern_keeps_to_its_folder(client: Client, ns: str, 
     client.publish(ns, [Put("run[1]/a.csv", b"own"), Put("run1/a.csv", b"other")])
     with fsspec.open_files(f"{layer}varve://{ns}/run[1]/*.csv") as files:
         assert [file.read() for file in files] == [b"own"]
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::"])
+def test_a_url_with_two_colons_is_not_taken_for_its_start(client: Client, ns: str, layer: str) -> None:
+    client.publish(ns, [Put("scores", b"kept"), Put("run/a", b"kept")])
+    top = f"{layer}varve://{ns}"
+    for call in (
+        lambda: fsspec.open(f"{top}/scores::v2.csv", "wb"),
+        lambda: fsspec.open_files([f"{top}/run/a", f"{top}/scores::v2.csv"]),
+        lambda: zarr.open_group(f"{top}/run::2/cube.zarr", mode="w"),
+        lambda: fsspec.filesystem("varve", fo="/v2.csv", target_protocol="file"),
+    ):
+        with pytest.raises(varve.Invalid, match="::"):
+            call()
+
+
+@pytest.mark.parametrize("pattern", ["*", "*/*.tif", "**", "**/*.tif", "scene-*/b4.tif"])
+@pytest.mark.parametrize("call", ["mv", "cp", "put"])
+def test_a_pattern_keeps_the_name_of_its_only_folder(
+    client: Client, fs: Any, ns: str, tmp_path: Path, call: str, pattern: str
+) -> None:
+    for night in "12":
+        client.put(f"{ns}/{night}/scene-{night}/b4.tif", night.encode())
+        client.download(f"{ns}/{night}/", tmp_path / night)
+        getattr(fs, call)(f"{tmp_path if call == 'put' else ns}/{night}/{pattern}", f"{ns}/done/", recursive=True)
+    assert fs.cat(f"{ns}/done", recursive=True, on_error="omit") == {f"{ns}/done/scene-{n}/b4.tif": n.encode() for n in "12"}
+
+
+def test_where_fsspec_demands_that_it_be_dropped_no_file_is_replaced(client: Client, fs: Any, ns: str) -> None:
+    client.publish(ns, [Put("in/scene-2/b4.tif", b"2"), Put("done/b4.tif", b"1")])
+    with pytest.raises(varve.Invalid, match="would replace"):
+        fs.cp(f"{ns}/in/**/scene-*", f"{ns}/done/", recursive=True)
+    fs.mv(f"{ns}/in/**/scene-*", f"{ns}/done/", recursive=True)
+    assert contents(client, ns) == {"done/b4.tif": b"1", "done/scene-2/b4.tif": b"2"}
+
+
+def test_a_final_slash_never_means_a_file(client: Client, fs: Any, ns: str) -> None:
+    kept = {path: path.encode() for path in ("model", "log", "old", "d/top")}
+    client.publish(ns, [Put(path, path.encode()) for path in (*kept, "model/scratch", "log/1", "d/inner/a")])
+    fs.rm(f"{ns}/model/", recursive=True)
+    fs.mv(f"{ns}/log/", f"{ns}/old/", recursive=True)
+    fs.rm(f"{ns}/d/*/", recursive=True)
+    for call in (
+        lambda: fs.rm(f"{ns}/model/", recursive=True),
+        lambda: fs.rm(f"{ns}/model/"),
+        lambda: fs.rm([f"{ns}/model/"]),
+        lambda: fs.rm_file(f"{ns}/model/"),
+        lambda: fs.mv(f"{ns}/log/", f"{ns}/old/", recursive=True),
+        lambda: fs.mv([f"{ns}/log/"], [f"{ns}/old"]),
+    ):
+        with pytest.raises(FileNotFoundError):
+            call()
+    assert contents(client, ns) == kept | {"old/1": b"log/1"}

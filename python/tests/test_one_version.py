@@ -123,6 +123,23 @@ def test_no_refusal_looks_to_zarr_2_like_an_absent_chunk(client: Client, proxy: 
         assert not isinstance(refusal.value, OSError | KeyError)
 
 
+@pytest.mark.parametrize("code", ["denied", "full"])
+def test_a_mapping_hides_no_removal_that_has_failed(client: Client, proxy: Proxy, ns: str, code: str) -> None:
+    client.publish(ns, [Put("out/0", b"old"), Put("out/inner/0", b"old")])
+    mapping = through(client, proxy).get_mapper(f"{ns}/out")
+    proxy.always["publish"] = proxy.always["Commit"] = refuse(code)
+    for remove in mapping.clear, lambda: mapping.__delitem__("0"), lambda: mapping.pop("0"):
+        with pytest.raises(varve.VarveError):
+            remove()
+    proxy.always.clear()
+    for key in "absent", "inner":
+        with pytest.raises(KeyError):
+            del mapping[key]
+    for whole in mapping, mapping, mapping.fs.get_mapper(ns):
+        whole.clear()
+    assert list(client.ls(ns)) == []
+
+
 @pytest.mark.parametrize("call", ["walk", "du"])
 def test_a_walk_and_a_sum_are_of_one_version(client: Client, proxy: Proxy, ns: str, call: str) -> None:
     def list_and_move(request: Request) -> None:
@@ -181,3 +198,21 @@ def test_a_renewal_that_gets_no_answer_holds_up_no_other(client: Client, proxy: 
             eventually(lambda: proxy.routes.count("RenewTransaction") > 1)
     finally:
         ended.set()
+
+
+@pytest.mark.parametrize("call", ["ls", "find"])
+def test_a_listing_holds_its_version(client: Client, proxy: Proxy, monkeypatch: pytest.MonkeyPatch, call: str) -> None:
+    def list_and_expire(request: Request) -> None:
+        reply, head = request.forward(), client.namespace(ns).head
+        for _ in range(3):
+            client.put(f"{ns}/other", b"")
+        eventually(lambda: client.namespace(ns).oldest > head)
+        request.answer(*reply)
+
+    ns = new_namespace(client, keep_versions=1)
+    client.publish(ns, [Put(f"d/{n}", b"") for n in range(5)])
+    fs, proxy.always["List"] = through(client, proxy), list_and_expire
+    monkeypatch.setattr(varve.filesystem, "LONGEST_PAGE", 2)
+    assert len(list(fs.client.ls(f"{ns}/d", page_size=2) if call == "ls" else fs.find(f"{ns}/d"))) == 5
+    next(fs.client.ls(f"{ns}/d", page_size=2))
+    assert client.namespace(ns).transactions == 0

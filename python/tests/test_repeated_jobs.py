@@ -1,6 +1,7 @@
 """A job that runs again with its key is replayed, whatever its first run has taken away."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import fsspec
@@ -65,3 +66,24 @@ def test_a_key_takes_no_namespace_back_that_is_only_read(client: Client, ns: str
             fs.pipe(f"{ns}/result", fs.cat(f"{raw}/a"))
             fs.rm(f"{ns}/draft")
         assert (txn.version, client.read(f"{ns}/result")) == (2, b"new")
+
+
+@pytest.mark.parametrize("job", ["put", "cp and rm", "cp a folder", "stream"])
+def test_so_is_one_that_begins_with_a_look(client: Client, ns: str, tmp_path: Path, job: str) -> None:
+    client.put(f"{ns}/drafts/a", b"draft")
+    (tmp_path / "a").write_bytes(b"local")
+    fs = fsspec.filesystem("varve")
+    for _ in range(2):
+        with fs.transaction as txn:
+            txn.key = "job"
+            if job == "put":
+                fs.put(tmp_path, f"{ns}/final", recursive=True)
+            elif job == "cp and rm":
+                fs.cp(f"{ns}/drafts/a", f"{ns}/final")
+                fs.rm(f"{ns}/drafts/a")
+            elif job == "cp a folder":
+                fs.cp(f"{ns}/drafts", f"{ns}/final", recursive=True)
+            else:
+                with fs.open(f"{ns}/drafts/a") as source, fs.open(f"{ns}/final", "wb") as to:
+                    to.write(source.read())
+        assert txn.version == 2

@@ -1,6 +1,7 @@
 """Exceptions that cut a file short, and that nobody tells the library of."""
 
 import gc
+import io
 from contextlib import ExitStack, suppress
 
 import fsspec
@@ -124,3 +125,27 @@ def test_a_compressed_file_that_was_closed_outlasts_a_later_exception(client, ns
             job(name)
     gc.collect()
     assert [file.path for file in client.ls(ns)] == ["closed"]
+
+
+class FailsOnLeaving:
+    def __enter__(self):
+        pass
+
+    def __exit__(self, *_):
+        raise ZeroDivisionError
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::"])
+@pytest.mark.parametrize("writer", [*CACHED, "wrapped"])
+def test_a_stack_publishes_nothing_if_an_inner_context_fails_on_leaving(client, ns, layer, writer):
+    def report():
+        with fsspec.open(f"{layer}varve://{ns}/report", "w") as file:
+            file.write("whole")
+
+    client.put(f"{ns}/a", b"whole")
+    opener = CACHED.get(writer, lambda url: io.BufferedWriter(fsspec.open(url, "wb").open()))
+    with pytest.raises(ZeroDivisionError), ExitStack() as stack:
+        stack.callback(report)
+        write(stack.enter_context(opener(f"{layer}varve://{ns}/a")), b"half")
+        stack.enter_context(FailsOnLeaving())
+    assert client.read(f"{ns}/a") == client.read(f"{ns}/report") == b"whole"

@@ -18,11 +18,9 @@ func TestOtherLibrariesHideNoFailure(t *testing.T) {
 	}
 	installed := install(t, harness.Start(t, harness.Options{Nodes: 1}))
 	for name, expect := range map[string]func(*testing.T, string){
-		"dask_tasks": func(t *testing.T, output string) {
-			knownbug.Expect(t, "unclosed-file-exit-0", strings.Contains(output, "kept open: None"), "a job ends well, though its worker has never closed a file")
-		},
+		"dask_tasks": func(*testing.T, string) {}, // The script asserts all of it.
 		"zarr_2_over_s3fs": func(t *testing.T, output string) {
-			knownbug.Expect(t, "zarr-2-reads-zeros-without-the-right", strings.Contains(output, "denied [0, 0,"), "chunks that are denied read as zeros")
+			knownbug.Expect(t, "zarr-2-cache-reads-zeros", strings.Contains(output, "cached [0, 0,"), "through LRUStoreCache, chunks that have gone read as zeros")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -192,7 +192,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
                 return keyed.abandon()
             self._open[namespace] = self._renewals.enter_context(keyed)
             if plain is not None:
-                plain.abandon()
+                self._renewals.callback(plain.abandon)  # A file that is open may still be read from it.
 
     def _begin(self, namespace: str, write: bool) -> Transaction | None:
         # It begins at the first read, or a write that depends on that read could undo somebody else's.

@@ -9,9 +9,18 @@ import fsspec.core
 from fsspec.implementations.cached import CachingFileSystem
 
 from ._copies import varve_beneath
+from ._options import two_colons
 from ._patterns import Reach, pattern_of, unescaped
 
-_expand_plainly = fsspec.core.expand_paths_if_needed
+_expand_plainly, _unchain_plainly = fsspec.core.expand_paths_if_needed, fsspec.core._un_chain
+
+
+def _unchain(*arguments: Any, **options: Any) -> Any:
+    """Of a list's later URLs the file system would never hear the rest."""
+    chain = _unchain_plainly(*arguments, **options)
+    if any(protocol == "varve" for _, protocol, _ in chain[:-1]):
+        raise two_colons()
+    return chain
 
 
 def _expand(paths: Any, mode: str, num: int, fs: Any, name_function: Any) -> Any:
@@ -39,4 +48,4 @@ def pattern_meant(fs: Any, path: str) -> str:
     return path
 
 
-fsspec.core.expand_paths_if_needed = _expand
+fsspec.core.expand_paths_if_needed, fsspec.core._un_chain = _expand, _unchain

@@ -28,6 +28,10 @@ def refuse_those_of_a_copy(options: dict[str, Any]) -> None:
         raise Invalid(f"a copy or a move cannot obey mode={mode!r}; publish a Copy with if_version=ABSENT. Nothing was applied")
 
 
+def two_colons() -> Invalid:
+    return Invalid("fsspec cuts a URL at its ::, so give such a path to the file system's own methods, or to a Client")
+
+
 def refuse_those_of_a_file(options: dict[str, Any]) -> None:
     """`fsspec.open` gives its options to the file system, and none to the file."""
     for name, value in options.items():

@@ -2,12 +2,13 @@
 
 import os
 from collections.abc import Collection, Iterator
+from itertools import takewhile
 from typing import Any
 
 from fsspec.implementations.local import trailing_sep
 from fsspec.utils import other_paths
 
-from ._patterns import Reach, expand, is_one, names_among, names_in, pattern_of, unescaped
+from ._patterns import Reach, expand, is_one, means_folder, names_among, names_in, no_folder, pattern_of, unescaped
 from .errors import Invalid, NoSuchFile
 
 
@@ -18,13 +19,15 @@ def pair(
     source, to = (os.fspath(paths) if is_one(paths) else list(paths) for paths in (source, to))
     if isinstance(source, list) and isinstance(to, list):
         sources, targets = source, to
+        if file := next(filter(fs.isfile, filter(means_folder, source)), None):
+            raise no_folder(file)
     elif "" in (source, to):
         raise Invalid("an empty path names nothing")
     else:
         sources = expand(fs, source, recursive, maxdepth, reach)
         if isinstance(source, str) and (not recursive or maxdepth is not None):
             sources = [path for path in sources if not fs.isdir(path)]
-        targets = to if isinstance(to, list) else _places(fs, source, sources, to_fs, to)
+        targets = to if isinstance(to, list) else _places(fs, source, sources, to_fs, to, maxdepth, reach)
         if reach is Reach.LOOSE:
             _check_no_guess_replaces(fs, source, to_fs, targets)
     if len(sources) != len(targets):
@@ -34,21 +37,39 @@ def pair(
     return sources, targets
 
 
-def _places(fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to: str) -> list[str]:
+def _places(
+    fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to: str, maxdepth: int | None, reach: Reach
+) -> list[str]:
     top = to_fs._strip_protocol(to).rstrip("/")
     if isinstance(source, list):
         # fsspec would drop the inner folders of a folder in a list, and so scatter the chunks of an array.
         folders = set(sources) & {path.rpartition("/")[0] for path in sources}
         return [top + path[len(_outermost(path, folders)) :] for path in sources]
     base = fs._strip_protocol(source)
-    if pattern_of(fs, base, Reach.LOOSE) is not None:
+    if (pattern := pattern_of(fs, base, Reach.LOOSE)) is not None:
         if (name := unescaped(base)) is None:
-            return other_paths(sources, top, exists=len(sources) == 1) if sources else []
+            fixed = len(list(takewhile(lambda part: unescaped(part) is not None, pattern.split("/"))))
+            if reach is Reach.LOOSE and sources and _spills(fs, pattern, maxdepth):
+                return _spilt(pattern, sources, to_fs, top)
+            return ["/".join([top, *path.split("/")[fixed:]]) for path in sources]
         base = name
-    if sources == [base] and trailing_sep(source) and fs.isfile(base):
-        raise NoSuchFile(f"{source} is no folder, but a file")
     top = place_of(fs, source, to_fs, to)
     return [top if path == base else f"{top}/{path[len(base) :].removeprefix('/')}" for path in sources]
+
+
+def _spills(fs: Any, pattern: str, maxdepth: int | None) -> bool:
+    """fsspec's own tests want such a pattern, if it matches one folder alone, to give that one's contents without its name."""
+    if "*" in pattern and "**/" not in pattern:
+        return False
+    return len(matches := fs.glob(pattern, maxdepth=maxdepth)) == 1 and bool(fs.isdir(matches[0]))
+
+
+def _spilt(pattern: str, sources: list[str], to_fs: Any, top: str) -> list[str]:
+    targets: list[str] = other_paths(sources, top, exists=len(sources) == 1)
+    # One without a * is a guess, and is refused as that.
+    if "*" in pattern and (there := next(filter(to_fs.isfile, targets), None)):
+        raise Invalid(f"{pattern} matches one folder, whose contents would replace {there}; name the folder. Nothing was applied")
+    return targets
 
 
 def place_of(fs: Any, source: Any, to_fs: Any, to: Any) -> str:

@@ -49,6 +49,14 @@ def is_one(paths: object) -> bool:
     return isinstance(paths, str | os.PathLike)
 
 
+def means_folder(path: Any) -> bool:
+    return str(os.fspath(path)).endswith("/")
+
+
+def no_folder(path: str) -> NoSuchFile:
+    return NoSuchFile(f"{path} is no folder, but a file")
+
+
 def names_in(fs: Any, paths: Any) -> list[str]:
     return [fs._strip_protocol(path) for path in ([paths] if is_one(paths) else paths)]
 
@@ -123,19 +131,25 @@ def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, reach: Re
         raise Invalid("maxdepth must be at least 1")
     found: set[str] = set()
     absent: set[str] = set()
-    for path in (paths := names_in(fs, paths)):
+    given = [paths] if is_one(paths) else list(paths)
+    for spelt, path in zip(given, paths := names_in(fs, given), strict=True):
         pattern = pattern_of(fs, path, reach)
         names = [path] if pattern is None else fs.glob(pattern, maxdepth=maxdepth)
         depth = maxdepth if pattern is None or maxdepth is None else maxdepth - 1
-        found.update(names)
+        meant = set(names)
         # It may be a name, or be meant to match more.
         if not names and ("*" not in path or unescaped(path) or pattern != path and fs.glob(path)):
             found.add(path)
             absent.add(path)
         for name in names if recursive and depth != 0 else ():
-            found.update(inner := fs.find(name, maxdepth=depth, withdirs=True))
+            meant.update(inner := fs.find(name, maxdepth=depth, withdirs=True))
             if not inner and pattern is None:
                 absent.add(name)
+        # This follows the listing, since in a branch a look before it would have to agree with it.
+        files = set(filter(fs.isfile, names)) if means_folder(spelt) else set()
+        if files and files == meant and (pattern is None or unescaped(pattern)):
+            raise no_folder(spelt)
+        found |= meant - files
     # An absent name stays in, so that the call fails at it unless its `on_error` says otherwise.
     if found <= absent:
         raise nothing_at(paths)

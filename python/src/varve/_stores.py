@@ -4,6 +4,7 @@ And only a key that is absent may be left out of a reading of several, since Zar
 """
 
 from collections.abc import Callable
+from contextlib import suppress
 from functools import wraps
 from typing import Any
 
@@ -37,6 +38,20 @@ def _get_several(mapping: Any, keys: Any, on_error: str = "raise") -> Any:
     return found
 
 
+def _clear(mapping: Any) -> None:
+    """Before 2027, fsspec's own hides every failure."""
+    with suppress(*mapping.missing_exceptions):
+        mapping.fs.rm(mapping.root, True)
+
+
+def _delete(mapping: Any, key: str) -> None:
+    """Before 2027, fsspec's own makes a KeyError of every failure."""
+    try:
+        mapping.fs.rm(mapping._key_to_str(key))
+    except mapping.missing_exceptions as absence:
+        raise KeyError(key) from absence
+
+
 def _wrap(wrapper: Any, *arguments: Any, **options: Any) -> None:
     _wrap_plainly(wrapper, *arguments, **options)
     if not varve_beneath(wrapper.sync_fs):
@@ -50,6 +65,6 @@ def _wrap(wrapper: Any, *arguments: Any, **options: Any) -> None:
     wrapper._rm = remove
 
 
-for _name in ("__getitem__", "__delitem__", "delitems", "clear"):
-    setattr(FSMap, _name, _by_name(getattr(FSMap, _name)))
+for _name, _ours in {"__getitem__": None, "__delitem__": _delete, "delitems": None, "clear": _clear}.items():
+    setattr(FSMap, _name, _by_name(getattr(FSMap, _name), _ours))
 FSMap.getitems, AsyncFileSystemWrapper.__init__ = _by_name(FSMap.getitems, _get_several), wraps(_wrap_plainly)(_wrap)

@@ -11,12 +11,12 @@ import warnings
 import weakref
 from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, contextmanager, suppress
 from functools import cache
 from types import FrameType
 from typing import Any
 
-from ._dask import running_task
+from ._dask import Task, running_task
 from ._destructors import in_arrow_s_destructor
 from ._pools import calling_first, is_sending_result, leave_note, take_note
 from .errors import Invalid, Unknown
@@ -38,11 +38,11 @@ class Writer:
     def __init__(self, path: str) -> None:
         self.path, self.pid = path, os.getpid()
         # A handler or a finalizer may write a whole file of its own.
-        self._handled, self._finalizer = sys.exc_info()[1], _running_finalizer()
+        self._handled, self._finalizer = _exceptions_under_way(), _running_finalizer()
         self._wrapper_dropped = self._dropped = self.ended = False
         #: What tells a pool's owner that the file is open.
         self.note = ""
-        self._task = running_task()
+        self.task = running_task(_drop_files_of)
         #: What its publishing has raised: its id, kind and text. The exception itself would keep its frames' files alive.
         self._failure: tuple[int, type[Exception], str] | None = None
         _open[id(self)] = self
@@ -79,12 +79,11 @@ class Writer:
         """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
         if self._dropped:  # As by an exit handler that runs after this module's.
             return Invalid(_explain([self.path]))
-        exception = sys.exc_info()[1]
-        return None if exception is self._handled else exception
+        return next((new for new in _exceptions_under_way() if all(new is not old for old in self._handled)), None)
 
     def end(self) -> None:
         """The writer knows what has become of the file."""
-        self.ended, self._handled = True, None
+        self.ended, self._handled = True, []
         if self.note and not self._dropped and self.pid == os.getpid():
             take_note(self.note)
 
@@ -108,7 +107,7 @@ class Writer:
         if self.ended or self.pid != os.getpid():  # A forked child leaves it to its parent.
             return
         self.note_dropped()
-        if self._task is None or not self._task.fail(Invalid(_explain([self.path]))):
+        if self.task is None or not self.task.fail(Invalid(_explain([self.path]))):
             _unraised.append(self.path)
         if _exiting.is_set():
             _report_at_exit()
@@ -140,6 +139,25 @@ def _explain(paths: list[str]) -> str:
 
 def _still_open() -> list[Writer]:
     return [writer for writer in [ref() for ref in _open.valuerefs()] if writer and not writer.ended]
+
+
+def _drop_files_of(task: Task) -> None:
+    for writer in _still_open():
+        if writer.task is task:
+            with suppress(RuntimeWarning):  # It may be set to raise, which would end the worker.
+                writer.drop()
+
+
+def _exceptions_under_way() -> list[BaseException]:
+    """One that an ExitStack has caught from an inner context is no longer being handled when it leaves the outer ones."""
+    found = [sys.exc_info()[1]]
+    frame: FrameType | None = sys._getframe(1)
+    while frame is not None:
+        if frame.f_code is ExitStack.__exit__.__code__ or frame.f_code is AsyncExitStack.__aexit__.__code__:
+            names = frame.f_locals
+            found.append(names["exc"] if "exc" in names else names["exc_details"][1])  # The first is Python 3.13's.
+        frame = frame.f_back
+    return [exception for exception in found if exception is not None]
 
 
 def _running_finalizer() -> int:

@@ -245,16 +245,16 @@ class Client:
     def ls(self, address: Where, *, recursive: bool = False, metadata: bool = False, page_size: int = 1000) -> Iterator[File]:
         """Yields, in byte order and from one version, what the folder holds; or else the file. Neither is NoSuchFile."""
         at, found = Address.parse(address), False
-        same = self._same(at)
-        if at != at.as_folder():
-            at, is_folder = self._find_folder(at, same)
-            at = at.as_folder() if is_folder else at
-        files = self._list(at, recursive, metadata, page_size, same)
-        if at != at.as_folder():  # A file sorts before all others that start with it.
-            files = (file for file in itertools.islice(files, 1) if file.path == at.path)
-        for file in files:
-            found = True
-            yield file
+        with self._held(at, same := self._same(at)) as at:
+            if at != at.as_folder():
+                at, is_folder = self._find_folder(at, same)
+                at = at.as_folder() if is_folder else at
+            files = self._list(at, recursive, metadata, page_size, same)
+            if at != at.as_folder():  # A file sorts before all others that start with it.
+                files = (file for file in itertools.islice(files, 1) if file.path == at.path)
+            for file in files:
+                found = True
+                yield file
         if at.path and not found:
             raise NoSuchFile(f"there is nothing at {Address.parse(address)}")
 
@@ -295,6 +295,12 @@ class Client:
         same = same or self._same(at)
         while True:
             page = self._ask(at, "List", {"ref": at.ref, "prefix": at.path, "from": start, **options}, same)
+            # Its version may have gone already, so a long listing begins again at one that is held. A probe needs none.
+            if at.moving and page["next"] and options["limit"] > 1:
+                with self._held(at, same) as held:
+                    if not held.moving:
+                        yield from self._entries(held, options, same, start)
+                        return
             yield from page["files"]
             at, start = at.pin(int(page["at"])), page["next"]
             if not start:
@@ -322,6 +328,16 @@ class Client:
         with hold or nullcontext(), pinning(self._session.config, at.pin(version), same):
             yield str(same.bind(at.pin(version)))
             if hold and os.getpid() == process:  # A forked child must not end its parent's hold.
+                hold.abandon()
+
+    @contextmanager
+    def _held(self, at: Address, same: Same) -> Iterator[Address]:
+        """Pins a moving address only if it needs a hold. It changes nothing for other calls, so a generator may use it."""
+        version, hold = self._hold(at, same, always=False) if at.moving else (0, None)
+        process = os.getpid()
+        with hold or nullcontext():
+            yield at.pin(version) if hold else at
+            if hold and os.getpid() == process:
                 hold.abandon()
 
     def _hold(self, at: Address, same: Same, always: bool) -> tuple[int, Transaction | None]:

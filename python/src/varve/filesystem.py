@@ -30,9 +30,20 @@ from ._file_to_write import FileToWrite, Text, adapt_compressors
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
 from ._local import LocalSource, publishable
 from ._looks import Looks
-from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, refuse_those_of_a_file, unchanged
+from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, refuse_those_of_a_file, two_colons, unchanged
 from ._pairs import pair, place_of
-from ._patterns import Reach, check_unambiguous, expand, is_one, may_be_pattern, names_among, names_in, nothing_at, pattern_of
+from ._patterns import (
+    Reach,
+    check_unambiguous,
+    expand,
+    is_one,
+    may_be_pattern,
+    means_folder,
+    names_among,
+    names_in,
+    nothing_at,
+    pattern_of,
+)
 from ._trees import check_folder, entered
 from ._walks import Walker
 from ._writers import raise_if_dropped
@@ -99,6 +110,8 @@ class VarveFileSystem(AbstractFileSystem):
     transaction_type = FileSystemTransaction
 
     def __init__(self, config: str | None = None, workers: int = 4, **options: Any) -> None:
+        if "fo" in options:
+            raise two_colons()
         refuse_those_of_a_file(options)
         super().__init__(**options)
         given = {field.name: options[field.name] for field in fields(Config) if field.name in options}
@@ -272,6 +285,8 @@ class VarveFileSystem(AbstractFileSystem):
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        rpath = rpath if is_one(rpath) else list(rpath)
+        self._expect_write(names_in(self, rpath))
         with self._bulk(callback) as call:
             local, lpath = LocalSource(), lpath if is_one(lpath) else list(lpath)
             sources, targets = pair(local, lpath, self, rpath, recursive, maxdepth)
@@ -310,6 +325,8 @@ class VarveFileSystem(AbstractFileSystem):
         on_error: str | None = None,
         **options: Any,
     ) -> None:
+        path2 = path2 if is_one(path2) else list(path2)
+        self._expect_write(names_in(self, path2))
         with self._bulk() as call:
             reach = Reach.NOTHING if options.get("move") else Reach.LOOSE
             sources, targets = pair(self, path1, self, path2, recursive, maxdepth, reach)
@@ -344,6 +361,7 @@ class VarveFileSystem(AbstractFileSystem):
 
     def cp_file(self, path1: str, path2: str, move: bool = False, **options: Any) -> None:
         refuse_those_of_a_copy(options)
+        self._expect_write(names_in(self, path2))
         with self._bulk() as call:
             if self.info(path1)["type"] == "directory":
                 return
@@ -389,9 +407,9 @@ class VarveFileSystem(AbstractFileSystem):
         return first.file, Refetched(len(first.data), lambda: again.data if (again := take()) else self.client.read(at))
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        named = names_in(self, path)
+        named = names_in(self, path := path if is_one(path) else list(path))
         if is_one(path) and not recursive and not may_be_pattern(named[0]):
-            return self.rm_file(named[0])
+            return self.rm_file(path)
         with self._removing(named) as call:
             check_unambiguous(self, named)
             if is_one(path) and recursive and maxdepth is None and pattern_of(self, named[0]) is None:
@@ -400,7 +418,7 @@ class VarveFileSystem(AbstractFileSystem):
                 if found or self._locate(path).in_transaction and not self.isfile(path):
                     at = self._locate(path, write=True).as_folder()
                     return call.changes[at.with_path("")].append(Delete(at.path, recursive=True, missing_ok=not found))
-            names = dict.fromkeys(expand(self, named, recursive, maxdepth, Reach.NOTHING) if named else ())
+            names = dict.fromkeys(expand(self, path, recursive, maxdepth, Reach.NOTHING) if named else ())
             given = set(names_among(self, named))
             for name in names:
                 # A folder that a pattern has matched is passed over. One that is named and would stay is an absent file.
@@ -408,6 +426,8 @@ class VarveFileSystem(AbstractFileSystem):
                     self.rm_file(name)
 
     def rm_file(self, path: str) -> None:
+        if means_folder(path):
+            raise NoSuchFile(f"{path} is no file; a folder is removed with recursive=True")
         at = self._locate(path, write=True)
         with self._removing([self._strip_protocol(path)]) as call:
             call.changes[at.with_path("")].append(Delete(at.path))

@@ -1,0 +1,13 @@
+# Removing a folder deleted the file of its name
+
+Found by: an independent tester (a model) of the clients and connectors.
+
+**How it showed.** With both `model` and `model/`, the repeat of `rm("model/", recursive=True)` deleted the file. `mv("log/", "old/")` put the file `log` over the file `old`.
+
+**Cause.** The final slash was dropped before the path was expanded.
+
+**Fix.** A name or a pattern with a final slash never stands for a file.
+
+**Cost.** One more look for each such name.
+
+**Test.** `test_a_final_slash_never_means_a_file`.
