@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -23,15 +24,23 @@ type rangeQuestion struct {
 // RangesRead has a few small ranges read by just the stores that a download would ask, and reports whether all were sound. Each pack has
 // a start and an end among the ranges. False proves nothing, since other shards may make up for those: it calls for ConfirmReadable.
 func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uint32) bool {
+	return p.RangesReadInto(nil, namespace, packs, ranges, nil)
+}
+
+// RangesReadInto also tells a word, unless that is nil, which stores have read them. Each pack has the path of a file that needs it.
+func (p *Packs) RangesReadInto(w *Word, namespace uint64, packs []*blockpb.Pack, ranges []uint32, paths []string) bool {
 	if len(packs) == 0 || len(ranges) != 2*len(packs) {
 		return false
 	}
 	var questions []rangeQuestion
+	var glances []glance
+	began := time.Now()
 	for i, pack := range packs {
 		start, end := ranges[2*i], ranges[2*i+1]
 		if start >= end || end > pack.Size || end-start > store.SmallBytes || !p.seemsWhole(pack) {
 			return false
 		}
+		var readers []transport.Peer
 		for shardBytes := uint32(block.ShardBytes(pack.Scheme, int(pack.Size))); start < end; {
 			shard, span := pack.Shards[start/shardBytes], &storepb.Span{Offset: start % shardBytes}
 			if span.Length = min(end-start, shardBytes-span.Offset); pack.Scheme.Data == 1 {
@@ -41,6 +50,10 @@ func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uin
 				return false
 			}
 			questions, start = addRange(questions, holder(shard), block.NameOf(namespace, pack, shard), span), start+span.Length
+			readers = append(readers, holder(shard))
+		}
+		if w != nil {
+			glances = append(glances, glance{namespace, pack, spanIn(pack, ranges[2*i], end-ranges[2*i]), quorum{readers, len(readers), paths[i]}})
 		}
 	}
 	sound := make(chan bool, len(questions))
@@ -56,6 +69,9 @@ func (p *Packs) RangesRead(namespace uint64, packs []*blockpb.Pack, ranges []uin
 		if !<-sound {
 			return false
 		}
+	}
+	if w != nil {
+		w.heard, w.glances = Older(w.heard, began), append(w.glances, glances...)
 	}
 	return true
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/storepb"
 )
 
 const (
@@ -26,6 +27,15 @@ type Word struct {
 	heard time.Time
 	// quorums has one for each set of stores, however many packs lie there.
 	quorums map[string]quorum
+	glances []glance
+}
+
+// glance is a range of a pack that just a few of its stores have read. The others may lack it, so they cannot answer the roll for those.
+type glance struct {
+	namespace uint64
+	pack      *blockpb.Pack
+	span      *storepb.Span
+	readers   quorum
 }
 
 // quorum is the stores that have confirmed a pack, and how many of them it takes to read that.
@@ -75,11 +85,21 @@ func (w *Word) Join(other *Word) {
 		w.quorums = map[string]quorum{}
 	}
 	maps.Copy(w.quorums, other.quorums)
+	w.glances = append(w.glances, other.glances...)
 }
 
-// AddRead takes a pack whose RangesRead began at that time. Nothing is known against its other shards, so any will do for the roll.
-func (w *Word) AddRead(pack *blockpb.Pack, path string, began time.Time) {
-	w.Add(Standing{pack: pack, sound: only(len(pack.Shards)) - 1, heard: began}, path)
+// all yields every set of stores that it rests on.
+func (w *Word) all(yield func(quorum) bool) {
+	for _, q := range w.quorums {
+		if !yield(q) {
+			return
+		}
+	}
+	for _, g := range w.glances {
+		if !yield(g.readers) {
+			return
+		}
+	}
 }
 
 // Renew calls the roll of the stores if their word has grown old, until enough of each pack's have answered within the same moment.
@@ -91,13 +111,10 @@ func (p *Packs) Renew(ctx context.Context, w *Word) (silentPath string, renewed 
 	ctx, cancel := context.WithTimeout(ctx, receiptPatience)
 	defer cancel()
 	roll := map[transport.Peer]time.Time{}
-	for _, q := range w.quorums {
-		for _, store := range q.stores {
-			roll[store] = time.Time{}
-		}
-	}
-	answers, again := make(chan presence, 4*len(roll)), time.NewTicker(callEvery)
+	w.enroll(roll)
+	answers, again := make(chan presence, 4*(len(roll)+len(w.glances))), time.NewTicker(callEvery)
 	defer again.Stop()
+	var readByAll <-chan []Standing
 	for p.callAbsent(roll, answers); ; {
 		select {
 		case a := <-answers:
@@ -105,6 +122,12 @@ func (p *Packs) Renew(ctx context.Context, w *Word) (silentPath string, renewed 
 				continue
 			}
 		case <-again.C:
+			if p.callAbsent(roll, answers); readByAll == nil && len(w.glances) > 0 {
+				readByAll = p.askAllAbout(ctx, w.glances)
+			}
+		case standings := <-readByAll:
+			w.replaceGlances(standings)
+			w.enroll(roll)
 			p.callAbsent(roll, answers)
 		case <-ctx.Done():
 		}
@@ -116,6 +139,40 @@ func (p *Packs) Renew(ctx context.Context, w *Word) (silentPath string, renewed 
 			return path, false
 		}
 	}
+}
+
+func (w *Word) enroll(roll map[transport.Peer]time.Time) {
+	for q := range w.all {
+		for _, store := range q.stores {
+			if _, known := roll[store]; !known {
+				roll[store] = time.Time{}
+			}
+		}
+	}
+}
+
+// askAllAbout has the other stores read those ranges too, so that one which has fallen silent can be done without.
+func (p *Packs) askAllAbout(ctx context.Context, glances []glance) <-chan []Standing {
+	namespaces, packs, spans := make([]uint64, len(glances)), make([]*blockpb.Pack, len(glances)), make([]*storepb.Span, len(glances))
+	for i, g := range glances {
+		namespaces[i], packs[i], spans[i] = g.namespace, g.pack, g.span
+	}
+	in, standings := p.newInquiry(func(pack int) uint64 { return namespaces[pack] }, packs, spans), make(chan []Standing, 1)
+	go func() { standings <- in.run(ctx, receiptPatience, (*Standing).Readable) }()
+	return standings
+}
+
+// replaceGlances takes a standing for each.
+func (w *Word) replaceGlances(standings []Standing) {
+	var left []glance
+	for i, g := range w.glances {
+		if standings[i].Readable() {
+			w.Add(standings[i], g.readers.path)
+		} else {
+			left = append(left, g)
+		}
+	}
+	w.glances = left
 }
 
 // presence is a store's answer to the roll.
@@ -145,7 +202,7 @@ func (p *Packs) callAbsent(roll map[transport.Peer]time.Time, answers chan<- pre
 func (w *Word) oldestIn(roll map[transport.Peer]time.Time) (oldest time.Time, path string) {
 	oldest = time.Now()
 	var times []time.Time
-	for _, q := range w.quorums {
+	for q := range w.all {
 		times = times[:0]
 		for _, store := range q.stores {
 			times = append(times, roll[store])

@@ -31,3 +31,25 @@ func TestAWordIsRenewedOnlyByEnoughStoresOfEveryPack(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas(t *testing.T) {
+	for _, othersHaveIt := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRigOn(t, transporttest.InMemory(t, 11), 9)
+			pack := r.write(copies(), small).Pack
+			if !othersHaveIt {
+				pack.Shards[1].Send, pack.Shards[2].Send = 98, 99 // No store has these names.
+			}
+			var word Word
+			for !r.RangesReadInto(&word, namespace, []*blockpb.Pack{pack}, []uint32{0, 1}, []string{"copied"}) {
+				time.Sleep(time.Millisecond)
+			}
+			r.mesh.Cut(word.glances[0].readers.stores[0].Node)
+			time.Sleep(time.Second)
+			began := time.Now()
+			if path, renewed := r.Renew(t.Context(), &word); renewed != othersHaveIt || !renewed && path != "copied" || renewed && time.Since(began) > time.Second/2 {
+				t.Fatalf("the others have it: %t; after %v it is renewed: %t, and fails for %q", othersHaveIt, time.Since(began), renewed, path)
+			}
+		})
+	}
+}

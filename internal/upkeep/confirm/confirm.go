@@ -197,10 +197,7 @@ func (w *walk) page(ctx context.Context, asked *pb.ListReferences) (*pb.Referenc
 		}
 		w.dropRead(page)
 		readBytes := w.choose(page)
-		if began := time.Now(); w.byRanges && w.Packs.RangesRead(w.ns.Id, page.Packs, page.Ranges) {
-			for i, pack := range page.Packs {
-				w.word.AddRead(pack, page.Paths[i], began)
-			}
+		if w.byRanges && w.Packs.RangesReadInto(w.word, w.ns.Id, page.Packs, page.Ranges, page.Paths) {
 			return page, nil, nil
 		}
 		var standings []packs.Standing
