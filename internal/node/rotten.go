@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -61,11 +62,16 @@ func (s *standInFS) locate(path string) (string, error) {
 		return path, errors.Join(s.FS.Remove(path+rottenSuffix), syncDirectory(s.FS, s.PathDir(path)))
 	case !errors.Is(markErr, fs.ErrNotExist):
 		return standIn, markErr
-	case store.IsRottenInode(err) && s.isFile(path):
+	case s.countsAsRotten(path, err) && s.isFile(path):
 		s.log.Error("a file's inode has rotted, so it counts as damaged; only fsck frees its room", "error", err)
 		return standIn, s.makeStandIn(path)
 	}
 	return path, nil
+}
+
+// countsAsRotten takes an I/O error for rot only if the file's loss costs no data, since such an error may pass.
+func (s *standInFS) countsAsRotten(path string, err error) bool {
+	return store.IsRottenInode(err) || errors.Is(err, syscall.EIO) && slices.Contains([]string{lockFile, "LOCK", "MADE", "ledger"}, s.PathBase(path))
 }
 
 // isFile goes by the folder's entry, which has the type too.
@@ -102,7 +108,7 @@ func (s *standInFS) makeStandIn(path string) error {
 // onFile runs a call on the name under which a path's file lies. On a sound disk it adds no other.
 func onFile[T any](s *standInFS, path string, call func(string) (T, error)) (result T, err error) {
 	if !s.marked.Load() {
-		if result, err = call(path); !store.IsRottenInode(err) {
+		if result, err = call(path); !s.countsAsRotten(path, err) {
 			return result, err
 		}
 	}
@@ -115,7 +121,7 @@ func onFile[T any](s *standInFS, path string, call func(string) (T, error)) (res
 // onFiles is onFile for a call with two names.
 func (s *standInFS) onFiles(from, to string, call func(from, to string) error) error {
 	if !s.marked.Load() {
-		if err := call(from, to); !store.IsRottenInode(err) {
+		if err := call(from, to); !s.countsAsRotten(to, err) {
 			return err
 		}
 	}
@@ -128,10 +134,29 @@ func (s *standInFS) onFiles(from, to string, call func(from, to string) error) e
 }
 
 func (s *standInFS) Stat(path string) (vfs.FileInfo, error) { return onFile(s, path, s.FS.Stat) }
-func (s *standInFS) Lock(path string) (io.Closer, error)    { return onFile(s, path, s.FS.Lock) }
 func (s *standInFS) Link(from, to string) error             { return s.onFiles(from, to, s.FS.Link) }
 func (s *standInFS) Rename(from, to string) error           { return s.onFiles(from, to, s.FS.Rename) }
 func (s *standInFS) Unwrap() vfs.FS                         { return s.FS }
+
+// Lock locks the file's folder too. Else one process could hold the file, and another, to which that gives an error, its stand-in.
+func (s *standInFS) Lock(path string) (io.Closer, error) {
+	release, err := lockFolder(s.PathDir(path))
+	if err != nil {
+		return nil, err
+	}
+	file, err := onFile(s, path, s.FS.Lock)
+	if err != nil {
+		return nil, errors.Join(err, release())
+	}
+	return heldLock{file, release}, nil
+}
+
+type heldLock struct {
+	file          io.Closer
+	releaseFolder func() error
+}
+
+func (h heldLock) Close() error { return errors.Join(h.file.Close(), h.releaseFolder()) }
 
 func (s *standInFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return onFile(s, path, func(path string) (vfs.File, error) { return s.FS.Create(path, category) })

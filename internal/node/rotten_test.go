@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -16,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 )
 
@@ -25,6 +25,7 @@ type rottenDisk struct {
 	*testing.T
 	dir    string
 	rotten atomic.Pointer[string]
+	errno  syscall.Errno // if it is another
 }
 
 func (d *rottenDisk) path(name string) string { return filepath.Join(d.dir, name) }
@@ -39,7 +40,7 @@ func (d *rottenDisk) must(failures ...error) {
 func (d *rottenDisk) mount() vfs.FS {
 	return withStandIns(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if bad := d.rotten.Load(); bad != nil && (op.Path == *bad || op.Kind == errorfs.OpRemoveAll && strings.HasPrefix(*bad, op.Path+"/")) {
-			return syscall.EBADMSG
+			return cmp.Or(d.errno, syscall.EBADMSG)
 		}
 		return nil
 	})), d.dir, slog.New(slog.DiscardHandler))
@@ -128,18 +129,23 @@ func TestAStoreOpensWhicheverOfItsInodesHasRotted(t *testing.T) {
 	}))
 }
 
-func TestAStoreOpensThoughTheInodeOfItsIndexsFolderHasRotted(t *testing.T) {
-	d := &rottenDisk{T: t, dir: t.TempDir()}
-	start := func() error {
-		s, err := store.Open(store.Config{FS: d.mount(), Dir: d.path(storeFolder), Log: slog.New(slog.DiscardHandler)})
-		if err != nil {
-			return err
+func TestALockWhoseNameGivesAnErrorOfTheDiskIsStillHeldByOnlyOne(t *testing.T) {
+	d := &rottenDisk{T: t, dir: t.TempDir(), errno: syscall.EIO}
+	for _, badFirst := range []bool{false, true} {
+		var badAt [2]*string
+		if badFirst {
+			badAt[0] = new(d.path(lockFile))
+		} else {
+			badAt[1] = new(d.path(lockFile))
 		}
-		return s.Close()
+		first, second := d.mount(), d.mount()
+		d.rotten.Store(badAt[0])
+		lock, err := lockDirectory(first, d.dir)
+		d.must(err)
+		d.rotten.Store(badAt[1])
+		if _, err := lockDirectory(second, d.dir); err == nil {
+			t.Fatalf("two hold the lock; the first met the error: %t", badFirst)
+		}
+		d.must(lock.Close())
 	}
-	d.must(start())
-	d.rotten.Store(new(filepath.Join(d.path(storeFolder), "index")))
-	knownbug.Expect(t, "rotten-folder-stops-a-start", store.IsRottenInode(start()), "the store does not open, though the folder has no shard")
-	d.rotten.Store(nil)
-	d.must(start())
 }

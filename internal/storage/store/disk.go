@@ -39,6 +39,7 @@ const (
 type disk struct {
 	fs           vfs.FS
 	dir          string
+	folders      map[string]string // the path of each, which only a start changes
 	reserveBytes int64
 	indexBytes   int
 	log          *slog.Logger
@@ -65,7 +66,7 @@ type disk struct {
 
 func newDisk(c Config) *disk {
 	return &disk{
-		fs: lossyFS{c.FS}, dir: c.Dir, reserveBytes: c.ReserveBytes, indexBytes: int(c.IndexMemoryBytes),
+		fs: lossyFS{c.FS}, dir: c.Dir, folders: map[string]string{}, reserveBytes: c.ReserveBytes, indexBytes: int(c.IndexMemoryBytes),
 		log: cmp.Or(c.Log, slog.Default()), closing: make(chan struct{}), synced: c.Synced,
 		spent:    spentFiles{reading: map[block.ShardName]int{}},
 		readers:  sharedFiles{open: map[fileID]*sharedFile{}},
@@ -74,6 +75,9 @@ func newDisk(c Config) *disk {
 }
 
 func (d *disk) path(parts ...string) string {
+	if len(parts) > 0 && d.folders[parts[0]] != "" {
+		return d.fs.PathJoin(append([]string{d.folders[parts[0]]}, parts[1:]...)...)
+	}
 	return d.fs.PathJoin(append([]string{d.dir}, parts...)...)
 }
 
@@ -180,7 +184,7 @@ func (d *disk) syncDir(path string) error {
 
 // makeDirs also syncs the directories above the store's, since any of them may be new.
 func (d *disk) makeDirs() error {
-	for _, name := range []string{segmentsDir, largeDir, indexDir, tempDir} {
+	for _, name := range folderNames() {
 		if err := d.fs.MkdirAll(d.path(name), 0o700); err != nil {
 			return err
 		}
@@ -211,7 +215,7 @@ func (d *disk) checkMade() error {
 // Mounted reports whether a directory holds any of a store's files. What is missing from such a one has been lost,
 // while one without any may be the place where a volume belongs.
 func Mounted(files vfs.FS, dir string) bool {
-	for _, path := range []string{files.PathJoin(dir, segmentsDir), files.PathJoin(dir, indexDir)} {
+	for _, path := range []string{folderInUse(files, dir, segmentsDir), folderInUse(files, dir, indexDir)} {
 		if names, _ := files.List(path); slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 			return true
 		}

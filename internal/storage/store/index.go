@@ -118,7 +118,11 @@ func openIndex(d *disk) (*index, error) {
 	}
 	d.log.Warn("rebuilding the index of shards", "dir", dir)
 	d.faults.noteLoss()
-	if err := removeIndex(d); err != nil {
+	err := removeIndex(d)
+	if isBadInode(err) && d.failure() == nil {
+		err = d.giveUpFolder(indexDir, err)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return tryIndex(d)

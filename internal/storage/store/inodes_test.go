@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 	"sync"
 	"syscall"
 	"testing"
@@ -10,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // withBadFiles fails every call on a path with the error that has been stored for it.
@@ -101,12 +102,69 @@ func TestAStoreStartsThoughTheNameOfAFileWithoutShardsGivesAnErrorOfTheDisk(t *t
 	must(t, errors.Join(err, temp.Close(), r.put(1, small)))
 	bad.Store(temp.path, syscall.EIO)
 	r = r.restart()
-	must(t, errors.Join(r.read(1, small), r.store.Close()))
+	must(t, r.read(1, small))
 
-	bad.Store(r.store.disk.path("lock"), syscall.EIO)
-	s, err := Open(r.config)
-	if err == nil {
-		must(t, s.Close())
+	must(t, r.store.index.flushAndForget())
+	names, err := r.config.FS.List(r.store.disk.path(indexDir))
+	must(t, errors.Join(err, r.store.Close()))
+	for _, name := range names {
+		bad.Store(r.store.disk.path(indexDir, name), syscall.EIO)
 	}
-	knownbug.Expect(t, "unreadable-inode-still-stops-a-start", err != nil, "the store does not open")
+	r = openRig(t, r.config)
+	must(t, errors.Join(r.read(1, small), r.put(2, small)))
+	bad.Clear()
+	r.restart().readAll([]int{1, 2}, small)
+}
+
+func TestARottenFolderCostsOnlyWhatItHeldAndItsSuccessorOutlastsAnFsck(t *testing.T) {
+	for folder, kept := range map[string][]int{indexDir: {small, large}, tempDir: {small, large}, largeDir: {small}, segmentsDir: nil} {
+		var bad sync.Map
+		r := newRig(t, withBadFiles(&bad))
+		must(t, errors.Join(r.put(small, small), r.put(large, large), r.store.Close()))
+		bad.Store(r.store.disk.path(folder), syscall.EBADMSG)
+		config := r.config
+		if config.MustExist = true; len(kept) < 2 {
+			if _, err := Open(config); !errs.Is(err, errs.Damaged) {
+				t.Fatalf("without %s, and with no loss accepted, a start gives %v", folder, err)
+			}
+			config.AcceptLoss = true
+		}
+		r = openRig(t, config)
+		if len(kept) < 2 && r.store.Losses() == 0 {
+			t.Fatalf("without %s it has lost nothing", folder)
+		}
+		must(t, errors.Join(r.put(1, small), r.put(2, large)))
+		r.config.AcceptLoss = false
+		for range 2 {
+			r = r.restart()
+			must(t, errors.Join(r.read(1, small), r.read(2, large)))
+			for _, size := range kept {
+				must(t, r.read(size, size))
+			}
+			bad.Clear()
+		}
+	}
+}
+
+func TestADeadSegmentThatCannotBeRemovedHoldsUpNoOther(t *testing.T) {
+	var bad sync.Map
+	r := newRig(t, withBadFiles(&bad))
+	r.store.tidier.stop()
+	const stuck, other = 1000, 1001
+	for _, id := range []segmentID{stuck, other} {
+		file, err := r.config.FS.Create(r.store.disk.segmentPath(id), vfs.WriteCategoryUnspecified)
+		must(t, err)
+		must(t, file.Close())
+		r.store.disk.accounts.change(id, func(a *account) { a.fileBytes = 1 << 30 })
+	}
+	bad.Store(r.store.disk.segmentPath(stuck), syscall.EIO)
+	if _, err := r.store.tidier.step(t.Context(), true); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the first step gives %v", err)
+	}
+	if _, err := r.config.FS.Stat(r.store.disk.segmentPath(other)); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("the other segment gives %v", err)
+	}
+	if more, err := r.store.tidier.step(t.Context(), true); more || err != nil {
+		t.Fatalf("the next step gives %t and %v", more, err)
+	}
 }

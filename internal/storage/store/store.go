@@ -100,7 +100,11 @@ func Open(c Config) (*Store, error) {
 	var err error
 	if c.AcceptLoss {
 		err = d.retractWhole()
-	} else if c.MustExist {
+	}
+	if err == nil {
+		err = d.findFolders(c.AcceptLoss)
+	}
+	if err == nil && c.MustExist && !c.AcceptLoss {
 		err = d.checkMade()
 	}
 	if err != nil {
@@ -108,7 +112,9 @@ func Open(c Config) (*Store, error) {
 	}
 	s, err := open(d)
 	if err != nil && d.failedByIndex() {
-		s, err = open(newDisk(c)) // which finds the index marked, and rebuilds it
+		again := newDisk(c)
+		again.folders = d.folders
+		s, err = open(again) // which finds the index marked, and rebuilds it
 	}
 	if err != nil {
 		return nil, err

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
+
+// A folder whose inode is bad can be neither listed, removed nor renamed. Its successor has the same name within anewDir, and that
+// one's within anewDir/anewDir. The last that exists is in use, also after an fsck has brought an earlier one back.
+const (
+	anewDir       = "anew"
+	maxSuccessors = 3
+)
+
+func folderNames() []string { return []string{segmentsDir, largeDir, indexDir, tempDir} }
+
+func successorPath(files vfs.FS, dir, name string, successors int) string {
+	return files.PathJoin(slices.Concat([]string{dir}, slices.Repeat([]string{anewDir}, successors), []string{name})...)
+}
+
+func countSuccessors(files vfs.FS, dir, name string) (count int) {
+	for ; count < maxSuccessors; count++ {
+		// A folder that has lost its inode still has its name in its parent.
+		parent := files.PathDir(successorPath(files, dir, name, count+1))
+		if names, _ := files.List(parent); !slices.Contains(names, name) {
+			break
+		}
+	}
+	return count
+}
+
+func folderInUse(files vfs.FS, dir, name string) string {
+	return successorPath(files, dir, name, countSuccessors(files, dir, name))
+}
+
+// findFolders comes before any other use of the disk. It gives up a folder of shards only for rot, which cannot pass, and if loss is accepted.
+func (d *disk) findFolders(acceptLoss bool) error {
+	// Without the list of successors, a folder that has been given up would pass for the one in use.
+	if names, err := d.fs.List(d.dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if slices.Contains(names, anewDir) {
+		if _, err := d.fs.List(d.path(anewDir)); err != nil {
+			return err
+		}
+	}
+	for _, name := range folderNames() {
+		d.folders[name] = folderInUse(d.fs, d.dir, name)
+		_, err := d.fs.List(d.folders[name])
+		switch ofShards := name == segmentsDir || name == largeDir; {
+		case !isBadInode(err) || ofShards && !IsRottenInode(err):
+		case ofShards && !acceptLoss:
+			return errs.New(errs.Damaged, "the store's folder %s needs an fsck: %v", d.folders[name], err)
+		default:
+			if err := d.giveUpFolder(name, err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isBadInode(err error) bool { return IsRottenInode(err) || errors.Is(err, syscall.EIO) }
+
+// giveUpFolder erases nothing.
+func (d *disk) giveUpFolder(name string, cause error) error {
+	successors := countSuccessors(d.fs, d.dir, name) + 1
+	if successors > maxSuccessors {
+		return cause
+	}
+	path := successorPath(d.fs, d.dir, name, successors)
+	err := d.fs.MkdirAll(path, 0o700)
+	for parent := path; successors >= 0 && err == nil; successors-- {
+		parent = d.fs.PathDir(parent)
+		err = d.syncDir(parent)
+	}
+	if err != nil {
+		return errors.Join(cause, err)
+	}
+	d.log.Error("a folder of the store cannot be used, and an empty one takes its place", "old", d.folders[name], "new", path, "error", cause)
+	d.folders[name] = path
+	return nil
+}
