@@ -11,7 +11,7 @@ Found by: an independent tester of the operator's tools.
 
 **Test.** `TestALeaderThatIsLowOnRoomIsGoneRound` and `TestOkToStopDoesNotCountOnAVoterThatIsLowOnRoom` in `internal/node`.
 
-**Cost.** Puts are still `full` for about three seconds before the hand-over. The low replica is not replaced until its disk is wholly full or its node is drained, so until then the group adds no files if it loses another voter.
+**Cost.** Puts were `full` for about three seconds before the hand-over, [and no longer are](bug-short-dips-refuse-puts.md). The low replica is not replaced until its disk is wholly full or its node is drained, so until then the group adds no files if it loses another voter.
 It goes on taking entries, like any follower that is gone round, so it may use up the room that it kept.
 
 The planner now [moves such replicas](bug-low-replica-stays.md).

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -95,7 +94,6 @@ func TestADrainMovesNoReplicaToADiskThatIsLowOnRoom(t *testing.T) {
 	g.await("files are added", func() bool { return g.change(g.c, client.Put("new", client.Bytes(nil))) == nil })
 }
 
-// On a crowded machine a dip may pass unmeasured, or last until the leader hands over.
 func TestALeaderThatIsLowOnRoomForASecondAtATimeIsGoneRound(t *testing.T) {
 	const dips = 3
 	g := newGauged(t)
@@ -113,5 +111,7 @@ func TestALeaderThatIsLowOnRoomForASecondAtATimeIsGoneRound(t *testing.T) {
 		g.await("files are added", func() bool { return put() == nil })
 		time.Sleep(1500 * time.Millisecond) // So that two dips do not pass for one.
 	}
-	knownbug.ExpectSometimes(t, "short-dips-refuse-puts", refused == dips, "puts are full in every dip of the leader's disk, though the other voters have room")
+	if refused > 0 {
+		t.Fatalf("puts are full in %d of %d dips of the leader's disk, though the other voters have room", refused, dips)
+	}
 }

@@ -33,7 +33,7 @@ type Config struct {
 	Host *consensus.Host
 	Maps *cluster.Cache
 	Meta *route.Client
-	// LowOnRoom reports whether a node, as a leader, would refuse commits that add files.
+	// LowOnRoom reports whether a node has only the room that is kept for deleting.
 	LowOnRoom func(node uint32) bool
 	// Pace, if set, is this node's. It may be unable to tell the root, as when it leads that.
 	Pace cluster.Pace

@@ -67,16 +67,20 @@ func (s *Server) admitToRoom(group uint64, body []byte) error {
 	return nil
 }
 
-// shortOfRoom reports whether this node is, or a voter that the group cannot commit without. One that it can is gone round.
+// shortOfRoom reports whether a voter is that the group cannot commit without. One that it can is gone round, and so is this
+// node, which hands over if it stays short.
 func (s *Server) shortOfRoom(group uint64) bool {
-	if short := s.room.short.Load() || s.outgrewMeasure(group); short || !s.room.anyOther.Load() {
-		return short
+	if s.outgrewMeasure(group) {
+		return true
+	}
+	if !s.room.short.Load() && !s.room.anyOther.Load() {
+		return false
 	}
 	status, _ := s.host.Status(group)
 	short, roomy := 0, 0
 	for _, voter := range status.Voters {
 		node := voter.Peer().Node
-		if s.room.saysShort(node, s.host.StartOf) {
+		if s.LowOnRoom(node) {
 			short++
 		} else if voter == status.Self || !s.net.Suspect(node) {
 			roomy++
