@@ -48,5 +48,6 @@ A cluster that is nearly full may be `full` after the upgrade. Format: `Entry.co
 Then deleting can still use up the reserve. `TestDeletingAFolderOnAFullDiskLeavesRoomToDeleteMore` takes the room from outside, and is expected to fail.
 Two ways were weighed and not built. A last share of the reserve, from which deletions of files are kept too, would refuse some that fit, which is promised not to happen.
 To let `ns rm` through on a disk with no room at all, followers would have to take every entry before it too, and apply them with nowhere to write.
+To refuse only large deletions would pass that test and mend nothing, since the same files fill the disk when they are deleted 500 at a time. To refuse the small ones too would take away the usual cure, the deletion of a few large files.
 
 **Compactions** of other rows are not reckoned with. For a moment one took 34 of 60 MiB that were kept. With a reserve of a few MiB, one that does not fit makes the node `full` by itself.

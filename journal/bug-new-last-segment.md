@@ -19,3 +19,4 @@ It takes a disk that something else has filled, since Varve itself leaves `--res
 
 No fix was tried. A vote must follow its group's earlier entries into the log, so it cannot pass them. What is left to try is to admit no more than the spares that exist can hold,
 which would refuse writes on healthy disks unless nine or so were kept, and to make the room for a command that is larger than a segment before it is admitted.
+To let a vote pass its group's entries would not help: no leader could commit its first entry behind them. Nine spares that are only allocated, and not written, would cost no time, but 76 MiB on every meta node.

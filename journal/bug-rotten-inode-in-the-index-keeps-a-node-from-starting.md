@@ -11,7 +11,7 @@ A mark, `NAME.rotten`, keeps the stand-in in use after an `fsck`, which may brin
 
 **Other ways, not built.** To rename the index's folder would not help the files in the node's own. To take such a file for absent would make a damaged record pass for one that was never written.
 
-**Left.** A folder whose own inode has rotted still needs an `fsck`. de1d3e55 does not know the stand-ins, and does not start on such a disk.
+**Left.** [Some folders](bug-rotten-folder-stops-a-start.md) whose own inode has rotted still need an `fsck`. de1d3e55 does not know the stand-ins, and does not start on such a disk.
 
 **Cost.** None on a sound disk. With a stand-in, two more look-ups of a name for each call by path, but for those on shards.
 
