@@ -12,4 +12,4 @@ A lead of an independent tester (a model), in [journal 323](323-checking-the-fix
 
 **Cost.** A commit whose roll is late has its other copies read. No message is new.
 
-**Test.** `TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas`, and the mutant `let-any-copy-answer-the-roll`, which counts every shard as before.
+**Test.** `TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas`, and the mutant `let-any-copy-answer-the-roll`, which counts an unread shard as before.

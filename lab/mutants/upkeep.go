@@ -8,7 +8,7 @@ func upkeepClauses() []clause {
 	const owedTest, owedFile = "TestABlockEndsAsStrongAsItIsOwedAndTheUpgradeMendsWhatLevelOneLeft", "internal/metadata/namespace/owed.go"
 	return []clause{
 		by("let-any-copy-answer-the-roll", "TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas",
-			"internal/storage/packs/word.go", "if standings[i].Readable() {", "if standings[i].sound = only(len(g.pack.Shards)) - 1; standings[i].Readable() {"),
+			"internal/storage/packs/ranges.go", "quorum{readers, ", "quorum{append(readers, holder(pack.Shards[len(pack.Shards)-1])), "),
 		by("copies-under-their-stripes-names", "TestAStripeThatWouldWaitForAStoreIsCopiesUnderNewNames",
 			"internal/storage/packs/stripes.go", "= w.sent, w.passedOver()", "= w.sent-1, w.passedOver()"),
 		by("copy-a-shard-unchecked", "TestAShardIsCopiedOnlyIfItMatchesTheHashInItsRow",
