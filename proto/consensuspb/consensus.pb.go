@@ -630,7 +630,9 @@ type Answer struct {
 	Removals map[uint64]uint64  `protobuf:"bytes,11,rep,name=removals,proto3" json:"removals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	Namings  map[uint64]*Naming `protobuf:"bytes,12,rep,name=namings,proto3" json:"namings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The sender is neither in recovery nor below its floor, so its log lacks nothing that was decided on its word.
-	Settled       bool `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"`
+	// The asker has said that a majority outvoted its rows, and may have crashed before that was on its disk.
+	Outvoted      bool `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +754,13 @@ func (x *Answer) GetNamings() map[uint64]*Naming {
 func (x *Answer) GetSettled() bool {
 	if x != nil {
 		return x.Settled
+	}
+	return false
+}
+
+func (x *Answer) GetOutvoted() bool {
+	if x != nil {
+		return x.Outvoted
 	}
 	return false
 }
@@ -1423,11 +1432,13 @@ func (x *Copied) GetOrigin() uint64 {
 
 // DigestQuery asks a replica for the digest of its rows at a checkpoint.
 type DigestQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Group         uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Replica       uint64                 `protobuf:"fixed64,3,opt,name=replica,proto3" json:"replica,omitempty"`
-	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Format  uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Group   uint64                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Replica uint64                 `protobuf:"fixed64,3,opt,name=replica,proto3" json:"replica,omitempty"`
+	Index   uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// With this it asks nothing, and says that a majority has outvoted this replica of the sender's.
+	Outvoted      uint64 `protobuf:"fixed64,5,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1497,13 @@ func (x *DigestQuery) GetReplica() uint64 {
 func (x *DigestQuery) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *DigestQuery) GetOutvoted() uint64 {
+	if x != nil {
+		return x.Outvoted
 	}
 	return 0
 }
@@ -1969,7 +1987,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
-	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xbf\x05\n" +
+	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xdb\x05\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1987,7 +2005,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	" \x01(\bR\x05noLog\x12A\n" +
 	"\bremovals\x18\v \x03(\v2%.varve.consensus.Answer.RemovalsEntryR\bremovals\x12>\n" +
 	"\anamings\x18\f \x03(\v2$.varve.consensus.Answer.NamingsEntryR\anamings\x12\x18\n" +
-	"\asettled\x18\r \x01(\bR\asettled\x1a=\n" +
+	"\asettled\x18\r \x01(\bR\asettled\x12\x1a\n" +
+	"\boutvoted\x18\x0e \x01(\bR\boutvoted\x1a=\n" +
 	"\x0fPromotionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a;\n" +
@@ -2044,12 +2063,13 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"\bDisputed\" \n" +
 	"\x06Copied\x12\x16\n" +
-	"\x06origin\x18\x01 \x01(\x06R\x06origin\"k\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\"\x87\x01\n" +
 	"\vDigestQuery\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\x06R\areplica\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x83\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x1a\n" +
+	"\boutvoted\x18\x05 \x01(\x06R\boutvoted\"\x83\x01\n" +
 	"\x06Digest\x12\x10\n" +
 	"\x03sum\x18\x01 \x01(\fR\x03sum\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +

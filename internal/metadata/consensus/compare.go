@@ -117,8 +117,9 @@ func (p *poll) proves(sum []byte, voters int) bool {
 	return len(origins) > voters/2 || p.count(sum) == voters
 }
 
-func (h *Host) answerDigest(_ transport.Peer, request []byte, reply transport.Reply) {
+func (h *Host) answerDigest(from transport.Peer, request []byte, reply transport.Reply) {
 	if reply == nil {
+		h.hearVerdict(from, request)
 		return
 	}
 	query := &consensuspb.DigestQuery{}
@@ -163,9 +164,8 @@ func (r *replica) compare(ctx context.Context, mine digest) {
 			}
 			return
 		case proven:
-			unlock := h.lock(r.group)
-			h.condemn(r, fmt.Sprintf("its rows at entry %d differ from those of a majority", mine.index))
-			unlock()
+			r.tellVerdict(mine)
+			r.obeyVerdict(fmt.Sprintf("its rows at entry %d differ from those of a majority", mine.index))
 			return
 		case differs || p.disputed:
 			r.setDisputed(mine.index, true)

@@ -50,6 +50,9 @@ type digests struct {
 	// origin is the replica that these rows are a copy of, until they are confirmed, or 0.
 	origin atomic.Uint64
 
+	// outvoted has, by peer, the last replica that has said that it was.
+	outvoted sync.Map
+
 	// awaited is a checkpoint for which some voter, this one or another, may still be hashing, or 0.
 	awaited atomic.Uint64
 	// urged is when a checkpoint was last proposed out of turn.

@@ -5,10 +5,44 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
+// tellVerdict leaves it with the other voters, which is far quicker than a sync. A restart must hear from them before it serves.
+func (r *replica) tellVerdict(mine digest) {
+	for _, voter := range mine.voters {
+		if voter != uint64(r.id) {
+			verdict := &consensuspb.DigestQuery{Format: wireFormat, Group: r.group, Replica: voter, Outvoted: uint64(r.id)}
+			r.host.config.Net.Send(ReplicaID(voter).Peer(), transport.Calls, kindDigest, verdict)
+		}
+	}
+}
+
+func (h *Host) hearVerdict(from transport.Peer, message []byte) {
+	verdict := &consensuspb.DigestQuery{}
+	if verdict.UnmarshalVT(message) != nil || verdict.Format != wireFormat {
+		return
+	}
+	if r := h.replica(verdict.Group); r != nil {
+		r.digests.outvoted.Store(from, ReplicaID(verdict.Outvoted))
+	}
+}
+
+func (r *replica) knowsOutvoted(other ReplicaID) bool {
+	id, _ := r.digests.outvoted.Load(other.Peer())
+	return id == other
+}
+
+// obeyVerdict must not be called on the loop.
+func (r *replica) obeyVerdict(why string) {
+	defer r.host.lock(r.group)()
+	r.host.condemn(r, why)
+}
+
 // followDissent is for a replica whose digest a majority shares. A voter that differs stops itself, but a crash may come before
-// that is on its disk. So those that were heard are asked until each agrees or has left, and the next checkpoint ends it too.
+// anyone knows of that. So those that were heard are asked until each agrees or has left, and the next checkpoint ends it too.
 // One that has forgotten its digest has restarted, and is compared again at once.
 func (r *replica) followDissent(ctx context.Context, mine digest, doubted map[uint64]bool) {
 	h := r.host

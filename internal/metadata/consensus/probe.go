@@ -143,6 +143,8 @@ func (r *replica) hearAnswer(from ReplicaID, a *consensuspb.Answer) {
 		return
 	}
 	switch _, asked := q.asked[from]; {
+	case a.Outvoted:
+		go r.obeyVerdict("a majority had outvoted its rows before it restarted")
 	case a.Vouches && r.inRecovery() && a.Nonce-q.nonce <= q.round:
 		r.learnMembers(a.Members)
 		r.endRecovery(a.Term, position{a.LastTerm, a.LastIndex})
@@ -310,5 +312,6 @@ func (r *replica) vouch(to ReplicaID, nonce uint64) {
 }
 
 func (r *replica) answer(to ReplicaID, a *consensuspb.Answer) *consensuspb.Message {
+	a.Outvoted = r.knowsOutvoted(to)
 	return &consensuspb.Message{Group: r.group, From: uint64(r.id), To: uint64(to), Answer: a, Starts: r.host.startsOf(r.seen)}
 }

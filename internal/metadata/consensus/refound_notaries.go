@@ -65,7 +65,7 @@ func (h *Host) Weigh(ctx context.Context, group uint64, next Refounding) (keep u
 // so for one whose disk may be old they vouch only for the entries that they have noted.
 func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb.Applied, next Refounding) (keep uint64, loss Loss) {
 	remains, _ := h.remains(group)
-	noted, known := h.fenceNotaries(ctx, group, applied.Notaries, next.Era)
+	noted, known := h.fenceNotaries(ctx, group, applied, next.Era)
 	keep = applied.Index
 	mayBeOld := next.OnlyCommitted || h.replica(group).unsettled.Load()
 	if known && !mayBeOld && noted.term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
@@ -85,18 +85,25 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 }
 
 // fenceNotaries returns the last entry that any has noted, and whether so many have answered that no other can have been.
-func (h *Host) fenceNotaries(ctx context.Context, group uint64, notaries []uint64, next uint32) (last position, known bool) {
-	notes := tellNotaries(ctx, h.config.Net, NotariesFromWire(notaries).peers(), fenceFor(group, next))
+func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (last position, known bool) {
+	set := NotariesFromWire(applied.Notaries)
+	notes := tellNotaries(ctx, h.config.Net, set.peers(), fenceFor(group, next))
 	var all noted
 	silent := map[transport.Peer]bool{}
 	for i, note := range notes {
 		if note == nil || note.LastTerm == cannotTell {
-			silent[ReplicaID(notaries[i]).Peer()] = true
+			silent[set[i].Peer()] = true
 		} else {
 			all = all.with(note)
 		}
 	}
-	return all.last, !NotariesFromWire(notaries).CanNote(func(notary transport.Peer) bool { return silent[notary] })
+	// Another voter holds a decision in its log, of which its notary need know nothing.
+	for _, voter := range applied.Voters {
+		if set.Strict() && voter != applied.Replica {
+			silent[ReplicaID(voter).Peer()] = true
+		}
+	}
+	return all.last, !set.CanNote(func(notary transport.Peer) bool { return silent[notary] })
 }
 
 // onlyCommands reports whether some entries leave the voters and the notaries as they are.

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 )
 
@@ -21,12 +20,15 @@ func TestAnOutvotedReplicaThatCrashesWhileItSavesTheVerdictServesNoRows(t *testi
 		must(t, c.host(odd).db.Flush(t.Context()))
 		c.awaitStopped(odd, 1, "cannot be believed")
 		c.crash(odd, 0, nil)
+		c.config.Recovering = true // As at every start of a node.
 		c.start(odd)
-		rows, err := c.host(odd).View(1)
-		if err == nil {
-			rows.Close()
-		}
-		knownbug.ExpectSometimes(t, "verdict-lost-in-sync", err == nil, "it runs again, and serves the rows that a majority has outvoted")
+		c.eventually("it has stopped for good", func() bool {
+			if rows, err := c.host(odd).View(1); err == nil {
+				rows.Close()
+				t.Fatal("it runs again, and serves the rows that a majority has outvoted")
+			}
+			return c.host(odd).log.State(1).GetCondemned() != ""
+		})
 	})
 }
 
