@@ -125,8 +125,8 @@ func (s salvaging) recoverWith(via *process, options client.RecoverNamespaceOpti
 			last = err.Error()
 			s.t.Logf("the recovery at %s gives: %s", via.Name, last)
 		}
-		// That is the last objection, and the tests have stopped those nodes.
-		options.Force = options.Force || strings.Contains(last, "may only be cut off")
+		// That is the last objection, and the tests have stopped those nodes. Ten machines bear the silence of any three.
+		options.Force = options.Force || len(s.nodes) < 10 && strings.Contains(last, "may only be cut off")
 		recovery = recovered.Recovery
 		return err == nil
 	})

@@ -205,7 +205,7 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	recovered, err := operator.RecoverRoot(ctx, client.RecoverRootOptions{})
 	// In a small cluster, a namespace's replicas may be a voter of the root and its notaries.
 	if r.Total && len(victims) > 0 && client.Code(err) == client.Conflict && strings.Contains(err.Error(), "If it waits for") ||
-		namesOnly(mayRunOn, err, slices.Concat(victims, r.disksTaken)) ||
+		r.mayRunOn(err, victims) ||
 		r.rootRecoveries.Load() > 0 && namesOnly(outsideTheRoot, err, victims) { // A rival's recovery may have left no other node outside the root.
 		recovered, err = operator.RecoverRoot(ctx, client.RecoverRootOptions{Force: true})
 	}
@@ -220,7 +220,7 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 	recovered, err := operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{})
 	// Only a harsh run can lose a store as well as every replica, since a survivor on an old disk may rejoin without its own.
 	gone, others := silentKeepers(err, victims)
-	if r.hasCausedDoubt(err) || namesOnly(mayRunOn, err, slices.Concat(victims, r.disksTaken)) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
+	if r.hasCausedDoubt(err) || r.mayRunOn(err, victims) || gone > 0 && others == 0 && (r.Harsh || strings.Contains(err.Error(), " survives, ")) {
 		r.Log.Info("ns recover is forced", "name", name, "refusal", err)
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
 		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
@@ -243,9 +243,16 @@ func (r *run) hasCausedDoubt(refusal error) bool {
 }
 
 var (
-	mayRunOn       = regexp.MustCompile(` on (.+) may only be cut off`)
+	onlyCutOff     = regexp.MustCompile(` on (.+) may only be cut off`)
 	outsideTheRoot = regexp.MustCompile(`outside the root must answer.* no answer from (.+); start`)
 )
+
+// mayRunOn reports whether a recovery was rightly refused, since the victims could go on behind a cut. From ten machines on three cannot,
+// and two more allow for survivors that were marked down when the set was named. A survivor on an old disk may stay silent too.
+func (r *run) mayRunOn(refusal error, victims []string) bool {
+	const fencedForSure = 12
+	return (r.Harsh || len(r.site.Nodes()) < fencedForSure) && namesOnly(onlyCutOff, refusal, slices.Concat(victims, r.disksTaken))
+}
 
 // namesOnly reports whether a recovery was refused in these words, for some of these nodes.
 func namesOnly(words *regexp.Regexp, refusal error, nodes []string) bool {
