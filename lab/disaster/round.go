@@ -206,7 +206,8 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	// In a small cluster, a namespace's replicas may be a voter of the root and its notaries.
 	if r.Total && len(victims) > 0 && client.Code(err) == client.Conflict && strings.Contains(err.Error(), "If it waits for") ||
 		r.mayRunOn(err, victims) ||
-		r.rootRecoveries.Load() > 0 && namesOnly(outsideTheRoot, err, victims) { // A rival's recovery may have left no other node outside the root.
+		// A rival's recovery may have left no other node outside the root. A survivor on an old disk cannot join without one.
+		r.rootRecoveries.Load() > 0 && namesOnly(outsideTheRoot, err, slices.Concat(victims, r.disksTaken)) {
 		recovered, err = operator.RecoverRoot(ctx, client.RecoverRootOptions{Force: true})
 	}
 	if r.Log.Info("root recover", "result", fmt.Sprintf("%+v", recovered), "error", err); err == nil {
