@@ -32,14 +32,14 @@ Another, `two-forced-root-recoveries-revive-both-old-disks`, is mended by 2cf833
 
 Leads that nobody has followed:
 
-- `fenceNotaries` and `weighTail` do not count voters' logs as holders, so a recovery might wrongly say that nothing was lost.
 - With only two sound meta nodes, a recovered group serves on one voter.
-- `RecallIfLast` asks only the `--join` addresses.
 - A removal on three machines is never recorded, which may matter once the cluster grows.
-- A place for a mirror is acknowledged before it is backed up. `ns recover` prints "cannot be read: 0 files" when it could not list them.
 - Raising only the copies widens de1d3e55's stripes too, on seven stores to all seven, which leaves no store to repair onto.
 - `Word.AddRead` lets any shard's store answer the roll call, though only one copy was read.
 - S3 says 410 for a version ID that only a snapshot holds. The dates of `ListObjectVersions` depend on the page's size.
+
+Three others proved to be bugs: [a false "nothing lost"](bug-recovery-says-nothing-lost-beside-a-lost-log.md), [a mirror's place](bug-place-given-before-its-backup.md), and [a count of lost files](bug-recovery-counts-files-that-it-could-not-list.md).
+One said that `RecallIfLast` asks only the `--join` addresses. It is none: a node adds those of its saved map, and of two old disks that named only a third, only one went on.
 
 ## The promise check
 
@@ -60,10 +60,13 @@ Several changes to consensus came with no change of a model: the election after 
 
 ## Changed tests and proofs
 
-A reader went through the tests that were changed up to 915600f4. These are still eased:
+A reader went through the tests that were changed up to 915600f4. It found two that were eased:
 
-- `recoverWith`, and `lab/disaster`, add `--force` after "may only be cut off" at any size of cluster.
-- `outgrow` no longer takes the image of a clean stop.
+- `recoverWith`, and `lab/disaster`, added `--force` after "may only be cut off" at any size of cluster. The first now does so only under ten machines.
+  The second does under twelve, since two survivors may have been marked down, or where it puts survivors on old disks. 48 seeds passed that were all given twelve.
+- `outgrow` no longer took the image of a clean stop. It has again since 590cd3c7.
+
+In seed 2000500032 a rival's recovery fenced the root that had just been recovered. Its repeat was refused for the victims and a survivor on an old disk, and the drill's operator forced it only for victims. It now does for both.
 
 The reader found a design that each of these "proofs" overlooks, so they are reasons and no proofs:
 
