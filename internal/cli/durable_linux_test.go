@@ -25,6 +25,20 @@ func unwrittenPages(t *testing.T, name string) uint64 {
 	return pages.Dirty + pages.Writeback
 }
 
+// leaveUnwritten writes a file again if another's sync has come between. Only a file system in memory, or an overlay, never shows it.
+func leaveUnwritten(t *testing.T, name, content string) {
+	for range 1000 {
+		if unwrittenPages(t, name) > 0 {
+			return
+		}
+		file, err := os.OpenFile(name, os.O_WRONLY, 0)
+		must(t, err)
+		_, err = file.WriteString(content)
+		must(t, errors.Join(err, file.Close()))
+	}
+	t.Skip("the temporary folder's file system keeps no unwritten pages")
+}
+
 func TestADownloadThatHasSucceededIsOnTheDisk(t *testing.T) {
 	s := newShell(t)
 	files := map[string]string{"there": "already", "d/small": "1", "d/large": blocksOf("abcdef")}
@@ -33,9 +47,7 @@ func TestADownloadThatHasSucceededIsOnTheDisk(t *testing.T) {
 	}
 	for _, command := range []string{"get -r", "sync"} {
 		dir := folderOf(t, map[string]string{"there": "already"})
-		if unwrittenPages(t, filepath.Join(dir, "there")) == 0 {
-			t.Skip("the temporary folder's file system keeps no unwritten pages")
-		}
+		leaveUnwritten(t, filepath.Join(dir, "there"), files["there"])
 		s.want(0, append(strings.Fields(command), "varve://tiles/", dir)...)
 		for path := range files {
 			if pages := unwrittenPages(t, filepath.Join(dir, path)); pages > 0 {

@@ -38,6 +38,13 @@ func (s site) refusing(refused, code string) site {
 	})
 }
 
+// expireHead then lifts the retention, which a mirror would get at its finish, and by which it would let that version go too.
+func (s site) expireHead() {
+	s.commit(put("kept", "3"))
+	s.keep(1)
+	s.must(s.UpdateNamespace(s.t.Context(), "tiles", client.Settings{KeepVersions: new(uint64(0))}))
+}
+
 func TestAMirrorsLogHasADeletionThatItsSourceExpiresBeforeTheEnd(t *testing.T) {
 	from, to := newPair(t)
 	from.commit(put("kept", "1"), put("z", "1"))
@@ -51,7 +58,7 @@ func TestAMirrorsLogHasADeletionThatItsSourceExpiresBeforeTheEnd(t *testing.T) {
 		response, err := send()
 		if method == "AbortTransaction" {
 			if ns, _ := to.GetNamespace(t.Context(), "tiles"); ns.Head == deleted {
-				moveOn.Do(func() { from.commit(put("kept", "3")); from.keep(1) })
+				moveOn.Do(from.expireHead)
 			}
 		}
 		return response, err
@@ -64,7 +71,7 @@ func TestAMirrorsLogHasADeletionThatItsSourceExpiresBeforeTheEnd(t *testing.T) {
 		listed = listed || entry.Version == deleted && entry.Action == "deleted"
 	}
 	if oldest := to.describe().Oldest; oldest != deleted {
-		t.Skipf("the race was missed: the mirror begins at version %d, and not with the deletion", oldest)
+		t.Fatalf("the mirror begins at version %d, and not with the deletion", oldest)
 	}
 	if !listed {
 		t.Error("the mirror has the version that deleted a file, and the file's log lacks it")
@@ -80,11 +87,7 @@ func TestAMirrorsLogSaysSoIfItMayLackADeletion(t *testing.T) {
 	var moveOn sync.Once
 	to.bring(from.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
 		if method == "Feed" {
-			moveOn.Do(func() {
-				from.commit(put("kept", "3"))
-				from.keep(1)
-				from.must(from.UpdateNamespace(t.Context(), "tiles", client.Settings{KeepVersions: new(uint64(0))}))
-			})
+			moveOn.Do(from.expireHead)
 		}
 		return send()
 	}))
