@@ -2,9 +2,11 @@ package mirror
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -57,7 +59,7 @@ func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint6
 
 // bringBranch has it as it was at one moment. It returns nil for one that ends meanwhile.
 func (j *job) bringBranch(ctx context.Context, branch *pb.Transaction) (_ *broughtBranch, err error) {
-	t, brought := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref, follows: j.canTell && j.canTake}, &broughtBranch{}
+	t, brought := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref, follows: j.canTell}, &broughtBranch{}
 	if t.follows {
 		brought.asOf, err = t.followWrites(ctx, branch)
 	} else {
@@ -120,7 +122,7 @@ func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since u
 	}
 }
 
-// readTwice is for clusters below level 2. If both readings agree, the branch was like that between them.
+// readTwice is for a source that cannot tell what has been written. If both readings agree, the branch was like that between them.
 func (t *transfer) readTwice(ctx context.Context, branch *pb.Transaction) (digest string, err error) {
 	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
 		return "", err
@@ -154,7 +156,11 @@ func (j *job) importEnded(ctx context.Context, page *pb.EndedBranches) error {
 
 // bringEnded keeps a job that repeats its merge or deletion in the mirror from a later branch of that name.
 func (j *job) bringEnded(ctx context.Context) error {
-	for from, more := "", j.canTell && j.canTake; more; more = from != "" {
+	if !j.canTell {
+		anyName := &pb.EndedBranch{Name: names.AnyBranch, Role: pb.EndedBranch_PREVIOUS, RestMs: math.MaxUint64}
+		return j.importEnded(ctx, &pb.EndedBranches{Listed: []*pb.EndedBranch{anyName}})
+	}
+	for from, more := "", true; more; more = from != "" {
 		page, err := j.source.listEnded(ctx, from)
 		if len(page.GetListed()) > 0 {
 			err = j.importEnded(ctx, page)

@@ -62,8 +62,9 @@ type job struct {
 	feed           feed
 	// old is set if the source runs an earlier release.
 	old bool
-	// canTell and canTake are set if the source's cluster, and the mirror's, are at level 2.
-	canTell, canTake bool
+	// canTell is set if the source lists its ended branches, and what has been written to an open one. One that is itself an
+	// unfinished mirror may not have them whole.
+	canTell bool
 	// finished is set once the mirror is known to be. healing are the transactions that this run has then begun.
 	finished bool
 	healing  sync.Map
@@ -96,9 +97,6 @@ func Once(ctx context.Context, options Options) (Report, error) {
 	if j.Begun != nil {
 		j.Begun()
 	}
-	if err := j.findLevels(ctx, source); err != nil {
-		return Report{}, err
-	}
 	owed, err := j.source.listBranches(ctx, source)
 	if err != nil {
 		return Report{}, err
@@ -126,6 +124,7 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 		return nil, nil, err
 	}
 	j.source.id, j.old = source.Id, source.Origin == nil
+	j.canTell = !j.old && source.Mirror == nil
 	if err := j.checkRemoved(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -134,6 +133,8 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 			j.created = true
 			mirror, err = j.mirror.describe(ctx)
 		}
+	} else if err == nil && mirror.Mirror != nil {
+		err = j.checkSourceLevel(ctx)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -147,23 +148,6 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	}
 	_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Source{Source: j.Source + " at " + j.Where}})
 	return source, mirror, err
-}
-
-// findLevels asks each side for something harmless, which is invalid below level 2. A source that is itself an unfinished
-// mirror is read as below that, so that it refuses its branches, which may not be whole.
-func (j *job) findLevels(ctx context.Context, source *pb.Namespace) error {
-	err := j.importEnded(ctx, &pb.EndedBranches{})
-	if j.canTake = err == nil; err != nil && !errs.Is(err, errs.Invalid) {
-		return err
-	} else if j.old || source.Mirror != nil {
-		return nil
-	}
-	const afterAllNames = "~"
-	_, err = j.source.listEnded(ctx, afterAllNames)
-	if j.canTell = err == nil; errs.Is(err, errs.Invalid) {
-		return nil
-	}
-	return err
 }
 
 func (j *job) apply(ctx context.Context, step *pb.ImportRequest) (*pb.Outcome, error) {

@@ -13,19 +13,42 @@ import (
 )
 
 // The source answers the question about its ended branches as one does below level 2.
-func TestTheNameOfABranchThatEndedBelowLevelTwoRestsInItsMirror(t *testing.T) {
+func TestAMirrorOfASourceBelowLevelTwoIsNeitherBegunNorFinished(t *testing.T) {
 	from, to := newPair(t)
+	from.commit(put("a", "1"))
+	below := from.refusing("ListTransactions", client.Invalid)
+	_, err := once(t.Context(), below, to)
+	wantError(t, err, client.Invalid, "the source's cluster is below level 2")
+	_, err = to.GetNamespace(t.Context(), "tiles")
+	wantError(t, err, client.NotFound, "")
+	if to.bringUntil(from, func() bool { return true }) {
+		t.Fatal("the mirror is finished")
+	}
+	_, err = once(t.Context(), below, to)
+	wantError(t, err, client.Invalid, "the source's cluster is below level 2")
+}
+
+// An unfinished mirror has not been told of ended branches yet. Nor does an earlier release tell.
+func TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 4)
+	from := sites[0]
+	from.create()
 	from.commit(put("a", "1"))
 	from.branch("nightly", put("a", "2"))
 	must(t, from.Transaction("tiles", "nightly").Abort(t.Context()))
-	repeatRemoval := func(s site) error {
-		s.branch("nightly", put("a", "another job's"))
-		// The library itself would send the ID of the branch that it has made.
-		return s.Query(t.Context(), "tiles", "AbortTransaction", &varvepb.TransactionRequest{Namespace: "tiles", Transaction: "nightly"}, &varvepb.AbortTransactionResponse{})
+	if sites[1].bringUntil(from, func() bool { return sites[1].describe().Head == 1 }) {
+		t.Fatal("the mirror is finished")
 	}
-	to.bring(from.refusing("ListTransactions", client.Invalid))
-	wantError(t, repeatRemoval(from), client.Invalid, "given again")
-	knownbug.Expect(t, "older-mirror-forgets-ended-branches", repeatRemoval(to) == nil, "the repeat of a removal takes another job's branch of that name")
+	sites[2].bring(sites[1])
+	sites[3].bring(sites[2])
+	for _, s := range sites[2:] {
+		s.branch("nightly", put("a", "another job's"))
+		err := s.Query(t.Context(), "tiles", "AbortTransaction", &varvepb.TransactionRequest{Namespace: "tiles", Transaction: "nightly"}, &varvepb.AbortTransactionResponse{})
+		wantError(t, err, client.Invalid, "--branch-id")
+		s.must(s.Transaction("tiles", "nightly").Commit(t.Context(), client.PublishOptions{})) // The library sends the ID of the branch that it has made.
+		s.wantClean()
+	}
 }
 
 func TestAMirrorEndsBesideAFileOfABranchThatIsAlwaysRewritten(t *testing.T) {

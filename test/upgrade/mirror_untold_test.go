@@ -34,7 +34,7 @@ func TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell(t *testing.
 	knownbug.Expect(t, "keyed-write-applies-again-in-a-mirror", s.call("Commit", job())["replayed"] != true, "a write that the source has applied is applied again")
 
 	// The mirror does not know what the expired versions have deleted.
-	merge := []string{"branch", "merge", "varve://tiles@draft"}
+	merge := s.mergeByID("tiles", "draft")
 	advice, _ := s.commandLine(merge).CombinedOutput()
 	if !bytes.Contains(advice, []byte("may have come and gone")) {
 		t.Fatalf("the merge is in no doubt:\n%s", advice)

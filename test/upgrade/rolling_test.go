@@ -47,7 +47,10 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 		t.Fatalf("the upgrade waits for %v (%v)", upgrade.WaitingFor, err)
 	}
 	s.wantFacts()
-	source.wantMirroredByBothBuilds("mixed")
+	source.wantMirroredBy("mixed", format5)
+	operator := *s
+	operator.build = thisBuild
+	operator.wantRefused("this cluster is below level 2", "mirror", "create", "early", "--source", source.name, "--from", s.ConfigFile(), "--once")
 	roll(next, "`varve upgrade finish` takes it to level 2", "n3", "n4", "n5")
 	probed.wantRules(1)
 	ns, err := c.GetNamespace(t.Context(), "tiles")
@@ -62,7 +65,7 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	probed.wantRules(2)
 	untouched.wantRules(2)
 	s.wantFacts()
-	source.wantMirroredByBothBuilds("finished")
+	source.wantMirroredBy("finished", format5, thisBuild)
 	idle.finish()
 	stop()
 	s.wantSound()
@@ -140,10 +143,10 @@ func refuse(ctx context.Context, c *client.Client, name string) error {
 	return nil
 }
 
-// wantMirroredByBothBuilds runs the release's `mirror create` and this build's, within the cluster.
-func (n namespace) wantMirroredByBothBuilds(stage string) {
+// wantMirroredBy runs the `mirror create` of some builds, within the cluster.
+func (n namespace) wantMirroredBy(stage string, builds ...build) {
 	n.t.Helper()
-	for _, by := range []build{format5, thisBuild} {
+	for _, by := range builds {
 		operator, mirror := *n.site, namespace{n.site, fmt.Sprint(stage, "-", by)}
 		operator.build = by
 		operator.command("mirror", "create", mirror.name, "--source", n.name, "--from", n.ConfigFile(), "--once")

@@ -34,6 +34,9 @@ const TransactionPrefix = "txn-"
 // IsTransaction reports whether ref is meant as a transaction's.
 func IsTransaction(ref string) bool { return strings.HasPrefix(ref, TransactionPrefix) }
 
+// AnyBranch stands, among a mirror's ended branches, for those that its source has not told of.
+const AnyBranch = "*"
+
 // SpillPrefix begins the ref under which a gateway stages a large commit. No address can hold it.
 const SpillPrefix = "_spill-"
 

@@ -54,13 +54,26 @@ func (s step) keepFormerFate(name string) {
 // checkMeant refuses a merge or a deletion that gives only a name, while it may be a repeat of one that ended an earlier branch.
 // The fate is that of the name's last branch.
 func (s step) checkMeant(name string, id uint64, fate *pb.Fate) error {
-	earlier := &pb.Fate{}
-	if id != 0 || s.header.Level < level.One || !names.IsName(name) ||
-		!s.rows.Get(previousFateKey(name), earlier) || earlier.RestsUntilMs <= s.header.LoggedMs {
+	if id != 0 || s.header.Level < level.One || !names.IsName(name) {
 		return nil
 	}
-	return errs.New(errs.Invalid, "the name %q has been given again within a day, so say which branch is meant, with --branch-id or branch_id: "+
-		"%s, or the earlier %s; nothing was applied", name, describeFate(fate), describeFate(earlier))
+	if earlier := s.resting(name); earlier != nil {
+		return errs.New(errs.Invalid, "the name %q has been given again within a day, so say which branch is meant, with --branch-id or branch_id: "+
+			"%s, or the earlier %s; nothing was applied", name, describeFate(fate), describeFate(earlier))
+	}
+	if s.header.Level >= level.Two && s.header.EraOffset != 0 && (fate.Lease != 0 || hasEnded(fate)) && s.resting(names.AnyBranch) != nil {
+		return errs.New(errs.Invalid, "the namespace was mirrored within a day from a source that does not tell which branches have ended, so say which %q is meant, "+
+			"with --branch-id or branch_id: %s; nothing was applied", name, describeFate(fate))
+	}
+	return nil
+}
+
+// resting returns the fate of the branch before a name's last, unless its day is over.
+func (s step) resting(name string) *pb.Fate {
+	if earlier := (&pb.Fate{}); s.rows.Get(previousFateKey(name), earlier) && earlier.RestsUntilMs > s.header.LoggedMs {
+		return earlier
+	}
+	return nil
 }
 
 // keyMerged reports whether a merge's key has the version of that branch, so that the answer is the same whichever it means.

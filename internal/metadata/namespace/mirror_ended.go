@@ -23,7 +23,7 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 			break
 		}
 		name, id, _ := strings.Cut(key, "#")
-		if fates.Read(fate); !names.IsName(name) || !hasEnded(fate) {
+		if fates.Read(fate); !mayRest(name) || !hasEnded(fate) {
 			continue
 		}
 		ended := &varvepb.EndedBranch{Name: name, BranchId: fate.BranchId, Version: fate.Version, RestMs: less(fate.RestsUntilMs, q.header.LoggedMs)}
@@ -41,11 +41,13 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 	return page
 }
 
+func mayRest(name string) bool { return names.IsName(name) || name == names.AnyBranch }
+
 func hasEnded(fate *pb.Fate) bool { return fate.Version != 0 || fate.Error != nil }
 
 // importEnded may be given a page twice.
 func (s step) importEnded(listed []*varvepb.EndedBranch) *pb.Result {
-	if len(listed) > MaxPieceChanges || slices.ContainsFunc(listed, func(e *varvepb.EndedBranch) bool { return !names.IsName(e.GetName()) }) {
+	if len(listed) > MaxPieceChanges || slices.ContainsFunc(listed, func(e *varvepb.EndedBranch) bool { return !mayRest(e.GetName()) }) {
 		return failed(errs.New(errs.Invalid, "import at most %d branches that have ended, each with its name", MaxPieceChanges))
 	}
 	for _, ended := range listed {
@@ -68,6 +70,10 @@ func (s step) importFate(ended *varvepb.EndedBranch) {
 	fate := &pb.Fate{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.header.LoggedMs+min(ended.RestMs, branchRestMs))}
 	if ended.Version == 0 || ended.Version > s.header.Head {
 		fate.Version, fate.Error = 0, errNotBrought()
+	}
+	if name == names.AnyBranch {
+		s.batch.Put(previousFateKey(name), fate)
+		return
 	}
 	if fate.BranchId != 0 {
 		s.batch.Put(formerFateKey(name, fate.BranchId), fate)
