@@ -42,6 +42,9 @@ type BeginOptions struct {
 	// Branch makes it a branch: a transaction with this name for its ref, which does not expire, and begins at any
 	// retained Ref. It takes neither TTL nor Bytes. To commit it is to merge it, and to abort it is to delete it.
 	Branch string
+	// Key is the idempotency key that it will commit with. A job that runs again then begins where its first run did, and so asks for
+	// the same changes. Below level 2 only a Key that is given to Commit counts.
+	Key string
 }
 
 // Resolution says what becomes of the paths that another commit has changed since a transaction's base.
@@ -87,7 +90,7 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 		begun = out // Settle answers into the same.
 		return c.call(ctx, gateway, "BeginTransaction", &varvepb.BeginTransactionRequest{
 			Namespace: namespace, TtlMs: encodeMs(options.TTL), RequestId: id, ReadOnly: options.ReadOnly, Ref: options.Ref, Author: options.Author,
-			Bytes: options.Bytes, Branch: options.Branch,
+			Bytes: options.Bytes, Branch: options.Branch, IdempotencyKey: options.Key,
 		}, out)
 	}
 	outcome, err := w.run(ctx)

@@ -2507,6 +2507,10 @@ type Transaction struct {
 	Sources *Sources `protobuf:"bytes,357,opt,name=sources,proto3" json:"sources,omitempty"`
 	// For a spill that copies from the newest version. It asks the stores again if it comes to copy another file, as a rollback does.
 	WatchesCopies bool `protobuf:"varint,491,opt,name=watches_copies,json=watchesCopies,proto3" json:"watches_copies,omitempty"`
+	// From level 2 on: the key that it began with, which a commit that names none has.
+	IdempotencyKey string `protobuf:"bytes,830,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Set if that key had made a version by then.
+	Repeat        *Repeat `protobuf:"bytes,831,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2772,6 +2776,75 @@ func (x *Transaction) GetWatchesCopies() bool {
 	return false
 }
 
+func (x *Transaction) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *Transaction) GetRepeat() *Repeat {
+	if x != nil {
+		return x.Repeat
+	}
+	return nil
+}
+
+// Repeat marks the transaction of a job that runs again.
+type Repeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key's.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Some condition or absence has been passed over, since the first run did not see it. So it must never make a version.
+	Excused       bool `protobuf:"varint,2,opt,name=excused,proto3" json:"excused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repeat) Reset() {
+	*x = Repeat{}
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repeat) ProtoMessage() {}
+
+func (x *Repeat) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repeat.ProtoReflect.Descriptor instead.
+func (*Repeat) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Repeat) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Repeat) GetExcused() bool {
+	if x != nil {
+		return x.Excused
+	}
+	return false
+}
+
 // Sources are the refs that a spill reads and that may come to name another version, or none.
 type Sources struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2788,7 +2861,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2873,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[23]
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2886,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{23}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2857,7 +2930,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2942,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2955,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Source) GetRef() string {
@@ -2927,7 +3000,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2939,7 +3012,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3025,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -3025,7 +3098,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3110,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3123,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -3115,7 +3188,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3200,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3213,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Intent) GetFile() *File {
@@ -3256,7 +3329,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3341,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3354,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -3358,7 +3431,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3443,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3456,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3511,7 +3584,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3596,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3609,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3575,7 +3648,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3587,7 +3660,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3600,7 +3673,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3677,7 +3750,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3762,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3775,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3746,7 +3819,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3831,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3844,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3804,7 +3877,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_namespacepb_rows_proto_msgTypes[34]
+	mi := &file_namespacepb_rows_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3889,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[34]
+	mi := &file_namespacepb_rows_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3902,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Gap) GetRecovery() *varvepb.Recovery {
@@ -4100,7 +4173,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xd8\t\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xb4\n" +
+	"\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -4136,12 +4210,17 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0fwatches_sources\x18\xe3\x02 \x01(\bR\x0ewatchesSources\x12'\n" +
 	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x123\n" +
 	"\asources\x18\xe5\x02 \x01(\v2\x18.varve.namespace.SourcesR\asources\x12&\n" +
-	"\x0ewatches_copies\x18\xeb\x03 \x01(\bR\rwatchesCopies\"9\n" +
+	"\x0ewatches_copies\x18\xeb\x03 \x01(\bR\rwatchesCopies\x12(\n" +
+	"\x0fidempotency_key\x18\xbe\x06 \x01(\tR\x0eidempotencyKey\x120\n" +
+	"\x06repeat\x18\xbf\x06 \x01(\v2\x17.varve.namespace.RepeatR\x06repeat\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_SPILL\x10\x01\x12\x12\n" +
-	"\x0eKIND_READ_ONLY\x10\x02\"\x96\x01\n" +
+	"\x0eKIND_READ_ONLY\x10\x02\"<\n" +
+	"\x06Repeat\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aexcused\x18\x02 \x01(\bR\aexcused\"\x96\x01\n" +
 	"\aSources\x12/\n" +
 	"\x06listed\x18\x01 \x03(\v2\x17.varve.namespace.SourceR\x06listed\x12\x1b\n" +
 	"\tmore_move\x18\x02 \x01(\bR\bmoreMove\x12%\n" +
@@ -4254,7 +4333,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -4280,75 +4359,77 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Mark)(nil),                  // 21: varve.namespace.Mark
 	(*Lease)(nil),                 // 22: varve.namespace.Lease
 	(*Transaction)(nil),           // 23: varve.namespace.Transaction
-	(*Sources)(nil),               // 24: varve.namespace.Sources
-	(*Source)(nil),                // 25: varve.namespace.Source
-	(*Job)(nil),                   // 26: varve.namespace.Job
-	(*Waiter)(nil),                // 27: varve.namespace.Waiter
-	(*Intent)(nil),                // 28: varve.namespace.Intent
-	(*Fate)(nil),                  // 29: varve.namespace.Fate
-	(*Store)(nil),                 // 30: varve.namespace.Store
-	(*Outcomes)(nil),              // 31: varve.namespace.Outcomes
-	(*Key)(nil),                   // 32: varve.namespace.Key
-	(*Attempt)(nil),               // 33: varve.namespace.Attempt
-	(*Turn)(nil),                  // 34: varve.namespace.Turn
-	(*Gap)(nil),                   // 35: varve.namespace.Gap
-	(*varvepb.Settings)(nil),      // 36: varve.v1.Settings
-	(*varvepb.Mirror)(nil),        // 37: varve.v1.Mirror
-	(*blockpb.PackId)(nil),        // 38: varve.block.PackId
-	(*blockpb.Block)(nil),         // 39: varve.block.Block
-	(*Object)(nil),                // 40: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 41: varve.block.Pack
-	(*varvepb.Error)(nil),         // 42: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 43: varve.v1.CommitOptions
-	(*Upload)(nil),                // 44: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 45: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 46: varve.v1.RequestId
-	(*Completion)(nil),            // 47: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 48: varve.v1.Recovery
+	(*Repeat)(nil),                // 24: varve.namespace.Repeat
+	(*Sources)(nil),               // 25: varve.namespace.Sources
+	(*Source)(nil),                // 26: varve.namespace.Source
+	(*Job)(nil),                   // 27: varve.namespace.Job
+	(*Waiter)(nil),                // 28: varve.namespace.Waiter
+	(*Intent)(nil),                // 29: varve.namespace.Intent
+	(*Fate)(nil),                  // 30: varve.namespace.Fate
+	(*Store)(nil),                 // 31: varve.namespace.Store
+	(*Outcomes)(nil),              // 32: varve.namespace.Outcomes
+	(*Key)(nil),                   // 33: varve.namespace.Key
+	(*Attempt)(nil),               // 34: varve.namespace.Attempt
+	(*Turn)(nil),                  // 35: varve.namespace.Turn
+	(*Gap)(nil),                   // 36: varve.namespace.Gap
+	(*varvepb.Settings)(nil),      // 37: varve.v1.Settings
+	(*varvepb.Mirror)(nil),        // 38: varve.v1.Mirror
+	(*blockpb.PackId)(nil),        // 39: varve.block.PackId
+	(*blockpb.Block)(nil),         // 40: varve.block.Block
+	(*Object)(nil),                // 41: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 42: varve.block.Pack
+	(*varvepb.Error)(nil),         // 43: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 44: varve.v1.CommitOptions
+	(*Upload)(nil),                // 45: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 46: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 47: varve.v1.RequestId
+	(*Completion)(nil),            // 48: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 49: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	36, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	37, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	35, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	37, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
-	38, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	39, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
-	40, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
-	38, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	41, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	41, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	41, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	39, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	36, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	38, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
+	39, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	40, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
+	41, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
+	39, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	42, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	42, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	42, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	40, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	13, // 16: varve.namespace.Pin.version:type_name -> varve.namespace.Version
 	23, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 18: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	26, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	42, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	43, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	44, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	40, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	33, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	24, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
-	25, // 26: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	45, // 27: varve.namespace.Job.change:type_name -> varve.v1.Change
-	27, // 28: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	46, // 29: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	45, // 30: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	5,  // 31: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	42, // 32: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	47, // 33: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	33, // 34: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	34, // 35: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	48, // 36: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	27, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	43, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	44, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	45, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	41, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	34, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	25, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	24, // 26: varve.namespace.Transaction.repeat:type_name -> varve.namespace.Repeat
+	26, // 27: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	46, // 28: varve.namespace.Job.change:type_name -> varve.v1.Change
+	28, // 29: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	47, // 30: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	46, // 31: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 32: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	43, // 33: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	48, // 34: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	34, // 35: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	35, // 36: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	49, // 37: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -4357,16 +4438,16 @@ func file_namespacepb_rows_proto_init() {
 		return
 	}
 	file_namespacepb_objects_proto_init()
-	file_namespacepb_rows_proto_msgTypes[25].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[27].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[31].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[26].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[28].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

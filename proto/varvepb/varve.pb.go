@@ -6604,8 +6604,8 @@ type BeginTransactionRequest struct {
 	ForMirror bool `protobuf:"varint,290,opt,name=for_mirror,json=forMirror,proto3" json:"for_mirror,omitempty"`
 	// With that: gives back this place instead, which the same access key took for a mirror that was not made. It is invalid below level 2.
 	UnusedPlace *uint32 `protobuf:"varint,640,opt,name=unused_place,json=unusedPlace,proto3,oneof" json:"unused_place,omitempty"`
-	// The key that it will commit with. If that has made a version, it begins where that run did, while that is retained. So a job
-	// that runs again finds what its first run did, and asks for the same changes. It has no effect below level 2.
+	// The key that it will commit with, unless the commit names another. If that has made a version, it begins where that run did, while
+	// that is retained. So a job that runs again finds what its first run did, and asks for the same changes. It has no effect below level 2.
 	IdempotencyKey string `protobuf:"bytes,9,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -38,7 +38,7 @@ func (p *Publish) LookUp(key string) error {
 
 func (r *rerun) add(change *pb.Change, content upload.Content) (err error) {
 	if content != nil {
-		change.Blocks, err = upload.Describe(change.Change.Path, content, r.blockBytes)
+		change.Blocks, err = upload.NewDescriber(content, r.blockBytes).Blocks(change.Change.Path)
 	}
 	r.Add(change)
 	return err

@@ -58,6 +58,8 @@ type plan struct {
 	// absent is the first source that was not there. A conflict is reported in its place, since the
 	// loser of a race to move a file meets both.
 	absent error
+	// excusedDeletions have found nothing, in a job that runs again.
+	excusedDeletions []*pb.Change
 }
 
 // edit takes a path from one file to another. Either may be nil.
@@ -150,7 +152,7 @@ func (p *plan) add(c *pb.Change, from string) error {
 	case change.GetRestore() != nil:
 		return p.restore(source, change.Path, from)
 	}
-	return p.eachSource(change, source, from)
+	return p.eachSource(c, source, from)
 }
 
 // sourceOf returns the tree from which a change takes its files.
@@ -188,7 +190,8 @@ func (p *plan) take(change *varvepb.Change, path string, file *pb.File) error {
 }
 
 // eachSource takes the file that a change names, or for a recursive change every file under its folder.
-func (p *plan) eachSource(change *varvepb.Change, source tree, from string) error {
+func (p *plan) eachSource(c *pb.Change, source tree, from string) error {
+	change := c.Change
 	path, found := sourcePath(change), false
 	if change.Recursive {
 		w := source.walk(path, from)
@@ -210,6 +213,9 @@ func (p *plan) eachSource(change *varvepb.Change, source tree, from string) erro
 		p.delete(path, nil) // The transaction wants the path absent, which another commit can contest.
 	}
 	if !found && !change.GetDelete().GetMissingOk() && !change.GetCopy().GetMissingOk() {
+		if excused, err := p.excuseSource(c); excused {
+			return err
+		}
 		p.noteAbsent(change)
 	}
 	return nil
@@ -228,7 +234,7 @@ func (p *plan) noteAbsent(change *varvepb.Change) {
 	}
 	p.checkCondition(change.Path, judged.file(change.Path), change.IfVersion)
 	if p.absent == nil {
-		p.absent = errNoSuchPath(sourcePath(change))
+		p.absent = errAbsentFor(p.leases.open[p.lease].GetTransaction(), sourcePath(change))
 	}
 }
 
@@ -356,7 +362,7 @@ func (p *plan) delete(path string, file *pb.File) {
 
 // checkCondition takes an absent file to be at version 0.
 func (p *plan) checkCondition(path string, file *pb.File, ifVersion *uint64) {
-	if ifVersion != nil && *ifVersion != file.GetBirth() {
+	if ifVersion != nil && *ifVersion != file.GetBirth() && !p.excuses(path) {
 		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
 	}
 }

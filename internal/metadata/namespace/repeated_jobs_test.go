@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -24,6 +25,63 @@ func TestAJobThatRunsAgainFindsWhatItsFirstRunDid(t *testing.T) {
 		b.commit(put("final", "another's"))
 	}
 	b.wantCode(b.runKeyedJob(del("kept")).Error, errs.Invalid)
+}
+
+func (b *rig) keepOnlyTheHead() {
+	b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(1))}}}).Error, "")
+	b.expireAll()
+}
+
+func TestAJobIsReplayedThoughTheVersionThatItBeganAtHasExpired(t *testing.T) {
+	b := newRig(t)
+	b.commit(puts("deleted", "d/a", "moved", "rewritten", "kept")...)
+	job := func() *pb.Result {
+		folder := del("d/")
+		folder.Change.Recursive = true
+		return b.runKeyedJob(ifVersion(1, del("deleted")), folder, cp("moved", "final", true), ifVersion(0, put("new", "mine")), ifVersion(1, put("rewritten", "mine")))
+	}
+	b.wantVersion(job(), 2)
+	for range 2 {
+		b.keepOnlyTheHead()
+		b.wantReplay(job(), 2)
+		b.commit(put("new", "another's"))
+	}
+	if err := b.runKeyedJob(del("kept")).Error; err.GetCode() != errs.Invalid || !strings.Contains(err.Message, "If it is the same job, that is done") {
+		t.Errorf("a run that cannot be compared gets %v", err)
+	}
+	b.expireAll()
+}
+
+func TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("old", "1"))
+	b.wantVersion(b.runKeyedJob(put("lock", "mine")), 2)
+	b.keepOnlyTheHead()
+	// This first run had gone on after not_found.
+	b.wantReplay(b.runKeyedJob(del("never there"), put("lock", "mine")), 2)
+	ref := b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"})
+	b.wantCode(b.writeInto(ref, ifVersion(0, put("old", "2"))).Error, errs.Conflict)
+	b.wantCode(b.writeInto(ref, ifVersion(0, put("lock", "again"))).Error, "")
+	b.wantCode(b.writeInto(ref, ifVersion(0, put("lock", "and again"))).Error, errs.Conflict)
+	b.restart()
+	b.wantCode(b.commitUnderKey(ref, "another").Error, errs.Invalid)
+}
+
+func TestARepeatThatFindsNothingToDoAtItsKeysVersionIsReplayed(t *testing.T) {
+	b := newRig(t)
+	b.wantVersion(b.runKeyedJob(put("a", "1")), 1)
+	b.wantReplay(b.commitUnderKey(b.beginWith(&pb.Begin{LifeMs: 60_000}), "job"), 1)
+	b.commit(put("a", "2"))
+	b.wantCode(b.commitUnderKey(b.beginWith(&pb.Begin{LifeMs: 60_000}), "job").Error, errs.Invalid)
+}
+
+func TestACommitThatNamesNoKeyHasThatOfItsBeginning(t *testing.T) {
+	b := newRig(t)
+	for range 2 {
+		ref := b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"})
+		b.wantCode(b.writeInto(ref, put("a", "1")).Error, "")
+		b.wantVersion(b.commitUnderKey(ref, ""), 1)
+	}
 }
 
 func TestAKeyPassesOverClaimsOfAbsenceThatItsFirstRunLacked(t *testing.T) {

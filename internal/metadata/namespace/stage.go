@@ -110,6 +110,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		s.addRemovals(t, commit.Changes)
+		t.Absences = addChanges(t.Absences, p.excusedDeletions) // The first run may have found nothing either, and gone on.
 	} else {
 		t.Fingerprint = addChanges(t.Fingerprint, commit.Changes)
 		for _, change := range commit.Changes {
@@ -185,6 +186,9 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	if change.GetRestore() != nil || change.GetDelete().GetMissingOk() || change.GetCopy().GetMissingOk() {
 		return nil
 	}
+	if change.GetDelete() != nil && p.excuses(change.Path) {
+		return nil
+	}
 	source, err := p.sourceOf(change)
 	if err != nil {
 		return failed(err)
@@ -210,7 +214,7 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 			return failed(errSourceMoved(searched))
 		}
 	}
-	return failed(errNoSuchPath(sourcePath(change)))
+	return failed(errAbsentFor(lease.Transaction, sourcePath(change)))
 }
 
 // planFor begins a plan of a transaction's writes. A spill's changes are one commit's, and so do not see each other.

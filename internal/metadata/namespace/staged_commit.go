@@ -59,7 +59,7 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	}
 	options := cmp.Or(commit.Options, &varvepb.CommitOptions{})
 	options.RequestId, options.Author = id.CloneVT(), cmp.Or(options.Author, t.Author)
-	t.OnConflict = commit.OnConflict
+	t.OnConflict, options.IdempotencyKey = commit.OnConflict, cmp.Or(options.IdempotencyKey, t.IdempotencyKey)
 	if commit.Unconfirmed != nil {
 		return s.refuseUnconfirmed(lease, options, commit.Unconfirmed)
 	}
@@ -151,7 +151,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 // prejudgeTransaction answers a commit that is decided without looking at its intents, and is else nil.
 func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
 	t := lease.Transaction
-	result := cmp.Or(s.replayCall(newCall(t.Call, fingerprintOf(t), t.Attempt)), s.prejudge(options, s.contentsOf(t)))
+	result := cmp.Or(s.replayCall(newCall(t.Call, fingerprintOf(t), t.Attempt)), s.judgeRepeat(t, options, s.prejudge(options, s.contentsOf(t))))
 	switch ended := s.checkCompletion(t.Completes); {
 	case result.GetOutcome() != nil:
 		s.noteMerge(t.Ref, options)

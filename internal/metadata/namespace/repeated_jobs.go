@@ -1,0 +1,80 @@
+package namespace
+
+import (
+	"fmt"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+// A job that runs again begins where its first run did (baseOf). If that version has expired, or the job names its key only at the
+// commit, it sees what its first run has done. This file keeps that from counting against it.
+
+// excuses reports whether a path may have failed a condition, or be absent, only because of the first run or what came after it.
+func (p *plan) excuses(path string) bool {
+	t := p.leases.open[p.lease].GetTransaction()
+	if !seesFirstRun(t) || p.intentAt(p.lease, path) != nil {
+		return false
+	}
+	if file := p.base.file(path); file != nil && file.Birth < t.Repeat.Version {
+		return false
+	}
+	t.Repeat.Excused = true
+	return true
+}
+
+func seesFirstRun(t *pb.Transaction) bool { return t.GetRepeat() != nil && t.Base >= t.Repeat.Version }
+
+// excuseSource follows a change that has found nothing to take. It reports whether the first run may have taken that.
+func (p *plan) excuseSource(c *pb.Change) (excused bool, _ error) {
+	change, t := c.Change, p.leases.open[p.lease].GetTransaction()
+	if !seesFirstRun(t) || sourceRef(change) != "" {
+		return false, nil
+	}
+	if change.GetDelete() != nil {
+		if excused = p.excuses(change.Path); excused {
+			p.excusedDeletions = append(p.excusedDeletions, c)
+		}
+		return excused, nil
+	}
+	// A copied file counts for the key, and is known only if it still lies where the first run has put it.
+	if made := p.base.file(change.Path); !change.Recursive && made.GetBirth() == t.Repeat.Version && p.excuses(sourcePath(change)) {
+		return true, p.reuse(change.Path, change.Path, made, nil)
+	}
+	return false, nil
+}
+
+// errAbsentFor is errNoSuchPath for a write to a transaction, which may be nil.
+func errAbsentFor(t *pb.Transaction, path string) *errs.Error {
+	err := errNoSuchPath(path)
+	if seesFirstRun(t) {
+		err.Message += fmt.Sprintf("; the transaction's idempotency key has made version %d already, and the version before that has expired", t.Repeat.Version)
+	}
+	return err
+}
+
+// judgeRepeat takes what its key and its condition say of a transaction's commit, which is nil if they let it be published.
+func (s step) judgeRepeat(t *pb.Transaction, options *varvepb.CommitOptions, result *pb.Result) *pb.Result {
+	if s.header.Level < level.Two || t.Kind != pb.Transaction_KIND_LONG || t.Branch || result.GetOutcome() != nil {
+		return result
+	}
+	key, used := options.GetIdempotencyKey(), &pb.Key{}
+	found := key != "" && findKey(s.rows, s.header, key, used) != nil
+	switch {
+	case !found && t.Repeat.GetExcused():
+		return failed(errs.New(errs.Invalid, "%s began as the repeat of version %d, and its conditions have not been checked; begin another; nothing was applied",
+			t.Ref, t.Repeat.Version))
+	case !found || t.Base < used.Version || len(options.KeyDigest) > 0:
+		return result
+	case t.Base == used.Version && t.Intents == 0 && !t.Restores:
+		return replayed(used.Version) // It holds just that version's files.
+	}
+	why := "name the key when the transaction begins"
+	if t.Repeat != nil {
+		why = "keep the version before that for longer"
+	}
+	return failed(errs.New(errs.Invalid, "the idempotency key %q made version %d. This transaction began after that, and asks for other changes. "+
+		"If it is the same job, that is done; to have it replayed, %s. If it is another, use a new key", key, used.Version, why))
+}
