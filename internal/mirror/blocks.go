@@ -53,6 +53,7 @@ type shipper struct {
 
 	// replaced, if set, collects a branch's files that were written again before their bytes were read. Otherwise those are errors.
 	replaced *sync.Map
+	fresh    *freshBlocks
 
 	mu sync.Mutex
 	// planned has the hashes of the shipments that are not yet imported. A later one is imported after those, and so finds their blocks.
@@ -215,6 +216,9 @@ func (sh *shipper) fetchFiles(ctx context.Context, pieces []*piece) error {
 }
 
 func (sh *shipper) fetchRange(ctx context.Context, p *piece) (err error) {
+	if p.data = sh.fresh.find(p.block.Sha256); p.data != nil {
+		return nil
+	}
 	file := client.Address{Namespace: sh.Source, Ref: refOf(p.version, sh.branch), Path: p.file.Path}
 	options := client.ReadOptions{Offset: int64(p.offset), Length: int64(p.block.Size), Large: p.block.Size > client.MaxBatchedBytes}
 	p.data, _, err = sh.From.Read(sh.source.bind(ctx), file, options)

@@ -86,9 +86,9 @@ func (t *transfer) followWrites(ctx context.Context, branch *pb.Transaction) (as
 		var began uint64
 		var steady bool
 		err := t.persist(ctx, func() error {
-			t.leftOut = false
+			t.leftOut, t.fresh = false, &freshBlocks{}
 			return t.run(ctx, func(ctx context.Context, give sink) (err error) {
-				began, steady, err = t.source.followBranch(ctx, branch, since, give)
+				began, steady, err = t.source.followBranch(ctx, branch, since, t.fresh, give)
 				return err
 			})
 		})
@@ -103,7 +103,7 @@ func (t *transfer) followWrites(ctx context.Context, branch *pb.Transaction) (as
 }
 
 // followBranch gives what has been written since a moment. It returns that of its first page, and whether all pages show the branch as it was then.
-func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since uint64, give sink) (began uint64, steady bool, _ error) {
+func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since uint64, fresh *freshBlocks, give sink) (began uint64, steady bool, _ error) {
 	request := &pb.FeedRequest{Namespace: s.name, After: branch.Base, SkipTo: branch.Ref, WrittenAfter: &since}
 	for steady = true; ; {
 		page, err := ask[pb.FeedResponse](ctx, s, "Feed", request)
@@ -115,6 +115,7 @@ func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since u
 		if request.From == "" {
 			began = page.AsOf
 		}
+		fresh.add(page.FreshBlocks)
 		request.From, steady = page.Versions[0].Next, steady && page.LastWritten <= began
 		if err := give(page.Versions[0]); err != nil || request.From == "" {
 			return began, steady, err

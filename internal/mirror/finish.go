@@ -157,7 +157,7 @@ func (e *ending) hasBranch(ctx context.Context, branch *pb.Transaction) (bool, e
 		return same, err
 	}
 	written := false
-	_, _, err := e.source.followBranch(ctx, branch, brought.asOf, func(part *pb.FeedVersion) error {
+	_, _, err := e.source.followBranch(ctx, branch, brought.asOf, nil, func(part *pb.FeedVersion) error {
 		written = written || len(part.Changes) > 0
 		return nil
 	})

@@ -51,17 +51,39 @@ func TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches(t *t
 	}
 }
 
-func TestAMirrorEndsBesideAFileOfABranchThatIsAlwaysRewritten(t *testing.T) {
+// mirrorBesideRewrites has two files of a branch written anew before each read of a file's bytes.
+func mirrorBesideRewrites(t *testing.T, repeats int) (to site, _ error) {
 	from, to := newPair(t)
-	from.branch("busy", put("a", "0"))
 	var writes atomic.Int64
+	rewrite := func() []client.Change {
+		content := strings.Repeat(fmt.Sprintf("%08d", writes.Add(1)), repeats)
+		return []client.Change{put("a", content), put("b", "with "+content)}
+	}
+	from.branch("busy", rewrite()...)
 	_, err := once(t.Context(), from.through(func(method string, send func() (*http.Response, error)) (*http.Response, error) {
 		if method == "files" {
-			if _, err := from.Transaction("tiles", "busy").Publish(t.Context(), []client.Change{put("a", fmt.Sprint(writes.Add(1)))}, client.PublishOptions{}); err != nil {
+			if _, err := from.Transaction("tiles", "busy").Publish(t.Context(), rewrite(), client.PublishOptions{}); err != nil {
 				return nil, err
 			}
 		}
 		return send()
 	}), to)
+	return to, err
+}
+
+func TestAMirrorEndsBesideSmallFilesOfABranchThatAreAlwaysRewritten(t *testing.T) {
+	to, err := mirrorBesideRewrites(t, 3*blockBytes/8)
+	must(t, err)
+	a, _, err := to.Read(t.Context(), at("busy", "a"), client.ReadOptions{})
+	must(t, err)
+	b, _, err := to.Read(t.Context(), at("busy", "b"), client.ReadOptions{})
+	if must(t, err); len(a) != 3*blockBytes || string(b) != "with "+string(a) {
+		t.Errorf("the files are of different moments: %.20q and %.20q", a, b)
+	}
+	to.wantClean()
+}
+
+func TestAMirrorEndsBesideALargeFileOfABranchThatIsAlwaysRewritten(t *testing.T) {
+	_, err := mirrorBesideRewrites(t, 1<<20/8+1)
 	knownbug.Expect(t, "rewritten-file-stops-a-mirror", err != nil && strings.Contains(err.Error(), "keeps changing"), "the mirror is not finished until the branch's writer pauses")
 }

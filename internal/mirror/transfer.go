@@ -27,6 +27,7 @@ type transfer struct {
 	branchID uint64
 	// follows is set if what is written to it meanwhile will come in another pass. leftOut says that some file was left to that.
 	follows, leftOut bool
+	fresh            *freshBlocks
 }
 
 // run imports all that `read` gives. Reading, sending blocks and importing go on side by side.
@@ -34,7 +35,7 @@ func (t *transfer) run(ctx context.Context, read func(context.Context, sink) err
 	group, ctx := errgroup.WithContext(ctx)
 	queue, blocks := make(chan *shipment, batchesAhead), newShipper(ctx, t.job, t.branch)
 	if t.follows {
-		blocks.replaced = &sync.Map{}
+		blocks.replaced, blocks.fresh = &sync.Map{}, t.fresh
 	}
 	// A failure to read or to send ends the run only in its turn, so that all before it is kept.
 	var readErr error

@@ -7442,8 +7442,10 @@ type FeedResponse struct {
 	Versions  []*FeedVersion `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	Deletions *Deletions     `protobuf:"bytes,290,opt,name=deletions,proto3" json:"deletions,omitempty"`
 	// With `written_after`: the moment of this page, and that of its last write. Both count entries of the namespace's log.
-	AsOf          uint64 `protobuf:"varint,600,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	LastWritten   uint64 `protobuf:"varint,601,opt,name=last_written,json=lastWritten,proto3" json:"last_written,omitempty"`
+	AsOf        uint64 `protobuf:"varint,600,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	LastWritten uint64 `protobuf:"varint,601,opt,name=last_written,json=lastWritten,proto3" json:"last_written,omitempty"`
+	// With a `written_after` above 0: the bytes of some small blocks of its files, which may be replaced before they could be asked for.
+	FreshBlocks   [][]byte `protobuf:"bytes,602,rep,name=fresh_blocks,json=freshBlocks,proto3" json:"fresh_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7504,6 +7506,13 @@ func (x *FeedResponse) GetLastWritten() uint64 {
 		return x.LastWritten
 	}
 	return 0
+}
+
+func (x *FeedResponse) GetFreshBlocks() [][]byte {
+	if x != nil {
+		return x.FreshBlocks
+	}
+	return nil
 }
 
 type FeedKeysRequest struct {
@@ -9808,12 +9817,13 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0fdeletions_up_to\x18\xa2\x02 \x01(\x04R\rdeletionsUpTo\x12&\n" +
 	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\x12)\n" +
 	"\rwritten_after\x18\xd8\x04 \x01(\x04H\x00R\fwrittenAfter\x88\x01\x01B\x10\n" +
-	"\x0e_written_after\"\xaf\x01\n" +
+	"\x0e_written_after\"\xd3\x01\n" +
 	"\fFeedResponse\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12\x14\n" +
 	"\x05as_of\x18\xd8\x04 \x01(\x04R\x04asOf\x12\"\n" +
-	"\flast_written\x18\xd9\x04 \x01(\x04R\vlastWritten\"X\n" +
+	"\flast_written\x18\xd9\x04 \x01(\x04R\vlastWritten\x12\"\n" +
+	"\ffresh_blocks\x18\xda\x04 \x03(\fR\vfreshBlocks\"X\n" +
 	"\x0fFeedKeysRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12'\n" +
 	"\x04from\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04from\"^\n" +

@@ -2509,6 +2509,15 @@ func (m *FeedResponse) CloneVT() *FeedResponse {
 		}
 		r.Versions = tmpContainer
 	}
+	if rhs := m.FreshBlocks; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.FreshBlocks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -9857,6 +9866,17 @@ func (m *FeedResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FreshBlocks) > 0 {
+		for iNdEx := len(m.FreshBlocks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FreshBlocks[iNdEx])
+			copy(dAtA[i:], m.FreshBlocks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FreshBlocks[iNdEx])))
+			i--
+			dAtA[i] = 0x25
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.LastWritten != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastWritten))
 		i--
@@ -14153,6 +14173,12 @@ func (m *FeedResponse) SizeVT() (n int) {
 	}
 	if m.LastWritten != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastWritten))
+	}
+	if len(m.FreshBlocks) > 0 {
+		for _, b := range m.FreshBlocks {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -31756,6 +31782,38 @@ func (m *FeedResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 602:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreshBlocks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FreshBlocks = append(m.FreshBlocks, make([]byte, postIndex-iNdEx))
+			copy(m.FreshBlocks[len(m.FreshBlocks)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -98,8 +98,16 @@ func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.Fe
 			return nil, err
 		}
 	}
-	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_Feed{Feed: r}})
-	return cmp.Or(answer.GetFeed(), &varvepb.FeedResponse{}), err
+	ns, err := rd.namespaces.Lookup(ctx, r.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := rd.askAdmitted(ctx, ns, &pb.Query{Op: &pb.Query_Feed{Feed: r}})
+	page := cmp.Or(answer.GetFeed(), &varvepb.FeedResponse{})
+	if err == nil && len(answer.Places) > 0 {
+		page.FreshBlocks, err = rd.readBlocks(ctx, ns, answer.Places)
+	}
+	return page, err
 }
 
 // ListLost returns one page of the files that have lost more than their protection covers. It takes the unmarked nodes as down.

@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
+	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -71,6 +73,31 @@ func (rd *Reader) ReadFiles(ctx context.Context, r *varvepb.ReadFilesRequest, re
 	}
 	// The stores may have taken seconds, in which the caller's access key may have been revoked.
 	return &varvepb.ReadFilesResponse{Contents: contents, At: answer.Many[0].At}, route.Permitted(ctx)
+}
+
+// readBlocks returns those of some small blocks that can be read at once.
+func (rd *Reader) readBlocks(ctx context.Context, ns *clusterpb.Namespace, places []*blockpb.Place) (read [][]byte, _ error) {
+	flow, bytes := admit.FlowOf(ctx, ns), int64(0)
+	for _, place := range places {
+		bytes += int64(place.Block.Size)
+	}
+	if err := rd.limits.Fetched.Take(ctx, flow, bytes, admit.MemoryTimeout); err != nil {
+		return nil, err
+	}
+	defer rd.limits.Fetched.Give(flow, bytes)
+	wanted := make([]packs.Wanted, len(places))
+	for i, place := range places {
+		wanted[i] = packs.Wanted{Namespace: ns.Id, Place: place, Into: make([]byte, place.Block.Size)}
+	}
+	brief, cancel := context.WithTimeout(ctx, batchTimeout)
+	defer cancel()
+	rd.packs.ReadMany(brief, wanted)
+	for _, w := range wanted {
+		if w.Err == nil {
+			read = append(read, w.Into)
+		}
+	}
+	return read, route.Permitted(ctx)
 }
 
 // planBatch takes as many of the files that were found as fit in a reply.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -78,7 +79,10 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 	case q.answer.Branch && t.at != after:
 		return errs.New(errs.Conflict, "the branch %s begins at version %d, and not at %d", ref, t.at, after)
 	case q.answer.Branch:
-		page.addBranch(page.begin(t, after, from), t.layers[0])
+		part := page.begin(t, after, from)
+		if page.addBranch(part, t.layers[0]); page.writtenAfter != nil && *page.writtenAfter != 0 && page.blocks != nil {
+			q.answer.Places = page.placesOfFresh(part)
+		}
 		return nil
 	case t.at < after:
 		return errs.New(errs.Invalid, "a feed cannot go back from version %d to %d", after, t.at)
@@ -106,6 +110,24 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 		compare(before, t, "", from, visit)
 	}
 	return err
+}
+
+// placesOfFresh lets the gateway read small files as the page has them. A writer may replace each sooner than the reader could ask.
+func (p *feedPage) placesOfFresh(part *varvepb.FeedVersion) (places []*blockpb.Place) {
+	const mostFileBytes, mostPlaces = 1 << 20, 1000
+	left := uint64(4 * mostFileBytes)
+	for _, change := range part.Changes {
+		if change.File.Size > min(left, mostFileBytes) || len(places)+len(change.File.Blocks) > mostPlaces {
+			continue
+		}
+		left -= change.File.Size
+		for _, b := range change.File.Blocks {
+			hash, _ := hex.DecodeString(b.Sha256) // It has just been encoded.
+			row := p.blocks.named(p.rows, hash)
+			places = append(places, &blockpb.Place{Block: &blockpb.Block{Sha256: hash, Size: uint32(b.Size)}, Pack: p.blocks.pack(p.rows, row.Pack).Pack, Offset: row.Offset})
+		}
+	}
+	return places
 }
 
 func retainedTree(rows *tables.Reader, h *pb.Header, version uint64) (tree, error) {
