@@ -8,8 +8,20 @@ Found by: an independent tester (a model) of Python and fsspec.
 
 **Fix.** `BeginTransaction` takes the key. From level 2 on, if that has made a version, the transaction begins where the first run did, or else at the version before that one's commit. At first it knew only the latter, and a tester (a model) showed that a job then saw files which had come during its first run. That serves deletions, moves and conditions alike, from any process or door. The new fields `Begin.idempotency_key` and `Key.base` cover a job that is run again, and replace nothing.
 
-**What else was weighed.** To excuse absent files would not serve a move, whose file counts for the key, nor a job that looks before it deletes. To leave deletions out of the comparison would replay a job that deletes other files. Neither was built.
+**Where it cannot begin there.** That version may have expired. The transaction then begins at the head, and sees its first run's work. `Transaction.repeat` notes the key's version, and covers that case alone.
+A condition or a deletion is excused at a path that is absent, or no older than that version, and that the transaction has not written. A moved or copied file is taken from where the first run put it.
+A transaction that has been excused never makes a version, under whatever key.
 
-**Cost.** One look-up at the start. A job is served as before if that version has expired, or if it names its key only at the commit.
+A tester (a model) then showed that a shell job which syncs into a transaction was refused though it deleted nothing: its repeat found nothing to write, and `txn begin` could not name the key.
+Now it can, as can Go's `Begin`. The transaction keeps the key (`Transaction.idempotency_key`), so that a commit which forgets it does not apply twice.
 
-**Test.** `TestAJobThatRunsAgainFindsWhatItsFirstRunDid`, `TestAJobThatRunsAgainSeesNothingThatCameDuringItsFirstRun` and `python/tests/test_repeated_jobs.py`.
+**What no design serves.** A job may choose its changes by what it reads. Once retention has erased those bytes, or if it has read the head before it named its key, its repeat asks for other changes.
+To the log that is another job under the same key, which must be refused (P18). The refusal used to say only "use a new key". It now says that the key has made a version, and that the same job is done.
+
+**What else was weighed.** To replay an empty transaction whose base is the key's own version was built, and taken out: the random histories rightly hold that to P18's "other contents", and it served only until anybody's next commit.
+To leave deletions out of the comparison would replay a job that deletes other files. To pin each key's base would end retention, since keys are kept for ever.
+
+**Cost.** One look-up at the start, and the key in the transaction's row.
+
+**Test.** `TestAJobThatRunsAgainFindsWhatItsFirstRunDid`, `TestAJobThatRunsAgainSeesNothingThatCameDuringItsFirstRun`, `TestAJobIsReplayedThoughTheVersionThatItBeganAtHasExpired`,
+`TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes`, `TestAShellJobThatSyncsIntoATransactionIsReplayed` and `python/tests/test_repeated_jobs.py`.

@@ -10,6 +10,6 @@ Found by: the author (a model) of the fix to keyed puts at a full quota.
 
 **What else was weighed.** To exempt a repeat from the quota would break P150.
 
-**Cost.** A write that is `full` reads its sources once more. A writer that sends its bytes all the same, as through S3, is still refused.
+**Cost.** A write that is `full` reads its sources once more. A writer that sends its bytes all the same has [an entry of its own](bug-keyed-transaction-through-http-is-full-when-repeated.md).
 
 **Test.** `test_so_is_a_keyed_transaction`.

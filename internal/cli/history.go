@@ -59,16 +59,18 @@ func (a *app) diffCommand() *cobra.Command {
 		func(ctx context.Context, c *client.Client, args []string) error {
 			from, fromErr := client.ParseAddress(args[0])
 			to, err := client.ParseAddress(args[len(args)-1])
-			if err = cmp.Or(fromErr, err); err == nil && len(args) == 1 {
-				from, to, err = impliedPair(ctx, c, from)
-			}
-			if err != nil {
+			if err = cmp.Or(fromErr, err); err != nil {
 				return err
 			}
 			if from.Namespace != to.Namespace || asFolder(from).Path != asFolder(to).Path {
 				return invalid("a diff compares one place at two versions: the addresses may differ only in their @REF")
 			}
-			differences, err := readDiff(ctx, c, from, to)
+			var differences []client.Difference
+			if len(args) == 1 {
+				differences, err = readImpliedDiff(ctx, c, from)
+			} else {
+				differences, err = readDiff(ctx, c, from, to)
+			}
 			if err != nil {
 				return err
 			}
@@ -80,6 +82,25 @@ be at a version, a snapshot, the newest version, a branch or an open transaction
 One address is compared with the newest version. Without a ref it shows the last commit, and a branch or a transaction shows its own writes.`
 	command.Args = cobra.RangeArgs(1, 2)
 	return command
+}
+
+// readImpliedDiff takes a later pair of versions if others' commits have let one expire before it was held.
+func readImpliedDiff(ctx context.Context, c *client.Client, one client.Address) (differences []client.Difference, failure error) {
+	const mostPairs = 30
+	var last client.Address
+	for range mostPairs {
+		from, to, err := impliedPair(ctx, c, one)
+		if err != nil {
+			return nil, err
+		} else if from == last {
+			break
+		}
+		if differences, failure = readDiff(ctx, c, from, to); client.Code(failure) != client.NotFound {
+			break
+		}
+		last = from
+	}
+	return differences, failure
 }
 
 // impliedPair returns what a diff of one address compares.

@@ -186,6 +186,9 @@ func (j *job) repeat(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	lacks, err := j.findShortfall(ctx, source, mirror, j.isSameBranch)
+	if err == nil && !j.old {
+		lacks.keys, err = j.lacksKeys(ctx, source.Head)
+	}
 	if err != nil {
 		return Report{}, err
 	} else if lacks.String() != "" {
@@ -221,7 +224,7 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 		r.Notes = append(r.Notes, "the source does not tell which branches have ended, so for a day a branch is merged or removed here only with --branch-id, "+
 			"as `varve branch ls` gives it")
 	}
-	if !j.finished && j.old {
+	if j.old {
 		r.Notes = append(r.Notes, "the mirror lacks the source's idempotency keys, which its release does not list; a job that is repeated here commits again")
 	}
 	if source.Mirror != nil {

@@ -11,7 +11,7 @@ import (
 // They come oldest first, so a page that has only later ones ends it, however fast the source is written.
 func (j *job) bringKeys(ctx context.Context, head uint64) error {
 	for from := (&pb.KeysPlace{}); from != nil && !j.old; {
-		page, err := ask[pb.UsedKeys](ctx, j.source, "FeedKeys", &pb.FeedKeysRequest{Namespace: j.Source, From: from})
+		page, err := j.source.listKeys(ctx, from)
 		if err != nil || !slices.ContainsFunc(page.Listed, func(key *pb.UsedKey) bool { return key.Version <= head }) {
 			return err
 		}
@@ -21,4 +21,31 @@ func (j *job) bringKeys(ctx context.Context, head uint64) error {
 		from = page.Next
 	}
 	return nil
+}
+
+// lacksKeys reports whether a finished mirror is without its source's oldest keys, as one is that de1d3e55's command has made.
+func (j *job) lacksKeys(ctx context.Context, head uint64) (bool, error) {
+	page, err := j.source.listKeys(ctx, &pb.KeysPlace{})
+	if err != nil {
+		return false, err
+	}
+	wanted := map[string]bool{}
+	for _, key := range page.Listed {
+		if key.Version <= head {
+			wanted[string(key.Sha256)] = true
+		}
+	}
+	for from := (&pb.KeysPlace{}); from != nil && len(wanted) > 0; from = page.Next {
+		if page, err = j.mirror.listKeys(ctx, from); err != nil {
+			return false, err
+		}
+		for _, key := range page.Listed {
+			delete(wanted, string(key.Sha256))
+		}
+	}
+	return len(wanted) > 0, nil
+}
+
+func (s *site) listKeys(ctx context.Context, from *pb.KeysPlace) (*pb.UsedKeys, error) {
+	return ask[pb.UsedKeys](ctx, s, "FeedKeys", &pb.FeedKeysRequest{Namespace: s.name, From: from})
 }

@@ -125,16 +125,16 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	}
 	j.source.id, j.old = source.Id, source.Origin == nil
 	j.canTell = !j.old && source.Mirror == nil
-	if err := j.checkRemoved(ctx); err != nil {
-		return nil, nil, err
+	for _, check := range []func(context.Context) error{j.checkMirrorLevel, j.checkSourceLevel, j.checkRemoved} {
+		if err := check(ctx); err != nil {
+			return nil, nil, err
+		}
 	}
 	if mirror, err = j.mirror.describe(ctx); errs.Is(err, errs.NotFound) {
 		if err = j.create(ctx, source); err == nil {
 			j.created = true
 			mirror, err = j.mirror.describe(ctx)
 		}
-	} else if err == nil && mirror.Mirror != nil {
-		err = j.checkSourceLevel(ctx)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -19,11 +19,6 @@ const stagedBytes = 256 << 40
 
 // create makes the mirror. One that is refused gives its place back, of which an access key gets only so many.
 func (j *job) create(ctx context.Context, source *pb.Namespace) error {
-	for _, check := range []func(context.Context) error{j.checkMirrorLevel, j.checkSourceLevel} {
-		if err := check(ctx); err != nil {
-			return err
-		}
-	}
 	if err := j.checkNamesFit(ctx, source); err != nil {
 		return err
 	}

@@ -2510,9 +2510,11 @@ type Transaction struct {
 	// From level 2 on: the key that it began with, which a commit that names none has.
 	IdempotencyKey string `protobuf:"bytes,830,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Set if that key had made a version by then.
-	Repeat        *Repeat `protobuf:"bytes,831,opt,name=repeat,proto3" json:"repeat,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Repeat *Repeat `protobuf:"bytes,831,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// It began at level 2, and so has had all its `absences`. Those of any other are left out, since a repeat would have more.
+	CountsAbsences bool `protobuf:"varint,832,opt,name=counts_absences,json=countsAbsences,proto3" json:"counts_absences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -2788,6 +2790,13 @@ func (x *Transaction) GetRepeat() *Repeat {
 		return x.Repeat
 	}
 	return nil
+}
+
+func (x *Transaction) GetCountsAbsences() bool {
+	if x != nil {
+		return x.CountsAbsences
+	}
+	return false
 }
 
 // Repeat marks the transaction of a job that runs again.
@@ -4173,7 +4182,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xb4\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xde\n" +
 	"\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
@@ -4212,7 +4221,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\asources\x18\xe5\x02 \x01(\v2\x18.varve.namespace.SourcesR\asources\x12&\n" +
 	"\x0ewatches_copies\x18\xeb\x03 \x01(\bR\rwatchesCopies\x12(\n" +
 	"\x0fidempotency_key\x18\xbe\x06 \x01(\tR\x0eidempotencyKey\x120\n" +
-	"\x06repeat\x18\xbf\x06 \x01(\v2\x17.varve.namespace.RepeatR\x06repeat\"9\n" +
+	"\x06repeat\x18\xbf\x06 \x01(\v2\x17.varve.namespace.RepeatR\x06repeat\x12(\n" +
+	"\x0fcounts_absences\x18\xc0\x06 \x01(\bR\x0ecountsAbsences\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -783,6 +783,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.WatchesCopies = m.WatchesCopies
 	r.IdempotencyKey = m.IdempotencyKey
 	r.Repeat = m.Repeat.CloneVT()
+	r.CountsAbsences = m.CountsAbsences
 	if rhs := m.Pinned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3461,6 +3462,18 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountsAbsences {
+		i--
+		if m.CountsAbsences {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Repeat != nil {
 		size, err := m.Repeat.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5975,6 +5988,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.Repeat != nil {
 		l = m.Repeat.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CountsAbsences {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13073,6 +13089,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 832:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountsAbsences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CountsAbsences = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,6 +30,7 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	idle := s.stock("idle", striped())
 	probed, untouched := s.create("probed", striped()), s.create("untouched", striped())
 	source := s.stockToMirror("source")
+	source.do("Commit", object{"changes": []object{put("keyed", "1")}, "options": object{"idempotency_key": "job"}})
 	roll := func(binary, want string, nodes ...string) {
 		t.Helper()
 		if output := s.drill("A rolling upgrade", "BINARY="+binary, "NAMES="+strings.Join(nodes, " ")); !strings.Contains(output, want) {
@@ -66,6 +67,14 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	untouched.wantRules(2)
 	s.wantFacts()
 	source.wantMirroredBy("finished", format5, thisBuild)
+	repeat := func(by build) []string {
+		return []string{"mirror", "create", fmt.Sprint("finished-", by), "--source", source.name, "--from", s.ConfigFile(), "--once"}
+	}
+	operator.command(repeat(thisBuild)...)
+	operator.wantRefused("its idempotency keys", repeat(format5)...)
+	byOld := namespace{&operator, fmt.Sprint("finished-", format5)}
+	byOld.do("BeginTransaction", object{"branch": "nightly"})
+	operator.wantRefused("--branch-id", "branch", "rm", "varve://"+byOld.name+"@nightly")
 	idle.finish()
 	stop()
 	s.wantSound()

@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -54,9 +55,9 @@ func TestTheRelativeRefsOfOneCommitNeverCountFromDifferentHeads(t *testing.T) {
 	must(t, err)
 }
 
-func TestACopyFromMoreRelativeRefsThanItMayHoldOutlastsTheirVersions(t *testing.T) {
+func TestACopyFromManyRelativeRefsOutlastsTheirVersions(t *testing.T) {
 	t.Parallel()
-	const refs = maxSourceHolds + 1
+	const refs = 17
 	r := newRig(t, &varvepb.Settings{KeepVersions: new(uint64(refs + 1))}, 0)
 	for range refs + 1 {
 		r.put(Destination{}, "d/a", random(100))
@@ -70,6 +71,27 @@ func TestACopyFromMoreRelativeRefsThanItMayHoldOutlastsTheirVersions(t *testing.
 	r.put(Destination{}, "other", random(100))
 	r.eventually("version 1 has expired", func() bool { return r.describe().Oldest > 1 })
 	_, err = p.Commit(nil)
-	knownbug.Expect(t, "moving-ref-expires", errs.Is(err, errs.NotFound), "a copy from 17 relative refs is not_found, though each has had its source at every moment")
+	must(t, err)
 	r.mustChange("", copyOfFolder("d/", fmt.Sprint("~", refs), "f/"))
+}
+
+func TestACopyFromARelativeRefThatCannotBeHeldIsRefusedForThatReason(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, &varvepb.Settings{KeepVersions: new(uint64(2))}, 0)
+	r.put(Destination{}, "d/a", random(100))
+	r.put(Destination{}, "d/a", random(100))
+	var readers errgroup.Group
+	for range 64 {
+		readers.Go(func() (err error) {
+			for err == nil {
+				_, err = r.BeginTransaction(t.Context(), &varvepb.BeginTransactionRequest{Namespace: tiles, ReadOnly: true, TtlMs: 3600_000})
+			}
+			return err
+		})
+	}
+	r.wantCode("the last hold", readers.Wait(), errs.Overloaded)
+	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
+	must(t, err)
+	defer p.Close()
+	r.wantCode("the copy", p.Add(copyOfFolder("d/", "~1", "e/"), nil), errs.Overloaded)
 }

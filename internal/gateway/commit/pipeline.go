@@ -136,6 +136,7 @@ type Publish struct {
 	spill  *bind.Held     // nil until it is needed
 	clock  *clock         // likewise
 	rerun  *rerun         // nil unless LookUp has found its key
+	repeat repeat
 	// written are its large files.
 	written []Written
 	// leave stops renewing the client's transaction, and the upload that it completes.
@@ -263,13 +264,8 @@ func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error
 		p.countBlocks(added)
 		return nil
 	}
-	if p.upload == nil {
-		if p.upload, err = p.pl.uploads.Begin(p.uploading, p.ns, upload.Target{Transaction: p.to.Transaction, Protection: p.to.Protection}, p.mostBytes); err != nil {
-			return p.pl.namespaces.CheckSuccessor(p.ctx, p.ns, err)
-		}
-	}
-	added.Blocks, err = p.upload.File(change.Path, change.GetPut().Size, content)
-	if change.IfVersion != nil && *change.IfVersion == 0 {
+	added.Blocks, err = p.storeFile(change, content)
+	if change.IfVersion != nil && *change.IfVersion == 0 && p.upload != nil {
 		p.upload.NoteNewPath(added.Blocks)
 	}
 	p.countBlocks(added)
@@ -281,6 +277,7 @@ func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, erro
 	w := admit.Write{Began: time.Now(), Namespace: p.ns, ID: options.GetRequestId()}
 	turn := p.ticket.Await()
 	outcome, err := p.commit(options, &w)
+	err = p.repeat.explain(err)
 	if turn.End(err); err != nil && errs.From(err, "").InProgress {
 		p.readings = nil // They are left for the next attempt.
 	}
@@ -351,9 +348,9 @@ func (p *Publish) describePiece(piece *pb.Commit) *pb.Commit {
 
 // store gives a piece packs of its own, and waits for every shard's receipt. The next piece may then begin.
 func (p *Publish) store(piece *pb.Commit) (err error) {
-	if p.upload != nil {
+	if p.upload != nil && p.repeat.noRoom == nil {
 		piece.Packs, err = p.upload.Flush()
-		p.fresh, p.heard = p.upload.Fresh(), p.upload.Heard()
+		p.fresh, p.heard, err = p.upload.Fresh(), p.upload.Heard(), p.repeat.unlessNoRoom(err)
 	}
 	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
 	p.changes, p.blocks, p.changeBytes, p.unconfirmed, p.gathered = nil, 0, 0, nil, false
@@ -389,7 +386,7 @@ func (p *Publish) send(piece *pb.Commit, r *request) (*pb.Result, error) {
 	for rewrites := 0; ; {
 		result, err := p.attempt(piece, r, rewrites)
 		if outcome := result.GetOutcome(); err != nil || outcome != nil {
-			if p.upload != nil && outcome != nil && !outcome.Replayed {
+			if p.upload != nil && outcome != nil && !outcome.Replayed && p.repeat.noRoom == nil {
 				p.upload.Succeeded()
 			}
 			return result, err

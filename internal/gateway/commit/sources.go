@@ -9,9 +9,6 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// maxSourceHolds bounds the places for transactions that one publish takes.
-const maxSourceHolds = 16
-
 // sourceBase is the version that the head or a date has named, from which all of a publish's refs with that base count back.
 type sourceBase struct {
 	version  uint64
@@ -60,13 +57,17 @@ func (p *Publish) fixSource(ref *string) error {
 		}
 		from = &sourceBase{version: answer.DatedVersion, firstRef: given}
 		p.sourceVersions[base] = from
-		if kept := answer.Description.GetSettings(); p.sourceHolds == nil && (kept.GetKeepVersions() != 0 || kept.GetKeepForMs() != 0) {
+		if kept := answer.Description.GetSettings(); p.sourceHolds == nil && p.rerun == nil && (kept.GetKeepVersions() != 0 || kept.GetKeepForMs() != 0) {
 			p.sourceHolds = map[string]*bind.Held{}
 		}
 	}
 	*ref = names.VersionRef(from.version) + strings.TrimPrefix(given, base)
-	if p.sourceHolds != nil && p.sourceHolds[given] == nil && len(p.sourceHolds) < maxSourceHolds {
-		from.overtaken = p.holdSource(given, *ref) || from.overtaken
+	if p.sourceHolds != nil && p.sourceHolds[given] == nil {
+		overtaken, err := p.holdSource(given, *ref)
+		if err != nil {
+			return err
+		}
+		from.overtaken = from.overtaken || overtaken
 	}
 	if from.several = from.several || given != from.firstRef; from.several && from.overtaken {
 		return errs.New(errs.Unavailable, "a version that %s or %s named expired before it could be held, so they would not count from the same one", from.firstRef, given)
@@ -77,17 +78,21 @@ func (p *Publish) fixSource(ref *string) error {
 	return nil
 }
 
-// holdSource takes what a ref names now, if what it named a moment ago has expired already. A failure is left to the log, which may have
-// an earlier answer to the request.
-func (p *Publish) holdSource(given, fixed string) (overtaken bool) {
+// holdSource takes what a ref names now, if what it named a moment ago has expired already. A ref that names nothing is left to the log,
+// which may have an earlier answer to the request. Any other failure ends the attempt, since the version could expire without a hold.
+func (p *Publish) holdSource(given, fixed string) (overtaken bool, _ error) {
 	held, err := p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, fixed)
 	if overtaken = errs.Is(err, errs.NotFound); overtaken {
 		held, err = p.pl.namespaces.Hold(p.ctx, p.ns, pb.Transaction_KIND_READ_ONLY, given)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		p.sourceHolds[given] = held
+		return overtaken, nil
+	case errs.Is(err, errs.NotFound) || errs.Is(err, errs.Damaged) || errs.Is(err, errs.Invalid):
+		return false, nil
 	}
-	return overtaken && err == nil
+	return false, OwnFailure(err)
 }
 
 func releaseAll(holds map[string]*bind.Held) {

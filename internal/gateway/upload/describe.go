@@ -62,3 +62,18 @@ func (d *Describer) Blocks(path string) ([]*blockpb.Block, error) {
 	}
 	return nil, errManyBlocks(path)
 }
+
+// CheckCut holds a file that was only described to what File demands of one that is stored.
+func CheckCut(path string, size *uint64, blocks []*blockpb.Block, blockBytes int) error {
+	total := uint64(0)
+	for _, b := range blocks {
+		if total%uint64(blockBytes) != 0 || int(b.Size) > blockBytes {
+			return errUneven(path, blockBytes)
+		}
+		total += uint64(b.Size)
+	}
+	if size != nil && total != *size {
+		return errOtherSize(path)
+	}
+	return nil
+}

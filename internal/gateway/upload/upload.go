@@ -215,20 +215,28 @@ func (u *Upload) File(path string, size *uint64, content Content) ([]*blockpb.Bl
 			}
 			// Equal files must have equal blocks.
 			if total%uint64(u.blockBytes()) != 0 || int(b.Size) > u.blockBytes() {
-				return nil, errs.New(errs.Invalid, "every block of %q but the last must have %d bytes", path, u.blockBytes())
+				return nil, errUneven(path, u.blockBytes())
 			}
 			blocks, total = u.few.addToFile(blocks, b), total+uint64(b.Size)
 		}
 		ended = ended && skipped == nil
 		switch {
 		case u.leftBytes < 0 || size != nil && (total > *size || ended && total < *size):
-			return nil, errs.New(errs.Invalid, "%q does not have the size that was declared; nothing was applied", path)
+			return nil, errOtherSize(path)
 		case len(blocks) > namespace.MaxFileBlocks:
 			return nil, errManyBlocks(path)
 		case ended:
 			return blocks, nil
 		}
 	}
+}
+
+func errUneven(path string, blockBytes int) error {
+	return errs.New(errs.Invalid, "every block of %q but the last must have %d bytes", path, blockBytes)
+}
+
+func errOtherSize(path string) error {
+	return errs.New(errs.Invalid, "%q does not have the size that was declared; nothing was applied", path)
 }
 
 func errManyBlocks(path string) error {

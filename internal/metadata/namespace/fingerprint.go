@@ -57,13 +57,16 @@ func (s step) addFile(t *pb.Transaction, sign int, path string, file *pb.File) {
 // find differs when a job runs again. A restore undoes what came before it, so its place in the order counts.
 func (s step) addRemovals(t *pb.Transaction, changes []*pb.Change) {
 	for _, c := range changes {
+		claims := s.header.Level >= level.Two && ClaimsAbsence(c.Change)
 		switch {
+		case claims && !t.CountsAbsences:
+			continue
 		case restores(c):
 			t.Removals = digestOf(append(describeChange(c), t.Removals...))
 		case c.Change.GetDelete() != nil || c.Change.GetCopy().GetMove():
 			t.Removals = addChanges(t.Removals, []*pb.Change{c})
 		}
-		if s.header.Level >= level.Two && ClaimsAbsence(c.Change) {
+		if claims {
 			t.Absences = addChanges(t.Absences, []*pb.Change{c})
 		}
 	}

@@ -68,8 +68,6 @@ func (s step) judgeRepeat(t *pb.Transaction, options *varvepb.CommitOptions, res
 			t.Ref, t.Repeat.Version))
 	case !found || t.Base < used.Version || len(options.KeyDigest) > 0:
 		return result
-	case t.Base == used.Version && t.Intents == 0 && !t.Restores:
-		return replayed(used.Version) // It holds just that version's files.
 	}
 	why := "name the key when the transaction begins"
 	if t.Repeat != nil {

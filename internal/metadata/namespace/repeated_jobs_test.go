@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -67,14 +68,6 @@ func TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes(t
 	b.wantCode(b.commitUnderKey(ref, "another").Error, errs.Invalid)
 }
 
-func TestARepeatThatFindsNothingToDoAtItsKeysVersionIsReplayed(t *testing.T) {
-	b := newRig(t)
-	b.wantVersion(b.runKeyedJob(put("a", "1")), 1)
-	b.wantReplay(b.commitUnderKey(b.beginWith(&pb.Begin{LifeMs: 60_000}), "job"), 1)
-	b.commit(put("a", "2"))
-	b.wantCode(b.commitUnderKey(b.beginWith(&pb.Begin{LifeMs: 60_000}), "job").Error, errs.Invalid)
-}
-
 func TestACommitThatNamesNoKeyHasThatOfItsBeginning(t *testing.T) {
 	b := newRig(t)
 	for range 2 {
@@ -92,6 +85,21 @@ func TestAKeyPassesOverClaimsOfAbsenceThatItsFirstRunLacked(t *testing.T) {
 	b.wantVersion(b.runKeyedJob(put("c/0", "ones"), claim), 1)
 	b.wantCode(b.runKeyedJob(put("c/0", "twos"), claim).Error, errs.Invalid)
 	b.wantCode(b.runKeyedJob(put("c/0", "ones"), deletingIfThere("c/1")).Error, errs.Invalid)
+}
+
+func TestAJobThatWasOpenDuringTheRiseToLevelTwoIsReplayed(t *testing.T) {
+	claim := func(path string) *pb.Change {
+		c := deletingIfThere(path)
+		c.Change.IfSeen = &varvepb.Seen{}
+		return c
+	}
+	b := newRigAt(t, level.One)
+	ref := b.beginWith(&pb.Begin{LifeMs: 60_000})
+	b.wantCode(b.writeInto(ref, put("c/0", "ones")).Error, "")
+	b.level = level.Two
+	b.wantCode(b.writeInto(ref, claim("c/2")).Error, "")
+	b.wantVersion(b.commitUnderKey(ref, "job"), 1)
+	b.wantReplay(b.runKeyedJob(put("c/0", "ones"), claim("c/1"), claim("c/2")), 1)
 }
 
 func TestASiblingsLaterAttemptLetsNoCopyOfTheFirstIn(t *testing.T) {

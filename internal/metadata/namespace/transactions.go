@@ -100,6 +100,11 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions, Holder: begin.Holder,
 		WatchesSources: begin.WatchesSources, WaitsForTwins: begin.WaitsForTwins,
 	}
+	if s.header.Level >= level.Two {
+		if t.IdempotencyKey = begin.IdempotencyKey; firstRun.Version != 0 {
+			t.Repeat = &pb.Repeat{Version: firstRun.Version}
+		}
+	}
 	if t.Upload = begin.Upload; t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.
 	} else {
@@ -130,7 +135,7 @@ func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
 
 func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
 	t := lease.Transaction
-	lease.Id = s.index
+	lease.Id, t.CountsAbsences = s.index, s.header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG
 	s.leases.renew(lease, s.header.LoggedMs)
 	s.batch.Put(textKey(tableFates, t.Ref), &pb.Fate{Lease: s.index})
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: base, Transaction: t.Ref}}
