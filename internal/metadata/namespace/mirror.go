@@ -185,9 +185,6 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 			s.discard(s.leases.open[id], reason)
 		}
 	}
-	if finish.GetWitness() == "" && h.Level >= level.Two { // That is de1d3e55's command, which brings no ended branch.
-		s.importFate(&varvepb.EndedBranch{Name: names.AnyBranch, RestMs: branchRestMs})
-	}
 	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.unixMs, Complete: true, Mirrored: true}})
 	h.DeletionsForgotten = deletionsForgotten(h)
 	h.Mirror, h.EraOffset = nil, era.Offset(next)
