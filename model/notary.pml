@@ -16,6 +16,8 @@
  * holders, be they voters that have promised or notaries that have noted, and a restart does without any k. Then two faults lose nothing,
  * whoever is silent. With ALWAYS_NOTED each set is again one notary, which stands for a sound holder that a restart meets (quorum.pml).
  * A search of either with SECOND_LOSER takes minutes, so journal/bug-old-voter-old-notary.md has those.
+ * Two old disks from before a naming hear of it only from the former set. So a group is founded with one, and one of level 1 notes its
+ * successor even if every voter has that, which FORMER_SPARED takes away.
  * The search starts with voter 1 leading term 1, and its first entry on no other disk.
  *
  * check: holds -DLOSER=0
@@ -39,6 +41,8 @@
  * check: neverGoesOn -DSILENT=1 -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2 -DFAULTY=1
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DRENAME -DUPGRADE
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DRENAME -DFORMER_SPARED
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_FLOOR_REACHED
  * check: nothingLost -DLOSER=0 -DEMPTIED=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
@@ -190,7 +194,11 @@ hidden byte i, t;
 #define held(s) (holders(s) > SILENT + FAULTY)
 #define askedEnough (VOTERS - 1 - count(me.heard) + 2 - count(me.asked) <= SILENT)
 #else
+#ifdef FORMER_SPARED
+#define held(s) within(inForce, me.noted[s] | (within(voters, me.backers[s]) && holdsNaming(self)))
+#else
 #define held(s) within(inForce, me.noted[s])
+#endif
 #define askedEnough within(toAsk, me.asked)
 #endif
 #define backed(s) (needsNoNote(s) || count(me.backers[s] & voters) >= MAJORITY && held(s))
