@@ -27,6 +27,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -42,6 +43,8 @@ type Config struct {
 	Meta *route.Client
 	// Deposit, if not nil, has nodes outside the root save a map.
 	Deposit func(context.Context, *transport.Net, *cluster.Map) error
+	// Notaries, if not nil, chooses the set of a group with these voters.
+	Notaries func(group uint64, voters []consensus.ReplicaID) consensus.Notaries
 	// CheckNothingLeft fails if a namespace that has lost its replicas may yet be recovered.
 	CheckNothingLeft func(context.Context, *clusterpb.Namespace) error
 	// SmallCluster, if not 0, is the number of stores whose suggested protection is the default of new namespaces.
@@ -80,6 +83,7 @@ type Gateway struct {
 	stopMeter    context.CancelFunc
 	smallCluster int
 	deposit      func(context.Context, *transport.Net, *cluster.Map) error
+	notaries     func(group uint64, voters []consensus.ReplicaID) consensus.Notaries
 
 	checkNothingLeft func(context.Context, *clusterpb.Namespace) error
 }
@@ -89,7 +93,7 @@ func New(c Config) *Gateway {
 	g := &Gateway{
 		Limits: admit.NewLimits(c.MemoryBytes, c.QueueDelay), Records: admit.NewRecords(c.Log),
 		net: c.Net, maps: c.Maps, meta: c.Meta, meter: newMeter(), smallCluster: c.SmallCluster, deposit: c.Deposit,
-		checkNothingLeft: c.CheckNothingLeft,
+		checkNothingLeft: c.CheckNothingLeft, notaries: c.Notaries,
 	}
 	g.Limits.FixedCacheBytes = int(c.FixedCacheBytes)
 	stores, leaseLife := packs.New(c.Net, c.Maps, g.Limits.Buffers), cmp.Or(c.LeaseLife, DefaultLeaseLife)

@@ -52,6 +52,9 @@ func (g *Gateway) CreateNamespace(ctx context.Context, r *varvepb.CreateNamespac
 	}
 	before := g.maps.Map().Epoch()
 	create := &clusterpb.CreateNamespace{Id: id, Name: r.Name, Settings: settings, Replicas: r.Replicas, Reuse: r.Reuse, MirrorOf: r.MirrorOf, Origin: r.Origin}
+	if g.notaries != nil {
+		create.Notaries = g.notaries(id, g.maps.Map().NextFounders(r.Replicas)).ToWire()
+	}
 	result, err := g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}})
 	if err != nil {
 		return nil, err

@@ -9,8 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
-// Until it has notaries, a group stops at a power cut that one voter does not survive. Slow syncs draw that time out.
-func TestStatusIsNotOkWhileAGroupHasYetToNameItsNotaries(t *testing.T) {
+// An image from before a group had notaries would not know whom to ask. Slow syncs would draw that time out.
+func TestNoReplicaOfANewNamespaceIsEverWithoutNotaries(t *testing.T) {
 	o := newOutage(t, "abcab")
 	for _, p := range o.nodes {
 		disk := p.FS.(*disktest.FS)
@@ -22,16 +22,12 @@ func TestStatusIsNotOkWhileAGroupHasYetToNameItsNotaries(t *testing.T) {
 			return nil
 		})
 	}
-	c, seen := o.client(o.nodes["n1"]), false
-	for i := 0; i < 5 && !seen; i++ {
+	for i := range 5 {
 		o.create(fmt.Sprint("more", i), "n1")
-		status, _ := c.Status(t.Context())
 		for _, p := range o.nodes {
-			_, metrics := o.request("GET", p, "/metrics")
-			seen = seen || status.Health == "ok" && strings.Contains(metrics, "\nvarve_replicas_without_notaries 1\n")
+			if _, metrics := o.request("GET", p, "/metrics"); !strings.Contains(metrics, "\nvarve_replicas_without_notaries 0\n") {
+				t.Fatalf("a replica on %s has no notaries", p.Name)
+			}
 		}
-	}
-	if seen {
-		t.Error("health is ok while a replica has no notaries")
 	}
 }

@@ -244,8 +244,8 @@ func (n *node) live(ctx context.Context, front *front) error {
 		door := gateway.New(gateway.Config{
 			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, FixedCacheBytes: n.fixedCacheBytes(), SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
 			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,
-			CheckNothingLeft: running.salvage.CheckNothingLeft,
-			Spool:            &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
+			CheckNothingLeft: running.salvage.CheckNothingLeft, Notaries: n.witness.PresumedNotaries,
+			Spool: &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})
 		n.onClose(func() error { door.Close(); return nil })
 		running.gateway, monitor.Serving = door, door.Serving

@@ -785,7 +785,9 @@ type Namespace struct {
 	// The ID of the namespace of which it was made a mirror, or 0.
 	MirrorOf uint64 `protobuf:"fixed64,270,opt,name=mirror_of,json=mirrorOf,proto3" json:"mirror_of,omitempty"`
 	// Set just before that mirror is finished: the last era that its versions may reach without a recovery.
-	VersionEra    uint32 `protobuf:"varint,271,opt,name=version_era,json=versionEra,proto3" json:"version_era,omitempty"`
+	VersionEra uint32 `protobuf:"varint,271,opt,name=version_era,json=versionEra,proto3" json:"version_era,omitempty"`
+	// The set with which its group is founded, from level 2 on. It never changes.
+	FirstNotaries []uint64 `protobuf:"fixed64,12,rep,packed,name=first_notaries,json=firstNotaries,proto3" json:"first_notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +939,13 @@ func (x *Namespace) GetVersionEra() uint32 {
 		return x.VersionEra
 	}
 	return 0
+}
+
+func (x *Namespace) GetFirstNotaries() []uint64 {
+	if x != nil {
+		return x.FirstNotaries
+	}
+	return nil
 }
 
 // ReplicaSet says where a group's replicas are, and where they are going.
@@ -2513,8 +2522,10 @@ type CreateNamespace struct {
 	// As in BindCall.
 	SharedAttempt uint32 `protobuf:"varint,557,opt,name=shared_attempt,json=sharedAttempt,proto3" json:"shared_attempt,omitempty"`
 	// As in the client's request.
-	MirrorOf      uint64 `protobuf:"fixed64,270,opt,name=mirror_of,json=mirrorOf,proto3" json:"mirror_of,omitempty"`
-	Origin        uint64 `protobuf:"varint,271,opt,name=origin,proto3" json:"origin,omitempty"`
+	MirrorOf uint64 `protobuf:"fixed64,270,opt,name=mirror_of,json=mirrorOf,proto3" json:"mirror_of,omitempty"`
+	Origin   uint64 `protobuf:"varint,271,opt,name=origin,proto3" json:"origin,omitempty"`
+	// From level 2 on: a strict set for the group to be founded with. Any is safe, whoever its founders turn out to be.
+	Notaries      []uint64 `protobuf:"fixed64,6,rep,packed,name=notaries,proto3" json:"notaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2624,6 +2635,13 @@ func (x *CreateNamespace) GetOrigin() uint64 {
 		return x.Origin
 	}
 	return 0
+}
+
+func (x *CreateNamespace) GetNotaries() []uint64 {
+	if x != nil {
+		return x.Notaries
+	}
+	return nil
 }
 
 // BindCall has all attempts of one S3 call mean the namespace that had the name when the first of them came, or else none.
@@ -3526,7 +3544,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"per_second\x18\x02 \x01(\rR\tperSecond\"<\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xbd\x04\n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\"\xe4\x04\n" +
 	"\tNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -3548,7 +3566,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\akeepers\x18\xfa\x01 \x01(\v2\x16.varve.cluster.KeepersR\akeepers\x12\x1c\n" +
 	"\tmirror_of\x18\x8e\x02 \x01(\x06R\bmirrorOf\x12 \n" +
 	"\vversion_era\x18\x8f\x02 \x01(\rR\n" +
-	"versionEra\"\xe7\x01\n" +
+	"versionEra\x12%\n" +
+	"\x0efirst_notaries\x18\f \x03(\x06R\rfirstNotaries\"\xe7\x01\n" +
 	"\n" +
 	"ReplicaSet\x122\n" +
 	"\breplicas\x18\x01 \x03(\v2\x16.varve.cluster.ReplicaR\breplicas\x12\x1e\n" +
@@ -3708,7 +3727,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\bstand_in\x18\x06 \x01(\bR\astandIn\x12\x12\n" +
 	"\x04home\x18\a \x01(\rR\x04home\x12\x1b\n" +
 	"\bremember\x18\x98\x04 \x01(\bR\bremember\x12\x16\n" +
-	"\x06voters\x18P \x03(\x06R\x06voters\"\xe4\x02\n" +
+	"\x06voters\x18P \x03(\x06R\x06voters\"\x80\x03\n" +
 	"\x0fCreateNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
@@ -3720,7 +3739,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x04call\x18\xab\x04 \x01(\fR\x04call\x12&\n" +
 	"\x0eshared_attempt\x18\xad\x04 \x01(\rR\rsharedAttempt\x12\x1c\n" +
 	"\tmirror_of\x18\x8e\x02 \x01(\x06R\bmirrorOf\x12\x17\n" +
-	"\x06origin\x18\x8f\x02 \x01(\x04R\x06origin\"Z\n" +
+	"\x06origin\x18\x8f\x02 \x01(\x04R\x06origin\x12\x1a\n" +
+	"\bnotaries\x18\x06 \x03(\x06R\bnotaries\"Z\n" +
 	"\bBindCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +

@@ -204,6 +204,11 @@ func (m *Namespace) CloneVT() *Namespace {
 		copy(tmpContainer, rhs)
 		r.Former = tmpContainer
 	}
+	if rhs := m.FirstNotaries; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FirstNotaries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -808,6 +813,11 @@ func (m *CreateNamespace) CloneVT() *CreateNamespace {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Call = tmpBytes
+	}
+	if rhs := m.Notaries; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Notaries = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1740,6 +1750,15 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.FirstNotaries) > 0 {
+		for iNdEx := len(m.FirstNotaries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstNotaries[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstNotaries)*8))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.RestsUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestsUntil))
@@ -3436,6 +3455,15 @@ func (m *CreateNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
+	if len(m.Notaries) > 0 {
+		for iNdEx := len(m.Notaries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Notaries[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Notaries)*8))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Reuse {
 		i--
 		if m.Reuse {
@@ -4481,6 +4509,9 @@ func (m *Namespace) SizeVT() (n int) {
 	if m.RestsUntil != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestsUntil))
 	}
+	if len(m.FirstNotaries) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.FirstNotaries)*8)) + len(m.FirstNotaries)*8
+	}
 	if m.Era != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Era))
 	}
@@ -5173,6 +5204,9 @@ func (m *CreateNamespace) SizeVT() (n int) {
 	}
 	if m.Reuse {
 		n += 2
+	}
+	if len(m.Notaries) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Notaries)*8)) + len(m.Notaries)*8
 	}
 	if m.MarkSuccessor {
 		n += 3
@@ -7106,6 +7140,58 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 12:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.FirstNotaries = append(m.FirstNotaries, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.FirstNotaries) == 0 {
+					m.FirstNotaries = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.FirstNotaries = append(m.FirstNotaries, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstNotaries", wireType)
 			}
 		case 80:
 			if wireType != 0 {
@@ -10837,6 +10923,58 @@ func (m *CreateNamespace) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reuse = bool(v != 0)
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Notaries = append(m.Notaries, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Notaries) == 0 {
+					m.Notaries = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Notaries = append(m.Notaries, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notaries", wireType)
+			}
 		case 205:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MarkSuccessor", wireType)

@@ -80,7 +80,7 @@ func (r Raw) MarshalToSizedBufferVT(buffer []byte) (int, error) {
 }
 
 // MaxMessageBytes bounds a request, a response and a stream's header. The largest map must fit.
-const MaxMessageBytes = 18 << 20
+const MaxMessageBytes = 20 << 20
 
 // ErrNotSent is within the error of a call or stream that no handler has seen or ever will. An
 // *errs.Error is the handler's own answer. Any other error leaves the outcome in doubt.

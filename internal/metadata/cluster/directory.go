@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -44,6 +45,9 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	if len(m.state.idsByName) >= maxNamespaces {
 		return m.neverFits("; delete some with `varve ns rm`", "the cluster has %d namespaces, which is the most it can have", maxNamespaces)
 	}
+	if len(create.Notaries) > consensus.MaxNotaries && m.state.level >= level.Two {
+		return errs.New(errs.Invalid, "a group has at most %d notaries", consensus.MaxNotaries)
+	}
 	home := m.state.chooseHome()
 	founders, err := m.state.chooseFounders(home, int(create.Replicas))
 	if err != nil {
@@ -64,6 +68,9 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	}
 	if ns.MirrorOf = create.MirrorOf; ns.MirrorOf != 0 {
 		ns.Origin = create.Origin
+	}
+	if m.state.level >= level.Two {
+		ns.FirstNotaries = create.Notaries
 	}
 	if m.state.level == level.Zero {
 		m.inheritAtZero(batch, create, ns, delta)
@@ -99,7 +106,7 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 		return errs.New(errs.Conflict, "namespace %s has a replica that may yet serve, and so cannot be deleted without its seal", known.Name)
 	}
 	deleted := known.CloneVT()
-	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried, deleted.Keepers = deletion.Tombstone, nil, nil, nil
+	deleted.Tombstone, deleted.ReplicaSet, deleted.Retried, deleted.Keepers, deleted.FirstNotaries = deletion.Tombstone, nil, nil, nil, nil
 	delta := &clusterpb.Delta{Namespaces: []*clusterpb.Namespace{deleted}, Keys: m.state.withoutGrants(known.Name)}
 	if m.state.level == level.Zero {
 		leaveRetried(batch, known.Name, slices.Concat(deletion.Retried, known.Retried))
@@ -111,6 +118,15 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 	}
 	m.change(batch, delta)
 	return nil
+}
+
+// NextFounders returns those that a namespace would have if it were created on this map, or none.
+func (m *Map) NextFounders(replicas uint32) (ids []consensus.ReplicaID) {
+	founders, _ := m.chooseFounders(m.chooseHome(), int(replicas))
+	for _, id := range founders {
+		ids = append(ids, consensus.ReplicaID(id))
+	}
+	return ids
 }
 
 // chooseFounders takes the home's nodes, its leader first. Any others come from the machines and zones that the group has least of.

@@ -104,6 +104,8 @@ func (d *directory) Voters(uint64) []ReplicaID {
 
 // cluster is real hosts on real links, and a record of what their callers were told.
 type cluster struct {
+	firstNotaries Notaries
+
 	t      testing.TB
 	mesh   *transporttest.Mesh
 	config Config
@@ -254,7 +256,7 @@ func (c *cluster) foundOn(n int, group uint64, members ...int) error {
 	for _, member := range members {
 		founders = append(founders, id(member))
 	}
-	return c.host(n).Found(group, founders, func(b *tables.Batch) { b.Put([]byte(seedKey), &consensuspb.Entry{Term: group}) })
+	return c.host(n).FoundWith(group, founders, c.firstNotaries, func(b *tables.Batch) { b.Put([]byte(seedKey), &consensuspb.Entry{Term: group}) })
 }
 
 func (c *cluster) found(group uint64, members ...int) {

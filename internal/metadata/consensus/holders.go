@@ -8,6 +8,7 @@ import (
 
 // A member of a strict set holds a decision if it has noted it, or has promised it as a voter. So a restart must hear both
 // the replica and the notary of a voter's node. A set of level 1 counts only notes, and asks for none if every voter has promised.
+// But it must note the naming of a strict one, since two old voters would else go by its rules, and pass over the third.
 
 func nobody[T any](T) bool { return false }
 
@@ -22,9 +23,14 @@ func (r *replica) isHeld(wanted extent, sets [][]uint64, noted func(transport.Pe
 		if set.Strict() {
 			return !set.CanNote(holds)
 		}
-		return slices.ContainsFunc(r.seen.Voters, lacks) && !set.CanNote(noted)
+		if slices.ContainsFunc(r.seen.Voters, lacks) {
+			return !set.CanNote(noted)
+		}
+		return slices.ContainsFunc(sets, isStrict) && !set.CanNote(func(peer transport.Peer) bool { return noted(peer) || excused(NewReplicaID(peer, 0)) })
 	})
 }
+
+func isStrict(set []uint64) bool { return NotariesFromWire(set).Strict() }
 
 // hasGiven asks only for the part that is not backed yet.
 func (r *replica) hasGiven(id ReplicaID, wanted extent) bool {
@@ -74,17 +80,18 @@ func (r *replica) isNoted(excused func(ReplicaID) bool) bool {
 
 // votersAreTooFew reports whether a note is needed even if every voter answers.
 func (r *replica) votersAreTooFew() bool {
-	return slices.ContainsFunc(r.notarySets(), func(ids []uint64) bool {
+	sets := r.notarySets()
+	return slices.ContainsFunc(sets, isStrict) && slices.ContainsFunc(sets, func(ids []uint64) bool {
 		set := NotariesFromWire(ids)
-		return set.Strict() && !set.CanNote(func(peer transport.Peer) bool { return r.voterOn(peer) != 0 })
+		return !set.CanNote(func(peer transport.Peer) bool { return set.Strict() && r.voterOn(peer) != 0 })
 	})
 }
 
 // countsOn reports whether a peer could be excused as a holder.
 func (r *replica) countsOn(peer transport.Peer) bool {
-	return r.voterOn(peer) != 0 || slices.ContainsFunc(slices.Concat(r.notarySets()...), func(id uint64) bool {
-		return ReplicaID(id).Peer() == peer && Notaries{ReplicaID(id)}.Strict()
-	})
+	sets := r.notarySets()
+	return r.voterOn(peer) != 0 ||
+		slices.ContainsFunc(sets, isStrict) && slices.ContainsFunc(slices.Concat(sets...), func(id uint64) bool { return ReplicaID(id).Peer() == peer })
 }
 
 // awaitedHolders returns the voters that lack what the note is about, and the members of strict sets that have failed to take it.

@@ -39,6 +39,11 @@ func (h *Host) life(group uint64) *sync.Mutex {
 // must be the same on every founder. It is durable on return, and does nothing if the node has, or ever
 // had, a replica of the group. founders[0] campaigns at once.
 func (h *Host) Found(group uint64, founders []ReplicaID, seed func(*tables.Batch)) error {
+	return h.FoundWith(group, founders, nil, seed)
+}
+
+// FoundWith is Found of a group that has notaries from the start. No disk is then too old to know whom to ask.
+func (h *Host) FoundWith(group uint64, founders []ReplicaID, set Notaries, seed func(*tables.Batch)) error {
 	mine := slices.IndexFunc(founders, func(id ReplicaID) bool { return id.Peer() == h.config.Net.Self() })
 	voters := make([]uint64, len(founders))
 	for i, id := range founders {
@@ -56,7 +61,7 @@ func (h *Host) Found(group uint64, founders []ReplicaID, seed func(*tables.Batch
 		return err
 	}
 	self := uint64(founders[mine])
-	writes, err := h.seedWrites(group, &consensuspb.Applied{Replica: self, Index: seedIndex, Term: seedTerm, Voters: voters}, seed)
+	writes, err := h.seedWrites(group, &consensuspb.Applied{Replica: self, Index: seedIndex, Term: seedTerm, Voters: voters, Notaries: set.ToWire()}, seed)
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,9 @@ func (s *Server) follow(ctx context.Context, m *cluster.Map, ns *clusterpb.Names
 	if !mine || ns.Era > 0 {
 		return nil
 	}
-	return s.host.Found(ns.Id, founders, func(batch *tables.Batch) { namespace.SeedAt(batch, ns.FirstSettings, ns.Origin, ns.MirrorOf) })
+	return s.host.FoundWith(ns.Id, founders, consensus.NotariesFromWire(ns.FirstNotaries), func(batch *tables.Batch) {
+		namespace.SeedAt(batch, ns.FirstSettings, ns.Origin, ns.MirrorOf)
+	})
 }
 
 // followReplicas makes only a learner anew. A replica that has come further had rows, so if it is not here it is lost.
