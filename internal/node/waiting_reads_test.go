@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/internal/node"
 )
 
 func (o *outage) reads(via, ref string, within time.Duration) bool {
@@ -58,5 +61,54 @@ func TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved(t *testing.T) {
 	o.run(first, second)
 	if o.reads(o.nonVoters()[0], "draft", 12*time.Second) {
 		t.Error("the snapshot reads")
+	}
+}
+
+func TestAGroupThatWaitsReadsItsSnapshotsForAsLongAsTheNotariesConfirmThem(t *testing.T) {
+	const trustFor = 5 * time.Second
+	o := newOutageWith(t, "abcab", 2*patience)
+	o.snapshot("paper", "draft")
+	must(t, o.client(o.nodes[o.voters[0]]).DeleteSnapshot(t.Context(), "tiles", "draft"))
+	o.syncCommits()
+	// Only the voter's trust is short, since the root may stop too, and gateways would then refuse for that.
+	disks := o.end(true, o.voters...)
+	disks[1].TrustFor = trustFor
+	o.run(disks[1])
+	via := o.nonVoters()[0]
+	if !o.reads(via, "paper", patience) {
+		t.Fatal("the snapshot does not read")
+	}
+	time.Sleep(trustFor)
+	if !o.reads(via, "paper", patience) || !o.reads(via, "v1", patience) || o.reads(via, "draft", time.Second) {
+		t.Error("it reads less than it has, or a snapshot that is removed")
+	}
+}
+
+// The stores join first, so the nodes that record removals are others than those of the set.
+func TestAGroupThatWaitsReadsItsSnapshotsWhereMachinesRunTwoNodes(t *testing.T) {
+	o := &outage{site: newSite(t), nodes: map[string]*process{}}
+	var all []*process
+	for i, machine := range "aabcdbcd" {
+		config := blank(fmt.Sprint("n", i+1), string(machine), "n1:1")
+		config.FS, config.ReplaceAfter, config.DownAfter = disktest.New(), time.Hour, 2*patience
+		if config.Machine, config.Roles = string(machine), []string{"meta", "gateway"}; i >= 1 && i <= 4 {
+			config.Roles = []string{"store"}
+		}
+		o.run(config)
+		if all = append(all, o.nodes[config.Name]); i == 0 {
+			o.await("the node listens", func() bool { return o.greet(all[0], "") != nil })
+			o.initAt(all[0], client.InitOptions{})
+		}
+		o.awaitSettled(all)
+	}
+	ns, err := o.client(all[0]).CreateNamespace(t.Context(), "tiles", copiesOn(2))
+	must(t, err)
+	o.voters = ns.Replicas
+	o.commit("n1")
+	o.snapshot("paper")
+	dead := o.nodes[o.voters[0]].Machine
+	o.run(slices.DeleteFunc(o.end(true, o.everyone()...), func(disk node.Config) bool { return disk.Machine == dead })...)
+	if via := o.voters[1]; !o.reads(via, "paper", patience) || !o.reads(via, "v1", patience) {
+		t.Error("it reads less than it has")
 	}
 }

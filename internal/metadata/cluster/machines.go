@@ -12,3 +12,15 @@ func (m *Map) Machines() (machines []transport.Peer) {
 	}
 	return machines
 }
+
+// MachineOf returns the one of Machines that is on a member's machine, whichever disk that has by now. It is zero for any other node.
+func (m *Map) MachineOf(peer transport.Peer) transport.Peer {
+	if member := m.Node(peer.Node); member != nil && !member.Removed {
+		for _, first := range m.Machines() {
+			if SameMachine(member, m.Node(first.Node)) {
+				return first
+			}
+		}
+	}
+	return transport.Peer{}
+}

@@ -66,14 +66,23 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 }
 
 // LastRemoval returns an entry after which no acknowledged removal lies, if enough machines can tell. They must be enough of the
-// replica's own set too, since nodes that have joined later know of no earlier removal. Rows without a strict set may lack one that was never recorded.
-func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, group uint64) (index uint64, known bool) {
+// replica's own set too, since nodes that have joined later know of no earlier removal. machineOf returns the one of `machines`
+// that speaks for a node, or none if that has been removed.
+//
+// A cluster that is too small for a strict set records nothing. So the rows must have one, and enough of it must still be members.
+func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer, group uint64) (index uint64, known bool) {
 	status, _ := h.Status(group)
 	set := Notaries(status.Notaries)
-	if !set.Strict() || len(machines) < LeastStrict {
+	var ofTheSet []transport.Peer
+	for _, peer := range set.peers() {
+		if machine := machineOf(peer); slices.Contains(machines, machine) {
+			ofTheSet = append(ofTheSet, machine)
+		}
+	}
+	if !set.Strict() || len(ofTheSet) < LeastStrict {
 		return 0, false
 	}
-	answered, ofTheSet := 0, 0
+	answered, fellows := 0, 0
 	for i, note := range tellNotaries(ctx, h.config.Net, machines, &consensuspb.Note{Group: group}) {
 		if era.OfTerm(note.GetTerm()) > era.Of(status.Applied) {
 			return 0, false
@@ -81,9 +90,14 @@ func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, group
 		if index = max(index, note.GetRemoved()); note == nil || note.LastTerm == cannotTell {
 			continue
 		}
-		if answered++; machines[i] != status.Self.Peer() && slices.Contains(set.peers(), machines[i]) {
-			ofTheSet++
+		if answered++; machines[i] != machineOf(status.Self.Peer()) && slices.Contains(ofTheSet, machines[i]) && !replaces(machines[i], set) {
+			fellows++
 		}
 	}
-	return index, answered >= confirmers(len(machines)) && 1+ofTheSet >= confirmers(len(set))
+	return index, answered >= confirmers(len(machines)) && 1+fellows >= confirmers(len(set))
+}
+
+// replaces reports whether a peer is a new disk in the place of a member.
+func replaces(peer transport.Peer, set Notaries) bool {
+	return slices.ContainsFunc(set.peers(), func(member transport.Peer) bool { return member.Node == peer.Node && member != peer })
 }

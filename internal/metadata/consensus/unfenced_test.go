@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -25,6 +27,23 @@ func TestNotariesAloneCanTellWhetherAFenceWouldHoldAlsoAfterAPowerCut(t *testing
 	})
 }
 
+func itself(peer transport.Peer) transport.Peer { return peer }
+
+// Between the removal of node 4 and the joining of node 5 there were three machines.
+func TestASetThatHasDwindledBelowFourConfirmsNoReplica(t *testing.T) {
+	onStrictStage(t, 3, 5, 0, func(s strictStage) {
+		ctx := s.t.Context()
+		must(s.t, s.host(1).NameNotaries(ctx, 1, strictSet("abcd", Silence{})))
+		s.commit(1, 1, 0)
+		if _, known := s.host(1).LastRemoval(ctx, peersOf(upTo(4)), itself, 1); !known {
+			s.t.Error("the whole set is not believed")
+		}
+		if _, known := s.host(1).LastRemoval(ctx, peersOf([]int{1, 2, 3, 5}), itself, 1); known {
+			s.t.Error("machines are believed that may have been too few to record a removal")
+		}
+	})
+}
+
 func TestMachinesThatHaveJoinedSinceARemovalConfirmNoReplica(t *testing.T) {
 	onStrictStage(t, 3, 12, 3, func(s strictStage) {
 		ctx := s.t.Context()
@@ -33,7 +52,7 @@ func TestMachinesThatHaveJoinedSinceARemovalConfirmNoReplica(t *testing.T) {
 		for n := 4; n <= 8; n++ {
 			s.stop(n)
 		}
-		if _, known := s.host(1).LastRemoval(ctx, peersOf(upTo(12)), 1); known {
+		if _, known := s.host(1).LastRemoval(ctx, peersOf(upTo(12)), itself, 1); known {
 			s.t.Error("three of the set and four newcomers are believed")
 		}
 	})
@@ -56,14 +75,14 @@ func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
 		s.bringBack(7)
 		goBack()
 		s.eventually("four can tell", func() bool {
-			index, known := s.host(1).LastRemoval(ctx, machines, 1)
+			index, known := s.host(1).LastRemoval(ctx, machines, itself, 1)
 			if known && index != 9 {
 				s.t.Fatalf("they tell of entry %d", index)
 			}
 			return known
 		})
 		s.stop(6)
-		if _, known := s.host(1).LastRemoval(ctx, machines, 1); known {
+		if _, known := s.host(1).LastRemoval(ctx, machines, itself, 1); known {
 			s.t.Error("three that lack it are believed")
 		}
 	})

@@ -51,9 +51,11 @@ func (s *Server) query(c call) {
 		s.queryFresh(c)
 		return
 	}
-	if status, _ := s.host.Status(c.Group); c.ThisReplica && c.Alone && status.Recovering {
-		s.queryInRecovery(c)
-		return
+	if c.ThisReplica && c.Alone {
+		if status, hosted := s.host.Status(c.Group); status.Recovering || hosted && s.checkWord(c.Group) != nil {
+			s.queryInDoubt(c, status.Recovering)
+			return
+		}
 	}
 	// However stale a replica is, a version that it has is right. That it has not got something proves nothing,
 	// and nor does what it has of a branch.
@@ -115,7 +117,13 @@ func (s *Server) answerNamespace(c call) {
 }
 
 // ask answers a query from this replica's rows as they are.
-func (s *Server) ask(c call) (*pb.Answer, error) { return s.askIn(s.host.View, c) }
+func (s *Server) ask(c call) (*pb.Answer, error) {
+	answer, err := s.askIn(s.host.View, c)
+	if err == nil && c.Alone && answer.Error == nil {
+		err = s.checkWord(c.Group)
+	}
+	return answer, err
+}
 
 // viewer opens a replica's rows.
 type viewer func(group uint64) (*tables.Reader, error)
@@ -146,9 +154,6 @@ func (s *Server) askIn(view viewer, c call) (*pb.Answer, error) {
 		allowed = route.Timeout / 2 // Its caller asks once.
 	}
 	answer, err := s.answerIn(view, c.Group, query, allowed)
-	if err == nil && c.Alone && answer.Error == nil {
-		err = s.checkWord(c.Group)
-	}
 	if err == nil {
 		if answer.VouchedAmong = voters; c.ThisReplica {
 			status, _ := s.host.Status(c.Group)

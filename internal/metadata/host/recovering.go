@@ -6,10 +6,11 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// A replica that waits in recovery serves snapshots and numbered versions in an outage, if it has applied every removal that
-// the notaries know of. Of later ones its node is told.
+// A replica that waits in recovery, or has long had no word from its group, serves snapshots and numbered versions in an outage if it
+// has applied every removal that the notaries know of. Of later ones its node is told.
 
 // askNotariesEvery bounds the questions, however many reads there are.
 const askNotariesEvery = 5 * time.Second
@@ -22,14 +23,18 @@ type recordedRemoval struct {
 	known bool
 }
 
-func (s *Server) queryInRecovery(c call) {
+// queryInDoubt leaves a replica that the notaries do not confirm to say what is withdrawn, unless it is in recovery.
+func (s *Server) queryInDoubt(c call, recovering bool) {
 	s.aside(c, func() {
-		if !s.hasEveryRemoval(c.Group) {
+		ask := s.ask
+		if s.hasEveryRemoval(c.Group) {
+			ask = func(c call) (*pb.Answer, error) { return s.askIn(s.host.ViewEvenInRecovery, c) }
+		} else if recovering {
 			c.refuse(errs.New(errs.Unavailable, "this replica is in recovery, and cannot tell what has been removed"))
 			return
 		}
 		c.enqueue(func() {
-			if answer, err := s.askIn(s.host.ViewEvenInRecovery, c); err != nil {
+			if answer, err := ask(c); err != nil {
 				c.refuse(err)
 			} else {
 				c.answer(answer, 0)
@@ -49,7 +54,8 @@ func (s *Server) hasEveryRemoval(group uint64) bool {
 	if !begun {
 		ctx, cancel := context.WithTimeout(context.Background(), route.LookTimeout)
 		defer cancel()
-		round.index, round.known = s.host.LastRemoval(ctx, s.maps.Map().Machines(), group)
+		m := s.maps.Map()
+		round.index, round.known = s.host.LastRemoval(ctx, m.Machines(), m.MachineOf, group)
 		close(round.done)
 	}
 	<-round.done
