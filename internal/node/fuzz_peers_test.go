@@ -158,10 +158,11 @@ func (s *stranger) requests() []peerRequest {
 		{kind: transport.KindBackup, reach: writes, message: backedUpEntry()},
 		{kind: transport.KindBackup + 1, message: &backuppb.Fetch{Group: backedUpGroup, File: 1}},
 		{kind: transport.KindBackup + 2, reach: governs, message: &backuppb.Marks{Marks: []*backuppb.Mark{{Group: group}, {Group: group, Index: 2}}}},
+		{kind: transport.KindConsensus + 3, reach: governs, message: &consensuspb.Notes{Notes: []*consensuspb.Note{note}}},
 	}...)
 }
 
-const peerRequests, backedUpGroup = 46, 5
+const peerRequests, backedUpGroup = 47, 5
 
 // backedUpEntry has a record with one empty entry, for a namespace that the yard lacks.
 func backedUpEntry() *backuppb.Parcel {

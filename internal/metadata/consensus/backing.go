@@ -55,6 +55,7 @@ type pledges struct {
 	overdue bool
 	errand  *errand
 	noting  extent // of the last errand
+	look    look
 
 	// presumed are the notaries of a group that has named none.
 	presumed []uint64
@@ -69,6 +70,7 @@ type pledges struct {
 func (r *replica) forgetPledges(last uint64) {
 	b := &r.backing
 	b.errand.drop()
+	b.dropLook()
 	if b.pledges = (pledges{}); r.leads() {
 		b.backed.index = last
 	}
@@ -142,6 +144,7 @@ func (r *replica) back() {
 	if b.waitedTicks >= unnotedTicks {
 		r.backWithoutTheGone(most)
 	}
+	r.lookPastSlowNote(most.read)
 	r.releaseBacked()
 	if len(r.reads.asked) == 0 {
 		most.read = 0
@@ -230,14 +233,9 @@ func (r *replica) lacksSuspect(wanted extent) bool {
 	})
 }
 
-// sendNote names only an entry that a majority holds, or a voter that passes over this one could never reach it.
-// It names the start of every voter, since what one gives later is heard too, up to that entry.
-func (r *replica) sendNote(most extent) {
+// promisedStarts has that of every voter, since what one gives later is heard too.
+func (r *replica) promisedStarts() (starts []*consensuspb.Start) {
 	b, h := &r.backing, r.host
-	note := &consensuspb.Note{Term: r.term}
-	if r.leads() && most.index > b.backed.index {
-		note.LastTerm, note.LastIndex = r.term, most.index
-	}
 	for _, id := range r.seen.Voters {
 		peer, start := ReplicaID(id).Peer(), r.start
 		if ReplicaID(id) != r.id {
@@ -247,7 +245,17 @@ func (r *replica) sendNote(most extent) {
 		if i := slices.IndexFunc(b.promises, func(p promise) bool { return p.from == ReplicaID(id) }); i >= 0 {
 			start = b.promises[i].start
 		}
-		note.Starts = append(note.Starts, startToWire(peer, start))
+		starts = append(starts, startToWire(peer, start))
+	}
+	return starts
+}
+
+// sendNote names only an entry that a majority holds, or a voter that passes over this one could never reach it.
+func (r *replica) sendNote(most extent) {
+	b := &r.backing
+	note := &consensuspb.Note{Term: r.term, Starts: r.promisedStarts()}
+	if r.leads() && most.index > b.backed.index {
+		note.LastTerm, note.LastIndex = r.term, most.index
 	}
 	b.noting = most
 	b.errand = r.newErrand(note, r.notarySets(), func(answer *consensuspb.Note) {
@@ -299,6 +307,9 @@ func (r *replica) tickBacking() {
 	b := &r.backing
 	r.askForEchoes()
 	r.presumeNotaries()
+	if b.look.errand != nil {
+		b.look.send()
+	}
 	switch {
 	case b.errand != nil:
 		b.errand.send()

@@ -155,6 +155,7 @@ func (r *replica) presumeNotaries() {
 	}
 	if b := &r.backing; !slices.Equal(presumed, b.presumed) {
 		b.errand.drop()
+		b.dropLook()
 		b.presumed, b.errand = presumed, nil
 	}
 }

@@ -92,6 +92,7 @@ type heldAnswer struct {
 func RunNotary(ctx context.Context, config NotaryConfig) {
 	n := openNotary(config)
 	config.Net.Handle(kindNotes, n.handle)
+	config.Net.Handle(kindLook, n.handleLook)
 	n.run(ctx)
 }
 
@@ -176,22 +177,29 @@ func (n *notary) mayHaveLost(group uint64) bool {
 }
 
 func (n *notary) handle(_ transport.Peer, request []byte, reply transport.Reply) {
+	if notes := n.receive(kindNotes, request, reply); notes != nil {
+		if now, err := n.take(notes, reply); now {
+			reply(notes, err)
+		}
+	}
+}
+
+// receive returns the notes of a call, unless it has refused them or passed them on.
+func (n *notary) receive(kind transport.Kind, request []byte, reply transport.Reply) *consensuspb.Notes {
 	if reply == nil {
-		return
+		return nil
 	}
 	notes := &consensuspb.Notes{}
 	if err := notes.UnmarshalVT(request); err != nil {
 		reply(nil, errs.New(errs.Invalid, "unreadable notes: %v", err))
-		return
+		return nil
 	}
 	if to := ReplicaID(notes.PassTo); to != 0 {
 		notes.PassTo = 0
-		n.config.Net.Go(to.Peer(), transport.Control, kindNotes, notes, notePatience, func(answers []byte, err error) { reply(transport.Raw(answers), err) })
-		return
+		n.config.Net.Go(to.Peer(), transport.Control, kind, notes, notePatience, func(answers []byte, err error) { reply(transport.Raw(answers), err) })
+		return nil
 	}
-	if now, err := n.take(notes, reply); now {
-		reply(notes, err)
-	}
+	return notes
 }
 
 // take puts an answer in the place of each note, and reports whether they may go now. Else they follow the next save.
@@ -242,12 +250,18 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 // learn returns the starts that it knows to have overtaken any of these.
 func (n *notary) learn(starts []*consensuspb.Start) (later []*consensuspb.Start) {
 	for _, start := range starts {
-		switch peer, number := peerOf(start), start.GetNumber(); {
-		case number < n.starts[peer]:
-			later = append(later, startToWire(peer, n.starts[peer]))
-		case number > max(n.starts[peer], firstStart) && number <= math.MaxInt64:
+		if peer, number := peerOf(start), start.GetNumber(); number > max(n.starts[peer], firstStart) && number <= math.MaxInt64 {
 			n.starts[peer] = number
 			n.changes++
+		}
+	}
+	return n.laterThan(starts)
+}
+
+func (n *notary) laterThan(starts []*consensuspb.Start) (later []*consensuspb.Start) {
+	for _, start := range starts {
+		if peer := peerOf(start); start.GetNumber() < n.starts[peer] {
+			later = append(later, startToWire(peer, n.starts[peer]))
 		}
 	}
 	return later

@@ -58,19 +58,21 @@ func (o *office) open() {
 	o.mu.Lock()
 	o.notary = n
 	o.mu.Unlock()
-	net.Handle(kindNotes, func(from transport.Peer, request []byte, reply transport.Reply) {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		if o.deafTo == int(from.Node) {
-			reply(nil, transport.ErrNotSent)
-			return
-		}
-		if slices.Contains(o.holdFrom, int(from.Node)) {
-			o.held = append(o.held, func() { o.notary.handle(from, request, reply) })
-			return
-		}
-		n.handle(from, request, reply)
-	})
+	for kind, handle := range map[transport.Kind]func(*notary, transport.Peer, []byte, transport.Reply){kindNotes: (*notary).handle, kindLook: (*notary).handleLook} {
+		net.Handle(kind, func(from transport.Peer, request []byte, reply transport.Reply) {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			if o.deafTo == int(from.Node) {
+				reply(nil, transport.ErrNotSent)
+				return
+			}
+			if slices.Contains(o.holdFrom, int(from.Node)) {
+				o.held = append(o.held, func() { handle(o.notary, from, request, reply) })
+				return
+			}
+			handle(n, from, request, reply)
+		})
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { n.run(ctx) })

@@ -32,14 +32,22 @@ type errand struct {
 	// heard is called with each answer. One that has starts is a refusal.
 	heard   func(answer *consensuspb.Note)
 	dropped bool
+	// onlyLooks says that the notaries are to keep nothing of it (look.go).
+	onlyLooks bool
 }
 
-// way leads to a notary, straight or through a relay.
-type way struct{ notary, relay ReplicaID }
+// way leads to a notary, straight or through a relay. Looks have ways of their own, so that they wait behind no note.
+type way struct {
+	notary, relay ReplicaID
+	kind          transport.Kind
+}
 
 // wayTo tries each in turn.
 func (e *errand) wayTo(notary transport.Peer) way {
-	w := way{notary: NewReplicaID(notary, 0)}
+	w := way{notary: NewReplicaID(notary, 0), kind: kindNotes}
+	if e.onlyLooks {
+		w.kind = kindLook
+	}
 	if turn := e.failures[notary] % (len(e.relays) + 1); turn > 0 {
 		w.relay = NewReplicaID(e.relays[turn-1].Peer(), 0)
 	}
@@ -187,7 +195,7 @@ func (l *loop) flushNotes() {
 			to, notes.PassTo = w.relay, uint64(w.notary)
 		}
 		l.host.notesSent.Add(1)
-		l.host.config.Net.Go(to.Peer(), transport.Control, kindNotes, notes, notePatience, func(response []byte, err error) {
+		l.host.config.Net.Go(to.Peer(), transport.Control, w.kind, notes, notePatience, func(response []byte, err error) {
 			answers := &consensuspb.Notes{}
 			if err != nil || answers.UnmarshalVT(response) != nil || len(answers.Notes) != len(errands) {
 				answers.Notes = nil

@@ -12,6 +12,7 @@ const (
 	kindBatch = transport.KindConsensus + iota
 	kindSnapshot
 	kindNotes
+	kindLook
 )
 
 const (

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// stallANote leaves a command waiting for the notaries' disks, until the returned function is called.
+func (s strictStage) stallANote() (resume func()) {
+	resumed := make(chan struct{})
+	for _, o := range s.offices {
+		o.fs.SetHook(func(op disktest.Op, _ string) error {
+			if op == disktest.Sync {
+				<-resumed
+			}
+			return nil
+		})
+	}
+	answer := s.begin(1, 1, 0)
+	if s.passTicks(1, slowNoteTicks); len(answer) > 0 {
+		s.t.Error("a command is answered without a note")
+	}
+	return func() { close(resumed); <-answer }
+}
+
+func TestAFreshReadWaitsForNoNotarysDisk(t *testing.T) {
+	onStrictStage(t, 3, 8, 1, func(s strictStage) {
+		defer s.stallANote()()
+		for range 3 {
+			began := time.Now()
+			if err := s.fresh(1, 1); err != nil || time.Since(began) > testTick {
+				s.t.Errorf("a read gave %v after %v", err, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken(t *testing.T) {
+	onStrictStage(t, 3, 8, 1, func(s strictStage) {
+		s.cutOff(3)
+		defer s.stallANote()()
+		later := []*consensuspb.Start{startToWire(id(2).Peer(), s.host(2).starts.own.Load()+firstStart+1)}
+		for _, o := range s.offices {
+			o.notary.mu.Lock()
+			o.notary.learn(later)
+			o.notary.mu.Unlock()
+		}
+		if s.fresh(1, 1) == nil {
+			s.t.Error("a read is confirmed on the echo of a start that the notaries know to be overtaken")
+		}
+	})
+}
