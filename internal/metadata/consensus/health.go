@@ -194,7 +194,7 @@ func (r *replica) followersAreFull() bool {
 
 // electionClockRuns reports whether this tick brings a replica that does not lead nearer to campaigning.
 func (r *replica) electionClockRuns() bool {
-	if r.waitsForVotes() || r.belowFloor() || r.unsyncedBallots.Load() > 0 || r.trouble() >= sickTicks && r.silentTicks < deferTicks+r.lagDeferral() {
+	if r.waitsForVotes() || r.waitsForNote() || r.belowFloor() || r.unsyncedBallots.Load() > 0 || r.trouble() >= sickTicks && r.silentTicks < deferTicks+r.lagDeferral() {
 		// Raft refuses its vote while it believes in a leader, and with its clock stopped it would go on believing.
 		if r.leader != 0 && r.silentTicks >= electionTicks {
 			_ = r.raft.ForgetLeader() // It cannot fail.
@@ -206,17 +206,27 @@ func (r *replica) electionClockRuns() bool {
 
 // waitsForVotes has a candidate wait twice as long as its own vote took to sync. The others' may be as slow, and have a sync
 // ahead of them. To stand again meanwhile would cost all those syncs once more. Of those that have split the vote the best does not wait,
-// so that it has the next term to itself.
+// so that it has the next term to itself. One that has voted for another allows for that one's note, which takes up to four syncs.
 func (r *replica) waitsForVotes() bool {
+	backs := r.storedTerm == r.term && r.storedVote != 0 && r.storedVote != uint64(r.id) && isStrict(r.seen.Notaries)
 	switch {
-	case r.leader != 0 || r.term != r.offeredTerm && r.term != r.stoodTerm:
+	case r.leader != 0 || r.term != r.offeredTerm && r.term != r.stoodTerm && !backs:
 		r.ticksForVotes = 0
+	case r.unsyncedBallots.Load() > 0 && backs:
+		r.ticksForVotes = min(r.ticksForVotes+4, maxTicksForVotes)
 	case r.unsyncedBallots.Load() > 0:
 		r.ticksForVotes = min(r.ticksForVotes+2, maxTicksForVotes)
 	case r.ticksForVotes > 0:
 		r.ticksForVotes--
 	}
-	return r.ticksForVotes > 0 && (r.term == r.offeredTerm || r.worseRivalTerm != r.term || r.betterRivalTerm == r.term)
+	return r.ticksForVotes > 0 && (backs || r.term == r.offeredTerm || r.worseRivalTerm != r.term || r.betterRivalTerm == r.term)
+}
+
+// waitsForNote reports whether a candidate has its majority, and lacks only notaries that may be syncing. It then neither stands again
+// nor helps another to, since that one's note would wait behind this.
+func (r *replica) waitsForNote() bool {
+	b := &r.backing
+	return r.role == raft.StateCandidate && b.errand != nil && b.waitedTicks < maxTicksForVotes && isStrict(r.seen.Notaries) && !r.lacksNotaries()
 }
 
 // beginBallot reports whether an append changes the term or the vote, and if so counts it as unsynced.

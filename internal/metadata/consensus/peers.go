@@ -323,7 +323,7 @@ func (r *replica) hear(m *consensuspb.Message) {
 		}
 	case kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp:
 		r.rouse()
-		if r.quietTicks = 0; kind == raftpb.MsgPreVote && r.keepsTurn(m) {
+		if r.quietTicks = 0; kind == raftpb.MsgPreVote && (r.waitsForNote() || r.keepsTurn(m)) {
 			return
 		}
 		if vote := r.host.loop.raftMessage(m); !r.withholds(vote, start) {
