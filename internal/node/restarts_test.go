@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -102,14 +100,10 @@ func TestTwoOldVotersLoseNoCommitThatAllThreeTook(t *testing.T) {
 	disks := o.end(true, o.voters...)
 	o.run(images...)
 	o.expectNoAnswer(o.nonVoters()[0])
-	// Images that their counters give away never vote, so the newer disks are put back.
+	// If the images have counted further meanwhile, it is the newer disks that seem old.
 	o.end(true, o.voters[1:]...)
 	o.run(disks...)
-	serves := o.reads(o.voters[0], "", 10*time.Second)
-	if serves {
-		o.commit(o.voters[0])
-	}
-	knownbug.ExpectSometimes(t, "newer-disks-back-and-no-service", !serves, "the group does not serve, though every voter has its newest disk again")
+	o.commit(o.voters[0])
 }
 
 func TestTwoImagesFromTheSameBackupOfAStoppedClusterLoseNoCommit(t *testing.T) {

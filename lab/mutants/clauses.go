@@ -69,7 +69,7 @@ func notaryClauses() []clause {
 			"passover.go", "add(a.Namings)", "_ = a"),
 		without("tell-no-starts-in-a-change", "TestALeaderHearsOfAStartFromAVoterThatTakesANaming",
 			"starts.go", "r.changing() || ", ""),
-		without("let-all-voters-do", "TestTwoOldVotersWaitForTheThirdThoughAllThreeHadTakenTheCommit",
+		without("let-all-voters-do", "TestEvenAllVotersDecideNothingOnTooFewDisksAndNameThoseThatTheyLack",
 			"holders.go", "return !set.CanNote(holds)", "§ && slices.ContainsFunc(r.seen.Voters, lacks)"),
 		without("spare-the-set-of-level-1", "TestTwoOldVotersFromBeforeTheFirstStrictSetHearOfItFromTheFormer",
 			"holders.go", "return slices.ContainsFunc(sets, isStrict) && !set.CanNote(", "return false && !set.CanNote("),

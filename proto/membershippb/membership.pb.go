@@ -292,6 +292,8 @@ type Standing struct {
 	Name string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
 	// It has the disk that was recalled.
 	Recalled bool `protobuf:"varint,21,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// From a blank node whose disk seems old: the incarnation that it had.
+	FormerIncarnation uint32 `protobuf:"varint,22,opt,name=former_incarnation,json=formerIncarnation,proto3" json:"former_incarnation,omitempty"`
 	// From a member: what its build stores and sends.
 	Formats       string `protobuf:"bytes,115,opt,name=formats,proto3" json:"formats,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -403,6 +405,13 @@ func (x *Standing) GetRecalled() bool {
 		return x.Recalled
 	}
 	return false
+}
+
+func (x *Standing) GetFormerIncarnation() uint32 {
+	if x != nil {
+		return x.FormerIncarnation
+	}
+	return 0
 }
 
 func (x *Standing) GetFormats() string {
@@ -860,7 +869,7 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x125\n" +
 	"\x06caller\x18\x04 \x01(\v2\x1d.varve.membership.WhereaboutsR\x06caller\x121\n" +
-	"\x14recalled_incarnation\x18\x05 \x01(\rR\x13recalledIncarnation\"\x87\x03\n" +
+	"\x14recalled_incarnation\x18\x05 \x01(\rR\x13recalledIncarnation\"\xb6\x03\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -874,7 +883,8 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\bnodes_up\x18\b \x01(\rR\anodesUp\x12,\n" +
 	"\x12leads_settled_root\x18\t \x01(\bR\x10leadsSettledRoot\x12\x12\n" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12\x1a\n" +
-	"\brecalled\x18\x15 \x01(\bR\brecalled\x12\x18\n" +
+	"\brecalled\x18\x15 \x01(\bR\brecalled\x12-\n" +
+	"\x12former_incarnation\x18\x16 \x01(\rR\x11formerIncarnation\x12\x18\n" +
 	"\aformats\x18s \x01(\tR\aformats\"]\n" +
 	"\vWhereabouts\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +

@@ -89,6 +89,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.LeadsSettledRoot = m.LeadsSettledRoot
 	r.Name = m.Name
 	r.Recalled = m.Recalled
+	r.FormerIncarnation = m.FormerIncarnation
 	r.Formats = m.Formats
 	if rhs := m.Delta; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *clusterpb.Delta }); ok {
@@ -489,6 +490,13 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0x9a
+	}
+	if m.FormerIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormerIncarnation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Recalled {
 		i--
@@ -1143,6 +1151,9 @@ func (m *Standing) SizeVT() (n int) {
 	}
 	if m.Recalled {
 		n += 3
+	}
+	if m.FormerIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormerIncarnation))
 	}
 	l = len(m.Formats)
 	if l > 0 {
@@ -2108,6 +2119,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recalled = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerIncarnation", wireType)
+			}
+			m.FormerIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormerIncarnation |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 115:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Formats", wireType)

@@ -5,16 +5,19 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
 // CheckOutdated fails while a disk that seems old may have the commits that one of its node's groups lacks. If an older
 // image has run in its place meanwhile, the counter cannot tell which of the two is the newer.
-func (f *Fleet) CheckOutdated(ctx context.Context, node *clusterpb.Node) error {
+func (f *Fleet) CheckOutdated(ctx context.Context, greeter *membership.Greeter, node *clusterpb.Node) error {
 	m := f.maps.Map()
 	var fellows []*clusterpb.Node
 	for _, peer := range route.Fellows(m, cluster.Peer(node)) {
@@ -38,6 +41,48 @@ func (f *Fleet) CheckOutdated(ctx context.Context, node *clusterpb.Node) error {
 			"start that voter, or remove it if it is gone for good", node.Name)
 	case slices.ContainsFunc(waits, func(wait rollback.Wait) bool { return wait.Early }):
 		return errs.New(errs.Unavailable, "the disk of node %s seems old, but a group has yet to learn whether it needs it", node.Name)
+	case completesAMajority(ctx, greeter, m, node):
+		return errs.New(errs.Damaged, "the disk of node %s seems old, but a group has no majority without it", node.Name)
 	}
 	return nil
+}
+
+// completesAMajority reports whether a group of three has no other way to a majority, since a second voter's disk is lost or seems old too.
+// Those are the two faults that notaries bear, so the replica may recover like any other. The third voter must answer, or it might be one more.
+// A second that is only empty does not count, since its own disk may yet be mounted.
+func completesAMajority(ctx context.Context, greeter *membership.Greeter, m *cluster.Map, node *clusterpb.Node) bool {
+	if m.ClusterLevel() < level.Two || len(m.Machines()) < consensus.LeastStrict {
+		return false
+	}
+	standingOf := map[uint32]*membershippb.Standing{}
+	its := filter(groups(m), func(g group) bool {
+		return len(g.replicas) == 3 && !m.BetweenEras(g.id) &&
+			slices.ContainsFunc(g.replicas, func(id uint64) bool { return peerOf(id) == cluster.Peer(node) && !m.Lost(g.id, consensus.ReplicaID(id)) })
+	})
+	fellows := filter(m.Members(), func(other *clusterpb.Node) bool {
+		return other.Id != node.Id && slices.ContainsFunc(its, func(g group) bool { return holdsOneOf(g.replicas, leavers{other}) })
+	})
+	var addresses []string
+	for _, fellow := range fellows {
+		addresses = append(addresses, fellow.Address)
+	}
+	for i, standing := range greeter.GreetAll(ctx, addresses, &membershippb.Greeting{}) {
+		standingOf[fellows[i].Id] = standing
+	}
+	return slices.ContainsFunc(its, func(g group) bool {
+		gone, serving := 0, 0
+		for _, id := range g.replicas {
+			other, said := m.Node(peerOf(id).Node), standingOf[peerOf(id).Node]
+			switch {
+			case m.Lost(g.id, consensus.ReplicaID(id)):
+				gone++
+			case said == nil:
+			case said.ClusterId == "" && said.Name == other.Name && said.FormerIncarnation == other.Incarnation:
+				gone++
+			case said.ClusterId == m.ClusterID() && said.DiskId == other.DiskId:
+				serving++
+			}
+		}
+		return gone == 1 && serving == 1
+	})
 }

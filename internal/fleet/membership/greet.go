@@ -113,7 +113,7 @@ func (m *Member) checkSuccession(ctx context.Context, join *clusterpb.Join) erro
 		return nil
 	}
 	if join.FormerIncarnation == holder.Incarnation {
-		if err := m.CheckOutdated(ctx, holder); err != nil {
+		if err := m.CheckOutdated(ctx, m.greeter, holder); err != nil {
 			return err
 		}
 	}

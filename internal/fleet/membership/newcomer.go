@@ -120,7 +120,10 @@ func (n *Newcomer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.recalled = n.recalled || recalled
-		return &membershippb.Standing{ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name, Recalled: n.recalled || n.recalling.Load() > 0}, nil
+		return &membershippb.Standing{
+			ClusterId: n.identity.ClusterId, DiskId: n.identity.DiskId, Founding: n.founding, Name: n.name, Recalled: n.recalled || n.recalling.Load() > 0,
+			FormerIncarnation: former.GetNode().GetIncarnation(),
+		}, nil
 	})
 }
 
