@@ -22,7 +22,7 @@ The leaders name such sets when the upgrade is finished. The rule lies in spare 
 | Before the first naming | A namespace goes by the set that it would name, and passes over no voter. | The set in the root's record of each namespace: it would make the policy a rule of the level. |
 | Three zones, 11 to 14 machines | A restart bears three nodes or a zone. | Only three nodes: a zone's outage would stop each group in which a voter restarts. |
 
-**What is left.** The set that is presumed comes from each node's map. A commit of a namespace's first milliseconds can still be hidden if two voters go back to before the first naming, the third never had it, and the notaries that hold it are marked down by then.
+**What was left** is mended in part by [founding namespaces with a set](bug-commit-before-the-first-naming.md). The set that is presumed comes from each node's map. A commit of a namespace's first milliseconds can still be hidden if two voters go back to before the first naming, the third never had it, and the notaries that hold it are marked down by then.
 The root presumes no set, since a node that it has just admitted may need it in order to start. Images from before the upgrade's finish go by their old set.
 
 ## The cost

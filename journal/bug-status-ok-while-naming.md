@@ -8,6 +8,6 @@
 
 **Fix.** The report is worked out when it is asked for. It has each group whose leader has a naming due, and each whose voter has yet to apply the first. The list of failures is gone.
 
-**Test.** `TestStatusIsNotOkWhileAGroupHasYetToNameItsNotaries`.
+**Test.** That of `addGroups` in `internal/fleet/admin`. One on real nodes went when namespaces came to be [founded with their sets](bug-commit-before-the-first-naming.md).
 
 **Cost.** Health is `warn` for the few milliseconds of a naming.

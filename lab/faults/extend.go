@@ -29,7 +29,7 @@ func (n *nemesis) extend(p *plan, config Config) {
 			return err
 		})
 		var waited bool
-		n.locked(func() { waited = total(n.result.Waits) > n.result.Waits[waitUnexplained] })
+		n.locked(func() { waited = n.waitedForTheAbsent || total(n.result.Waits) > n.result.Waits[waitUnexplained] })
 		lack := reasonToGoOn(counts, config.floorsOf(&check.Record{Load: config.Load, LoadEnded: n.watch.Now()}), waited)
 		if lack == "" || n.ctx.Err() != nil {
 			return
