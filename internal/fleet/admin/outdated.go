@@ -57,7 +57,9 @@ func completesAMajority(ctx context.Context, greeter *membership.Greeter, m *clu
 	standingOf := map[uint32]*membershippb.Standing{}
 	its := filter(groups(m), func(g group) bool {
 		return len(g.replicas) == 3 && !m.BetweenEras(g.id) &&
-			slices.ContainsFunc(g.replicas, func(id uint64) bool { return peerOf(id) == cluster.Peer(node) && !m.Lost(g.id, consensus.ReplicaID(id)) })
+			slices.ContainsFunc(g.replicas, func(id uint64) bool {
+				return peerOf(id) == cluster.Peer(node) && !m.Lost(g.id, consensus.ReplicaID(id))
+			})
 	})
 	fellows := filter(m.Members(), func(other *clusterpb.Node) bool {
 		return other.Id != node.Id && slices.ContainsFunc(its, func(g group) bool { return holdsOneOf(g.replicas, leavers{other}) })

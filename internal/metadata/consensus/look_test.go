@@ -24,7 +24,7 @@ func (s strictStage) stallANote() (resume func()) {
 	if s.passTicks(1, slowNoteTicks); len(answer) > 0 {
 		s.t.Error("a command is answered without a note")
 	}
-	return func() { close(resumed); <-answer }
+	return func() { close(resumed); _ = <-answer }
 }
 
 func TestAFreshReadWaitsForNoNotarysDisk(t *testing.T) {
