@@ -235,7 +235,9 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 		if notes.Notes[i].Starts = later; note.AsksSets {
 			notes.Notes[i].Sets = []byte(n.noted[note.Group].sets)
 		}
-		if n.mayHaveLost(note.Group) {
+		// The note of a commit says nothing of removals, so those who only ask are put off until it is renewed.
+		onlyAsks := note.Term == 0 && len(note.Starts) == 0
+		if n.mayHaveLost(note.Group) || onlyAsks && n.noted[hostGroup].term > 0 && n.noted[note.Group].removed == 0 {
 			notes.Notes[i].LastTerm = cannotTell
 		}
 	}

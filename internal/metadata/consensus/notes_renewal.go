@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +14,11 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-const renewalsAtOnce = 1024
+const (
+	renewalsAtOnce = 1024
+	// fellowPatience leaves a renewal the time to do without a notary that is silent.
+	fellowPatience = time.Second
+)
 
 // RenewNotes tells those notaries that have lost their notes how far the groups that are led here have come. An idle or a sound
 // group would never tell them, and could not pass over a voter on their word.
@@ -43,7 +49,10 @@ func (h *Host) renewNotesOf(ctx context.Context, notary transport.Peer, groups [
 		if err != nil {
 			return err
 		}
-		notes := h.provedCommits(ctx, lost)
+		notes, removed := h.provedCommits(ctx, lost), h.removalsKnownToSets(ctx, lost)
+		for _, note := range notes {
+			note.Removed = max(removed[note.Group], seedIndex) // Even none is news to it.
+		}
 		if _, err := h.config.Net.Call(ctx, notary, transport.Control, kindNotes, &consensuspb.Notes{Notes: notes}); err != nil {
 			return err
 		}
@@ -54,8 +63,33 @@ func (h *Host) renewNotesOf(ctx context.Context, notary transport.Peer, groups [
 	return unproved
 }
 
-// lostBy returns those of some groups that a notary cannot tell of.
-func (h *Host) lostBy(ctx context.Context, notary transport.Peer, groups []uint64) (lost []uint64, err error) {
+// removalsKnownToSets returns the last of each group (removals.go). A notary that is renewed would else say that there was none.
+func (h *Host) removalsKnownToSets(ctx context.Context, groups []uint64) map[uint64]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, fellowPatience)
+	defer cancel()
+	var peers []transport.Peer
+	for _, group := range groups {
+		status, _ := h.Status(group)
+		peers = append(peers, Notaries(status.Notaries).peers()...)
+	}
+	removed := map[uint64]uint64{}
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, id := range slices.Compact(PlainNotaries(peers)) {
+		calls.Go(func() {
+			notes, _ := h.notesOf(ctx, id.Peer(), groups) // One that fails has none.
+			mu.Lock()
+			defer mu.Unlock()
+			for _, note := range notes {
+				removed[note.Group] = max(removed[note.Group], note.Removed)
+			}
+		})
+	}
+	calls.Wait()
+	return removed
+}
+
+func (h *Host) notesOf(ctx context.Context, notary transport.Peer, groups []uint64) ([]*consensuspb.Note, error) {
 	questions, answers := &consensuspb.Notes{}, &consensuspb.Notes{}
 	for _, group := range groups {
 		questions.Notes = append(questions.Notes, &consensuspb.Note{Group: group})
@@ -67,12 +101,18 @@ func (h *Host) lostBy(ctx context.Context, notary transport.Peer, groups []uint6
 	if err != nil {
 		return nil, err
 	}
-	for _, answer := range answers.Notes {
-		if answer.LastTerm == cannotTell {
-			lost = append(lost, answer.Group)
+	return answers.Notes, nil
+}
+
+// lostBy returns those of some groups that a notary cannot tell of.
+func (h *Host) lostBy(ctx context.Context, notary transport.Peer, groups []uint64) (lost []uint64, err error) {
+	notes, err := h.notesOf(ctx, notary, groups)
+	for _, note := range notes {
+		if note.LastTerm == cannotTell {
+			lost = append(lost, note.Group)
 		}
 	}
-	return lost, nil
+	return lost, err
 }
 
 // provedCommits returns a note for each group that confirms this leader, since one that was deposed would renew too little.

@@ -87,3 +87,18 @@ func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
 		}
 	})
 }
+
+func TestARenewedNoteHasItsGroupsRemovals(t *testing.T) {
+	onStrictStage(t, 3, 5, 0, func(s strictStage) {
+		ctx := s.t.Context()
+		if unheard := RecordRemoval(ctx, s.mesh.Net(1), peersOf(upTo(5)), 1, 4); unheard != nil {
+			s.t.Fatalf("%v are unheard", unheard)
+		}
+		s.offices[4].loseNotes()
+		s.offices[4].tell(&consensuspb.Note{Group: 1, Term: 2, LastTerm: 2, LastIndex: 5}) // as for a commit
+		must(s.t, s.host(1).RenewNotes(ctx))
+		if note := s.offices[4].tell(&consensuspb.Note{Group: 1}); note.LastTerm == cannotTell || note.Removed != 4 {
+			s.t.Errorf("the notary says %v", note)
+		}
+	})
+}
