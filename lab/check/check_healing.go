@@ -114,10 +114,10 @@ func (c *checker) checkStatus(s *Survey) {
 			c.breach(replicasAgree, "status says that replicas differ", problem)
 		}
 	}
-	// Layouts are read after the status, so one may name a disk that has joined since.
+	// Layouts are read after the status, so one may name a disk that has joined or come back since.
 	gone := func(h Holder) bool {
 		node := s.Node(h.Node)
-		return node.Incarnation > h.Disk || node.Incarnation == h.Disk && node.WrittenOff
+		return node.Incarnation > h.Disk || node.Incarnation == h.Disk && node.WrittenOff && !c.placedOnItsReturn(s, h)
 	}
 	for _, layout := range s.Layouts {
 		if !slices.ContainsFunc(layout.Shards, gone) {
@@ -128,6 +128,20 @@ func (c *checker) checkStatus(s *Survey) {
 			return
 		}
 	}
+}
+
+// placedOnItsReturn reports whether no survey before s had the shard, and the next status has its node back.
+func (c *checker) placedOnItsReturn(s *Survey, h Holder) bool {
+	var next *Survey
+	for _, other := range c.record.Surveys {
+		if other.End < s.Start && slices.ContainsFunc(other.Layouts, func(l Layout) bool { return slices.Contains(l.Shards, h) }) {
+			return false
+		}
+		if other.Start > s.Start && len(other.Status.Nodes) > 0 && (next == nil || other.Start < next.Start) {
+			next = other
+		}
+	}
+	return next != nil && next.Node(h.Node).Up
 }
 
 // checkLayouts follows each keepsake through repair and re-coding.

@@ -72,6 +72,22 @@ func TestATrueRecordOfHealingPassesButIsTooSmallToConclude(t *testing.T) {
 	}
 }
 
+func TestAStatusIsExcusedOnlyForANewShardOnANodeThatIsBackAtTheNextLook(t *testing.T) {
+	for _, isNew := range []bool{true, false} {
+		for _, isBack := range []bool{true, false} {
+			r := newRecovery()
+			r.degraded.Status.Problems, r.whole.Status.Nodes[0].Up = nil, isBack
+			if isNew {
+				r.degraded.Layouts[0].Shards[0].Shard = "new"
+			}
+			blamed := slices.ContainsFunc(Check(r.record, nil).Breaches, func(b Breach) bool { return b.Promise == honestStatus })
+			if blamed == (isNew && isBack) {
+				t.Errorf("the shard is new: %v; its node is back: %v; the status is blamed: %v", isNew, isBack, blamed)
+			}
+		}
+	}
+}
+
 func TestOnlyABlockThatWasSeenAsCopiesAndThenAsAStripeCountsAsRecoded(t *testing.T) {
 	stat := func(second time.Duration, path string, version uint64, protection string) *Call {
 		at := second * time.Second
