@@ -131,7 +131,9 @@ def judge_revoked(rec, check):
     for call in sorted((c for c in rec["revoked"] if c["code"] not in NO_ANSWER), key=lambda c: c["t1"]):
         t, who = call["t0"], (call["node"], call["key"])
         apart = any(f["t0"] < call["t1"] and t - REVOKED_WITHIN < f["t1"] for f in rec["faults"] if f["kind"] not in CONNECTED)
-        if t > call["since"] + REVOKED_WITHIN and (call.get("connected") or not apart) and not stalled(rec, t - REVOKED_WITHIN, t):
+        # A cut excuses only a gateway that the revocation has named. Any other had heard, and must catch up if its disk has gone back.
+        excused = apart and call["node"] in call.get("unheard_by", ()) and not call.get("reaches_root")
+        if t > call["since"] + REVOKED_WITHIN and not excused and not stalled(rec, t - REVOKED_WITHIN, t):
             check("P61", call["code"] == "denied", "a revoked key stops within 10 s", t, call)
         told = call["node"] not in call.get("unheard_by", [call["node"]]) and call["since"] < t
         if told and not any(call["node"] in f.get("lost", ()) and f["t0"] < call["t1"] and call["since"] < f["t1"] for f in rec["faults"]):

@@ -2,7 +2,7 @@
 import collections
 import itertools
 
-from judge import ANSWER_WITHIN, MEMORY, REFUSE_WITHIN, judge
+from judge import ANSWER_WITHIN, MEMORY, REFUSE_WITHIN, REVOKED_WITHIN, judge
 from model import NEVER
 
 LATE = {"t0": NEVER - 1, "t1": NEVER}
@@ -36,7 +36,12 @@ def about_the_cluster(rec):
         yield "P49", {"layouts": [block, later := block | LATE]}, later, {"protection": "3x"}
         yield "P46", {"layouts": [block], "emptied": [empty := {"node": "", "t0": 0, "t1": NEVER}]}, empty, {"node": block["nodes"][0]}
     if denial := last(rec["revoked"], lambda c: c["code"] == "denied"):
-        yield "P61", {"revoked": [late := denial | LATE | {"connected": True}]}, late, {"code": "ok"}
+        named = denial | {"since": denial["t0"] - 2 * REVOKED_WITHIN, "unheard_by": [denial["node"]], "reaches_root": False}
+        yield "P61", {"revoked": [late := dict(named)], "faults": []}, late, {"code": "ok"}
+        cut = {"kind": "cut", "t0": named["since"], "t1": NEVER, "lost": [denial["node"]]}
+        # These two begin as a call that is excused, so they fail too if that one raises an alarm.
+        for lie in ({"reaches_root": True}, {"unheard_by": []}):
+            yield "P61", {"revoked": [late := named | {"code": "ok"}], "faults": [cut]}, late, lie
         yield "P101", {"revoked": [late := denial | LATE | {"unheard_by": []}], "faults": []}, late, {"code": "ok"}
         yield "P61", {"revoked": [denial, late := denial | LATE | {"since": NEVER}], "faults": []}, late, {"code": "ok"}
     life = last(rec["lives"], lambda x: x.get("version") and not x["stray"] and [c["code"] for c in x["delete"]] == ["ok"])

@@ -333,11 +333,11 @@ class LossFault(RareFault):
             smith.expect("P57", "a revoked key opens no gateway that is cut off from all", call, "denied")
         self.run.observe("P101", "a revocation is pending while a gateway is cut off", revocation["code"], ["unknown"], revocation)
         for other in smith.gateways:
-            smith.try_revoked(key, revocation["t1"], other, connected=True)
+            smith.try_revoked(key, revocation["t1"], other, reaches_root=True)
         self.run.mend()  # It is pending for no longer than the cut.
         since = now()
         for _ in tries(12, .5):
-            smith.try_revoked(key, since, node, connected=True)
+            smith.try_revoked(key, since, node, reaches_root=True)
         return f"{node}"
 
     @fault

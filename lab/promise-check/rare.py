@@ -217,7 +217,7 @@ class RareFault(Fault):
         self.run.mend()
         since = now()
         for _ in tries(13, .3):
-            smith.try_revoked(key, since, node, connected=True)
+            smith.try_revoked(key, since, node, reaches_root=True)
         return "an image" if old else "a cut"
 
     @fault
