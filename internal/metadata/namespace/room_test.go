@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -68,6 +69,34 @@ func TestAJobThatRunsShortOfRoomIsAnsweredAndHoldsUpNoDeletion(t *testing.T) {
 		b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
 		b.wantVersion(b.outcome(b.committing(ref)), 3)
 	})
+}
+
+// Level 1 sets no room aside, and a job that it has tried gets none from the upgrade.
+func TestAJobThatLevelOneHasTriedPausesUnharmedAndHoldsUpNoDeletion(t *testing.T) {
+	for _, goesOnAt := range []uint32{level.One, level.Two} {
+		overLargeFolderAt(t, level.One, lastFile, func(b *rig, ref string) {
+			copying := b.awaitedWrite(ref, folderCopy("e/", false))
+			b.apply(copying)
+			intents := func() uint64 { return uint64(b.machine.leases.open[b.machine.header.Working[0]].Transaction.Intents) }
+			for intents() == 0 {
+				b.apply(advancing())
+			}
+			b.restart()
+			b.level, b.machine.pieceWork = goesOnAt, 16
+			written, commit := intents(), b.committing(ref)
+			b.wantInProgress(b.outcomeAsRoomEnds(commit))
+			deletion := &varvepb.Change{Path: "d/", Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
+			b.wantVersion(b.outcomeAsRoomEnds(b.spillOne(&pb.Change{Change: deletion})), 2)
+			if intents() != written || !b.machine.Progress().Paused {
+				b.t.Fatalf("with no room, the job has gone from %d paths to %d", written, intents())
+			}
+			b.wantVersion(b.outcome(copying), 0)
+			b.wantVersion(b.apply(commit), 3)
+			if found := b.locate("", "e/last"); found.Error != nil {
+				b.t.Fatalf("its last file gives %v", found.Error)
+			}
+		})
+	}
 }
 
 // Its node keeps that much room for it, so it must be known before the version, and must cover what is written after.

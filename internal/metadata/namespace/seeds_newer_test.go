@@ -32,6 +32,17 @@ func TestRandomHistoriesWithTheFieldsOfFormat3(t *testing.T) {
 	}
 }
 
+// A job with no trial has no room set aside, and pauses as every job of level 1 does. The model knows only the newest level.
+func TestRandomHistoriesWithJobsThatPauseForRoom(t *testing.T) {
+	reached := runSeeds(t, func(s *sim) {
+		s.newer = drawNewer(s)
+		s.newer.untried, s.newer.roomEnds = true, 20
+	})
+	if t.Logf("%8d  job paused", reached["job paused"]); reached["job paused"] == 0 && *seedCount >= 200 && !t.Failed() {
+		t.Error("no job has paused")
+	}
+}
+
 // These also draw what entries of format 3.10 lack: spills that watch their refs and wait for their twins, and searches that remember their version.
 func TestRandomHistoriesWithTheFieldsOfFormat4(t *testing.T) {
 	reached := runSeeds(t, func(s *sim) {
@@ -60,6 +71,8 @@ type newer struct {
 	// watches is for the fields of seeds_sources_test.go.
 	watches       bool
 	watchesCopies bool
+	// untried has nobody wait for the jobs of plain transactions, which then get no trial.
+	untried bool
 
 	clock, clockIndex uint64
 	short             bool
@@ -136,7 +149,7 @@ func (s *sim) dress(command *pb.Command) {
 	case *pb.Command_Commit:
 		// Only a waiter can be told that its job has found no room.
 		commit := op.Commit
-		commit.Awaited = commit.Transaction != ""
+		commit.Awaited = commit.Transaction != "" && !(n.untried && s.open[commit.Transaction].isPlain())
 		if n.watchesCopies && s.open[commit.Transaction].isSpill() {
 			commit.CopiesHead = new(s.newest())
 		}
@@ -242,6 +255,8 @@ func (s *sim) checkAsked(command *pb.Command, all edits) {
 }
 
 func (t *modelTxn) isSpill() bool { return t != nil && t.kind == pb.Transaction_KIND_SPILL }
+
+func (t *modelTxn) isPlain() bool { return t != nil && t.kind == pb.Transaction_KIND_LONG && !t.branch }
 
 func callOf(commit *pb.Commit) string {
 	if len(commit.Attempt.GetReply()) > 0 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -43,9 +44,13 @@ func folderCopy(to string, move bool) *pb.Change {
 
 // overLargeFolder runs a test for a transaction and for a branch, whose base has a large folder d/ with one more file at its end.
 func overLargeFolder(t *testing.T, last func() *pb.Change, test func(b *rig, ref string)) {
+	overLargeFolderAt(t, level.Newest, last, test)
+}
+
+func overLargeFolderAt(t *testing.T, atLevel uint32, last func() *pb.Change, test func(b *rig, ref string)) {
 	for name, begin := range map[string]*pb.Begin{"transaction": {LifeMs: 3600_000}, "branch": {Branch: "work"}} {
 		t.Run(name, func(t *testing.T) {
-			b, changes := newRig(t), []*pb.Change{last()}
+			b, changes := newRigAt(t, atLevel), []*pb.Change{last()}
 			for i := range 50 {
 				changes = append(changes, put(fmt.Sprintf("d/%04d", i)))
 			}
