@@ -27,8 +27,11 @@ func (s salvaging) recoverRootOn(p *process) *process {
 	config := p.Config
 	config.Roles = []string{"gateway", "store", "meta"}
 	p = s.start(config)
+	var options client.RecoverRootOptions
 	s.await("the root is recovered", func() bool {
-		_, err := s.client(p).RecoverRoot(s.t.Context(), client.RecoverRootOptions{Force: true})
+		_, err := s.client(p).RecoverRoot(s.t.Context(), options)
+		// That is the last objection. Force from the start would hide any other.
+		options.Force = options.Force || err != nil && strings.Contains(err.Error(), "may only be cut off")
 		return err == nil
 	})
 	return p
