@@ -10,7 +10,7 @@ func backupClauses() []clause {
 		twoMaps   = "TestKeepersWhoseMapsDifferDoNotGiveUpTheirCopiesForEachOther"
 	)
 	return []clause{
-		inCluster("order-an-erasure-before-the-backup", stalled,
+		inFile("order-an-erasure-before-the-backup", "TestAProofOfGarbageBecomesNoOrderUntilItIsBackedUp",
 			"upkeep/collect/proofs.go", "!p.Server.BackedUp(one.group, one.index)", "false"),
 		inCluster("give-a-verdict-before-the-backup", stalled,
 			"metadata/host/backups.go", "max(w.removed, w.proved)}", "w.removed}"),

@@ -57,6 +57,8 @@ type rig struct {
 	servers map[uint32]*host.Server
 	stores  map[uint32]*store.Store
 	dirs    map[uint32]string // of the stores
+	// backsUp is for servers that start later. No store keeps a backup, so theirs stall.
+	backsUp bool
 }
 
 func must(t testing.TB, err error) {
@@ -116,7 +118,11 @@ func (r *rig) startServer(id uint32) {
 	} else {
 		r.mesh.Restart(id, 1)
 	}
-	server, err := host.Open(host.Config{FS: r.disks[id], Dir: "meta", Net: r.mesh.Net(id), Maps: r.maps, Log: r.log, MaxLogBytes: 4 << 20})
+	config := host.Config{FS: r.disks[id], Dir: "meta", Net: r.mesh.Net(id), Maps: r.maps, Log: r.log, MaxLogBytes: 4 << 20}
+	if r.backsUp {
+		config.BackupEvery, config.CompareEvery, config.ScrubEvery = time.Second, time.Hour, time.Hour
+	}
+	server, err := host.Open(config)
 	must(r.t, err)
 	r.servers[id] = server
 	r.t.Cleanup(func() { _ = server.Close() })
