@@ -30,7 +30,7 @@ func eraClauses() []clause {
 			"fleet/salvage/unfenced.go", "if force ||", "if true || force ||"),
 		inCluster("read-in-recovery-past-a-removal", "TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved",
 			"metadata/host/recovering.go", "status.Applied >= round.index", "status.Applied > 0"),
-		inCluster("trust-a-survivor-of-an-earlier-era", "TestAReplicaThatHasMissedAWholeEraDoesNotSayThatNothingIsLost",
+		inCluster("trust-a-survivor-of-an-earlier-era", "TestAReplicaDoesNotSayThatNothingIsLostThoughItsNotariesHaveMissedTheSameEra",
 			"metadata/host/eras.go", "OnlyCommitted: outlived", "OnlyCommitted: outlived && false"),
 		inCluster("drop-a-retired-replica-on-a-map", "TestTheLastRetiredReplicaOutlastsTheWordOfALostRoot",
 			"metadata/host/eras.go", "group == cluster.RootGroup || !m.Retired(group, id)", "group != 0"),
