@@ -13,3 +13,10 @@ Found by: an independent tester (a model) of the clients and connectors.
 **Cost.** One walk of the stack at each open and close. It reads a local variable of `contextlib`, and only Python 3.11 was tried.
 
 **Test.** `test_a_stack_publishes_nothing_if_an_inner_context_fails_on_leaving`.
+
+## Two more halves
+
+The same tester suspected these.
+
+- A file was opened in a handler, and its block raised the handled exception again. That counted as old, so the half was published. Now the exception that a wrapper's `__exit__` is given counts too. `test_a_block_that_raises_the_handled_exception_again_publishes_nothing` shows it. A wrapper that is written in C and put on by the program passes nothing on, so there it remains.
+- A `finally` has another thread call `close`. That thread sees no exception, and the opener's thread may be handling one that has nothing to do with the file. So that `close` stays the writer's word that the file is whole.

@@ -149,3 +149,17 @@ def test_a_stack_publishes_nothing_if_an_inner_context_fails_on_leaving(client, 
         write(stack.enter_context(opener(f"{layer}varve://{ns}/a")), b"half")
         stack.enter_context(FailsOnLeaving())
     assert client.read(f"{ns}/a") == client.read(f"{ns}/report") == b"whole"
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::"])
+@pytest.mark.parametrize("writer", CACHED)
+def test_a_block_that_raises_the_handled_exception_again_publishes_nothing(client, ns, layer, writer):
+    client.put(f"{ns}/a", b"whole")
+    with pytest.raises(ZeroDivisionError):
+        try:
+            raise ZeroDivisionError
+        except ZeroDivisionError:
+            with CACHED[writer](f"{layer}varve://{ns}/a") as opened:
+                write(opened, b"half")
+                raise
+    assert client.read(f"{ns}/a") == b"whole"

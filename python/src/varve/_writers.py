@@ -79,7 +79,8 @@ class Writer:
         """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
         if self._dropped:  # As by an exit handler that runs after this module's.
             return Invalid(_explain([self.path]))
-        return next((new for new in _exceptions_under_way() if all(new is not old for old in self._handled)), None)
+        fresh = (new for new in _exceptions_under_way() if all(new is not old for old in self._handled))
+        return next(fresh, _failure_of_block() if self._handled else None)
 
     def end(self) -> None:
         """The writer knows what has become of the file."""
@@ -179,6 +180,19 @@ def _ends_a_block() -> bool:
             return True
         frame = frame.f_back
     return False
+
+
+def _failure_of_block() -> BaseException | None:
+    """What a wrapper's `__exit__` was given. Only that tells an exception which is raised again from one still being handled."""
+    frame: FrameType | None = sys._getframe()
+    while frame is not None and frame.f_globals.get("__name__", "").startswith(("varve.", "fsspec.", "contextlib")):
+        if frame.f_code.co_name == "__exit__" and frame.f_globals["__name__"] != "contextlib":
+            for value in frame.f_locals.values():
+                for given in value if isinstance(value, tuple) else [value]:
+                    if isinstance(given, BaseException):
+                        return given
+        frame = frame.f_back
+    return None
 
 
 def _forget() -> None:
