@@ -115,5 +115,5 @@ No clause was dead.
 | mutant | why it survived | what catches it |
 | --- | --- | --- |
 | `let-all-voters-do` | Where the voters are too few, the note is sent at once, and in that test it arrived though nothing waited for it. | A test whose notaries are away. |
-| `trust-a-survivor-of-an-earlier-era` | On twelve machines every commit is noted now, so the old notaries know of the missed era. | Four machines, and an era on two of them. The mutant then says that nothing is lost. |
+| `trust-a-survivor-of-an-earlier-era` | On twelve machines every commit is noted now, so the old notaries know of the missed era. | Four machines, and an era on one of them and a newcomer. The mutant then says that nothing is lost. |
 | `order-an-erasure-before-the-backup` | Its test gives an order some real time, and never caught it always ([270](270-what-waits-for-the-backup.md)). | A test that takes the pusher's turns itself, 20 times of 20. |
