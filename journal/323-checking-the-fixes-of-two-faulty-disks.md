@@ -106,7 +106,6 @@ These are a little eased, and stay so:
 
 - `disksTaken` in `lab/disaster` is never emptied, so its operator also forces past a node whose disk it took in an earlier round. The record is judged as before.
 - Tests wait for the namings of notaries, so fewer meet a group before its first by chance. Two staged tests of `consensus` have that state.
-- The test of a mirror's log skips if it misses its race. It missed none in 30 runs.
 
 ## Three mutants that survived
 
