@@ -22,6 +22,8 @@ const (
 	DefaultMemoryBytes = 576 << 20
 	// minMemoryBytes holds one full block with its parity, and a little more.
 	minMemoryBytes = 192 << 20
+	// descriptionBytes holds those of three of the largest files, of which one key gets two.
+	descriptionBytes = 96 << 20
 	// MemoryTimeout is how long a request waits for memory before it is refused.
 	MemoryTimeout = 8 * time.Second
 	// DefaultQueueDelay is about the mean of a namespace whose slowest commits just take 50 ms (journal 62).
@@ -41,6 +43,8 @@ type Limits struct {
 	Intake    *block.Buffers
 	// Fetched and Filling share out the buffers, which a slow client holds for long. A request takes one of the two.
 	Fetched, Filling *admission.Shares
+	// Descriptions is for the lists of large files' blocks, while they are being gathered.
+	Descriptions *admission.Shares
 	// Unheld bounds the large downloads that may be fetched whole.
 	Unheld *semaphore.Weighted
 	// MostFillingBytes is the most that one buffer counts for in Filling.
@@ -72,6 +76,7 @@ func NewLimits(memoryBytes int64, queueDelay time.Duration) *Limits {
 		Newcomers:        admission.NewShares("uploads", part/2),
 		Intake:           block.NewBuffers(3 * part),
 		Fetched:          admission.NewShares("downloads", 8*part),
+		Descriptions:     admission.NewShares("descriptions of large files", descriptionBytes),
 		Filling:          admission.NewShares("large blocks", fillingBytes),
 		Unheld:           semaphore.NewWeighted(2 * part),
 		MostFillingBytes: fillingBytes * 3 / 4,

@@ -16,16 +16,38 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
+
+const describedBlockBytes = 320
+
+// descriptionBytes is 0 if the first answer had all the file's blocks. Else it goes by their size.
+func (d *Download) descriptionBytes() int64 {
+	var described uint64
+	for _, place := range d.first.Places {
+		described += uint64(place.Block.Size)
+	}
+	if described == 0 || described >= d.Length {
+		return 0
+	}
+	blocks := d.Length / (described / uint64(len(d.first.Places)))
+	return int64(min(blocks, namespace.MaxFileBlocks)) * describedBlockBytes
+}
 
 // Stat describes a file, and where each of its blocks lies.
 func (rd *Reader) Stat(ctx context.Context, r *varvepb.StatRequest) (*varvepb.StatResponse, error) {
 	d, err := rd.Peek(ctx, Address{Namespace: r.Namespace, Ref: r.Ref, Path: r.Path, Range: Range{Length: math.MaxUint64}})
 	if err != nil {
 		return nil, err
+	}
+	if bytes := d.descriptionBytes(); bytes > 0 {
+		if err := rd.limits.Descriptions.Take(ctx, d.flow, bytes, admit.MemoryTimeout); err != nil {
+			return nil, err
+		}
+		defer rd.limits.Descriptions.Give(d.flow, bytes)
 	}
 	stat := &varvepb.StatResponse{File: d.File, At: d.At}
 	return stat, d.eachPiece(ctx, func(p piece) error {
