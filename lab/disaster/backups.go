@@ -3,6 +3,7 @@ package disaster
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -44,13 +45,13 @@ func (l *load) noteStrike() {
 	l.strikes[l.commits[len(l.commits)-1].version/versionsPerEra] = time.Now()
 }
 
-// checkBackedUp holds a namespace to what its backup promises.
-func (l *load) checkBackedUp(ctx context.Context, reader *client.Client, a account) error {
-	if len(a.lost) > 0 {
+// checkBackedUp holds a namespace to what its backup promises, from a version on.
+func (l *load) checkBackedUp(ctx context.Context, reader *client.Client, a account, from uint64) error {
+	if slices.ContainsFunc(a.lost, func(file client.LostFile) bool { return file.FromVersion >= from }) {
 		return fmt.Errorf("files were erased before the backup had let go of them: %v", a.lost)
 	}
 	for _, c := range l.commits {
-		if early := l.strikes[c.version/versionsPerEra].Sub(c.ended); a.gapOf(c.version) != nil && early > mostLost {
+		if early := l.strikes[c.version/versionsPerEra].Sub(c.ended); c.version >= from && a.gapOf(c.version) != nil && early > mostLost {
 			return fmt.Errorf("version %d is lost, and was acknowledged %v before the disaster", c.version, early)
 		}
 	}
@@ -63,7 +64,7 @@ func (l *load) checkBackedUp(ctx context.Context, reader *client.Client, a accou
 		kept[snapshot.Name] = snapshot.Version
 	}
 	for _, c := range l.citations {
-		if version, found := kept[c.name]; found && (c.removed || version != c.version) || !found && !c.doomed {
+		if version, found := kept[c.name]; c.version >= from && (found && (c.removed || version != c.version) || !found && !c.doomed) {
 			return fmt.Errorf("the snapshot %+v was acknowledged, and is listed: %v, with version %d", c, found, version)
 		}
 	}

@@ -44,11 +44,12 @@ func (r *run) judge(ctx context.Context, l *load) error {
 	}
 	if r.Total {
 		r.counts["snapshots acknowledged"] += len(l.citations)
-		if err := l.checkBackedUp(ctx, reader, a); err != nil && l.keeperLost.Load() {
+		if err := l.checkBackedUp(ctx, reader, a, l.keeperLost.Load()); err != nil {
+			return fmt.Errorf("%s: %w", l.namespace, err)
+		}
+		if err := l.checkBackedUp(ctx, reader, a, 0); err != nil {
 			r.Log.Info("a recovery did without a keeper, and said so", "namespace", l.namespace, "cost", err)
 			r.counts["losses for want of a keeper"]++
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", l.namespace, err)
 		}
 	}
 	return checkOrder(l.commits)

@@ -19,8 +19,8 @@ type load struct {
 	citations []citation
 	// strikes has when each era was last struck.
 	strikes map[uint64]time.Time
-	// keeperLost says that a forced recovery has owned up to doing without a store that may have had a newer backup.
-	keeperLost atomic.Bool
+	// keeperLost is the first version after the last forced recovery that owned up to doing without a store which may have had a newer backup, or 0.
+	keeperLost atomic.Uint64
 	// exposed has each time from an image to a strike that, with the return to that image, took as many disks as a file has copies.
 	exposed []span
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -225,7 +226,7 @@ func (r *run) recoverNamespace(ctx context.Context, operator *client.Client, l *
 		r.Log.Info("ns recover is forced", "name", name, "refusal", err)
 		recovered, err = operator.RecoverNamespace(ctx, name, client.RecoverNamespaceOptions{Force: true})
 		if strings.Contains(fmt.Sprint(recovered.Notes), "may have a backup that goes further") {
-			l.keeperLost.Store(true)
+			l.keeperLost.Store(cmp.Or(recovered.Recovery, &client.Recovery{ResumedVersion: math.MaxUint64}).ResumedVersion)
 		}
 	}
 	if recovered.Backup != "" {

@@ -237,10 +237,13 @@ func (r report) addWaits(waits []rollback.Wait) {
 		} else if ns := r.m.NamespaceByID(wait.Group); ns != nil {
 			waiter = ns.Name
 		}
+		// No removal or empty disk helps a group that waits for its majority, and either could end its last chance.
+		voters := r.m.Leaders(wait.Group)
+		awaited := countFunc(voters, func(voter uint64) bool { return slices.Contains(wait.For, peerOf(voter)) })
 		var missing []string
 		for _, peer := range wait.For {
 			missing = append(missing, nodeName(r.m, peer.Node))
-			commands = append(commands, "`varve node rm "+nodeName(r.m, peer.Node)+"`")
+			commands = appendIf(2*awaited < len(voters), commands, "`varve node rm "+nodeName(r.m, peer.Node)+"`")
 		}
 		culprits = appendIf(len(missing) > 0, culprits, waiter+" for "+strings.Join(missing, " and "))
 		lacking = appendIf(wait.LacksCommits, lacking, waiter)
@@ -250,10 +253,9 @@ func (r report) addWaits(waits []rollback.Wait) {
 	slices.Sort(culprits)
 	slices.Sort(commands)
 	if len(culprits) > 0 {
-		r.add(healthError, "GROUP_WAITING", reasons{
-			naming("a disk may be older than it looks, and too few of the voters and notaries answer to rule that out, so these wait for one to return", slices.Compact(culprits)),
-			naming("start the node again, on an empty disk if its own is lost, or say that it is gone for good", slices.Compact(commands)),
-		}.String())
+		why := reasons{naming("a disk may be older than it looks, and too few of the voters and notaries answer to rule that out, so these wait for one to return", slices.Compact(culprits))}
+		why.addIfAny("start the node again, on an empty disk if its own is lost, or say that it is gone for good", slices.Compact(commands))
+		r.add(healthError, "GROUP_WAITING", why.String())
 	}
 }
 
