@@ -6,7 +6,7 @@
 
 **Cause.** `GROUP_WAITING` gave that advice for every node that a replica waits for.
 
-**Fix.** It gives none for a group that waits for half of its voters or more. Their removal would not end that wait.
+**Fix.** It gives none for nodes that are waited for and hold half of some group's voters or more, even if it is another group that waits.
 
 **Test.** `TestNobodyIsToldToWipeOrRemoveTheMajorityThatAGroupWaitsFor`.
 

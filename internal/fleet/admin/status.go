@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -230,20 +231,19 @@ func (r report) addGroups(reports nodeReports) {
 // addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
 func (r report) addWaits(waits []rollback.Wait) {
 	var culprits, commands, lacking []string
-	for _, wait := range filter(waits, func(wait rollback.Wait) bool { return !wait.Early }) {
+	waits = filter(waits, func(wait rollback.Wait) bool { return !wait.Early })
+	needed := r.awaitedMajorities(waits)
+	for _, wait := range waits {
 		waiter := "node " + nodeName(r.m, wait.Node)
 		if wait.Group == cluster.RootGroup {
 			waiter = rootName
 		} else if ns := r.m.NamespaceByID(wait.Group); ns != nil {
 			waiter = ns.Name
 		}
-		// No removal or empty disk helps a group that waits for its majority, and either could end its last chance.
-		voters := r.m.Leaders(wait.Group)
-		awaited := countFunc(voters, func(voter uint64) bool { return slices.Contains(wait.For, peerOf(voter)) })
 		var missing []string
 		for _, peer := range wait.For {
 			missing = append(missing, nodeName(r.m, peer.Node))
-			commands = appendIf(2*awaited < len(voters), commands, "`varve node rm "+nodeName(r.m, peer.Node)+"`")
+			commands = appendIf(!needed[peer], commands, "`varve node rm "+nodeName(r.m, peer.Node)+"`")
 		}
 		culprits = appendIf(len(missing) > 0, culprits, waiter+" for "+strings.Join(missing, " and "))
 		lacking = appendIf(wait.LacksCommits, lacking, waiter)
@@ -257,6 +257,24 @@ func (r report) addWaits(waits []rollback.Wait) {
 		why.addIfAny("start the node again, on an empty disk if its own is lost, or say that it is gone for good", slices.Compact(commands))
 		r.add(healthError, "GROUP_WAITING", why.String())
 	}
+}
+
+// awaitedMajorities returns the nodes that are waited for, and leave some group no majority. To wipe or remove one could end its last chance.
+func (r report) awaitedMajorities(waits []rollback.Wait) map[transport.Peer]bool {
+	awaited, needed := map[transport.Peer]bool{}, map[transport.Peer]bool{}
+	for _, wait := range waits {
+		for _, peer := range wait.For {
+			awaited[peer] = true
+		}
+	}
+	for _, g := range groups(r.m) {
+		if away := filter(g.replicas, func(voter uint64) bool { return awaited[peerOf(voter)] }); 2*len(away) >= len(g.replicas) {
+			for _, voter := range away {
+				needed[peerOf(voter)] = true
+			}
+		}
+	}
+	return needed
 }
 
 func total(byZone map[string]int) (sum int) {
