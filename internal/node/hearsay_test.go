@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/internal/node"
 )
 
 // revokeFirstKey waits until every gateway has heard. It reports whether the revocation has then succeeded, or is pending for the hour.
@@ -78,6 +80,39 @@ func TestAGatewayOnADiskFromBeforeThereWasASecondAdminTakesTheFirstKeyOnlyWhileI
 	if succeeded, works := revokeBesideARemovedGateway(t, false); succeeded && works {
 		t.Error("the key works, though its revocation has succeeded")
 	}
+}
+
+func TestTwoGatewaysOnDisksFromBeforeThereWasASecondAdminTakeNoRevokedFirstKey(t *testing.T) {
+	l := newLocked(t)
+	configs, gateways := []node.Config{l.newcomer("g1", "gateway"), l.newcomer("g2", "gateway")}, make([]*process, 2)
+	const request = "GET /tiles?location"
+	for i := range configs {
+		configs[i].FS = disktest.New()
+		gateways[i] = l.start(configs[i])
+	}
+	for i, config := range configs {
+		l.await("it has saved its map and its word", func() bool {
+			return len(membership.LoadMap(config.FS, config.Dir, l.id, gateways[i].Log).Map().Members()) == 5 &&
+				!membership.LoadWord(membership.Config{FS: config.FS, Dir: config.Dir}).IsZero()
+		})
+		configs[i].FS = config.FS.(*disktest.FS).PowerLoss(0, 1)
+		must(t, configs[i].FS.RemoveAll("/node/ledger")) // Now no watcher can tell that it is old.
+	}
+	successor := l.clientWith(l.newKey("successor", client.KeyOptions{Admin: true}), l.nodes[0])
+	l.await("every gateway has heard", func() bool { return successor.RevokeKey(t.Context(), "admin") == nil })
+	for _, gateway := range gateways {
+		must(t, gateway.stop())
+	}
+	l.cutOffTogether(gateways[0].Advertise, gateways[1].Advertise)
+	l.start(configs[1])
+	gateway, works := l.start(configs[0]), false
+	l.await("it serves", func() bool {
+		return l.send(l.first, gateway, "POST /v1/Status", strings.NewReader("{}")).status == http.StatusOK
+	})
+	for began := time.Now(); !works && time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
+		works = !strings.Contains(l.send(l.first, gateway, request, nil).body, "has restarted")
+	}
+	knownbug.ExpectSometimes(t, "two-old-gateways-take-the-first-key", works, "each takes the revoked key on the other's word")
 }
 
 func TestAGatewayThatRestartsWhileTheRootIsDownTakesTheKeysThatTheOtherNodesVouchFor(t *testing.T) {

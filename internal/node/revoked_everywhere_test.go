@@ -38,7 +38,7 @@ func TestAGatewayOnAnOldDiskTakesNoRevokedFirstKeyOnTheWordOfAWatcher(t *testing
 	old := config
 	old.FS = disk.PowerLoss(0, 1)
 	successor := l.clientWith(l.newKey("successor", client.KeyOptions{Admin: true}), l.nodes[0])
-	l.revokeFirstKey(successor)
+	l.await("every gateway has heard", func() bool { return successor.RevokeKey(t.Context(), "admin") == nil })
 	must(t, gateway.stop())
 
 	l.cutOffTogether(store.Advertise, gateway.Advertise)

@@ -32,7 +32,7 @@ func TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn(t *testing.T) {
 	l.await("the put", func() bool {
 		return l.send(first, l.nodes[0], "PUT /tiles/a", strings.NewReader("a")).status == http.StatusOK
 	})
-	l.revokeFirstKey(l.clientWith(keys["a created key"], l.nodes[0]))
+	must(t, l.clientWith(keys["a created key"], l.nodes[0]).RevokeKey(t.Context(), "admin"))
 	if a := get(first); a.status != http.StatusForbidden {
 		t.Errorf("the first key gets %d %s once it is revoked", a.status, a.body)
 	}

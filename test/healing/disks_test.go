@@ -289,8 +289,12 @@ func TestWithAVoterAwayAnotherRestartsAndWithTwoAwayTheLastWaits(t *testing.T) {
 	s.Kill(replicas...)
 	s.Restart(replicas[2])
 	s.expectRefusing(replicas[2])
-	s.awaitWaiting("`varve node rm " + replicas[0] + "`")
-	s.awaitWaiting("may be older than it looks")
+	s.awaitStatus("to name both that it waits for, and to advise the removal of neither", func(status client.Status) bool {
+		return slices.ContainsFunc(status.Problems, func(p client.Problem) bool {
+			says := func(words string) bool { return strings.Contains(p.Message, words) }
+			return p.Code == "GROUP_WAITING" && says("may be older than it looks") && says(replicas[0]) && says(replicas[1]) && !says("node rm")
+		})
+	})
 	s.Restart(replicas[1])
 	s.expectServing()
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // A gateway that restarts without the root takes the first key if its map shows no other admin (trustsHearsay). Its disk may be old,
-// but the word that it goes by is then from before there was one. So the first key ends for certain only once all such word has lapsed.
+// and it may have heard only a gateway that was not told of the revocation, since it had been removed or replaced. But the word that
+// they go by is then from before there was another admin. So in such a cluster the first key ends only once all that word has lapsed.
 
 // sighting says that an admin key other than the first has held at least since some time.
 type sighting struct {
@@ -45,7 +46,9 @@ func (g *Guard) sightOtherAdmin() *sighting {
 
 // CheckEnded fails while a revoked key, of which every gateway has heard, could still work at one that comes back on an old disk.
 func (g *Guard) CheckEnded(revoked *varvepb.Key) error {
-	if keyIn(g.maps.Map(), revoked.AccessKey).GetAccessKey() != trust.FirstAccessKey {
+	// A node that is removed has lost its roles, and its name may come back with others.
+	m, mayRunUntold := g.maps.Map(), func(node *clusterpb.Node) bool { return node.Removed || node.Incarnation > 1 }
+	if keyIn(m, revoked.AccessKey).GetAccessKey() != trust.FirstAccessKey || !slices.ContainsFunc(m.Nodes(), mayRunUntold) {
 		return nil
 	}
 	left := g.news.trustFor
@@ -55,8 +58,8 @@ func (g *Guard) CheckEnded(revoked *varvepb.Key) error {
 	if left <= 0 {
 		return nil
 	}
-	err := errs.New(errs.Unknown, "pending: key %q is revoked, and every gateway refuses it. But one that is cut off, and restarts on a disk from "+
-		"before there was another admin key, may take it for %v more; repeat this then, to be sure", revoked.Name, left.Truncate(time.Second)+time.Second)
+	err := errs.New(errs.Unknown, "pending: key %q is revoked, and every gateway refuses it. But a machine that was removed or replaced has not heard, "+
+		"and could let it in for %v more at a gateway on an old disk; repeat this then, to be sure", revoked.Name, left.Truncate(time.Second)+time.Second)
 	err.Settled = true
 	return err
 }

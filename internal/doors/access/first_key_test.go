@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func TestTheFirstKeyHasEndedOnlyOnceAllWordFromBeforeAnotherAdminHasLapsed(t *testing.T) {
+func TestBesideARemovedNodeTheFirstKeyHasEndedOnlyOnceAllWordFromBeforeAnotherAdminHasLapsed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		ctx, stop := context.WithCancel(t.Context())
@@ -41,6 +41,10 @@ func TestTheFirstKeyHasEndedOnlyOnceAllWordFromBeforeAnotherAdminHasLapsed(t *te
 		made := time.Now()
 		after(59*time.Minute, &clusterpb.Key{AccessKey: trust.FirstAccessKey, Name: "admin", Revoked: true})
 		first := &varvepb.Key{AccessKey: trust.FirstAccessKey}
+		wantCode(t, guard.CheckEnded(first), "")
+		epoch := root.truth.Map().Epoch() + 1
+		root.truth.Merge(&clusterpb.Delta{Epoch: epoch, Nodes: []*clusterpb.Node{{Id: 1, Incarnation: 2, Removed: true, Epoch: epoch}}})
+		guard.CatchUp(ctx)
 		wantCode(t, guard.CheckEnded(first), errs.Unknown)
 		time.Sleep(time.Minute + time.Hour/trust.RenewalsPerLapse + time.Second)
 		wantCode(t, guard.CheckEnded(first), "")
