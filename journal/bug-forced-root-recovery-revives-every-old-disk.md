@@ -12,4 +12,4 @@ Found by: an independent tester (a model) of [the fix for needed disks](bug-newe
 
 **Cost.** `root recover` must be run twice there. Two namespaces whose only replicas are on a second old disk can hold each other up.
 
-**Test.** The race of two commands has none. `TestAForcedRecoveryOfTheRootGoesOnWithOnlyOneOfTwoOldDisks`, `TestNoOldDiskIsRecalledThatWouldGiveAnotherNamespaceAMajority`.
+**Test.** `TestOfTwoOldDisksThatAreRecalledAtOnceAtMostOneGoesOn` (with `model/recall.pml`), `TestAForcedRecoveryOfTheRootGoesOnWithOnlyOneOfTwoOldDisks`, `TestNoOldDiskIsRecalledThatWouldGiveAnotherNamespaceAMajority`.

@@ -66,14 +66,18 @@ func atLevel1(t *testing.T) strictStage {
 	return s
 }
 
+func (s strictStage) nameWithoutATrial(set Notaries) {
+	naming, err := (&consensuspb.Naming{Format: namingFormat, Notaries: set.ToWire()}).MarshalVT()
+	must(s.t, err)
+	s.host(1).submit(1, &proposal{kind: entryNaming, data: naming, done: func(any, error) {}})
+}
+
 func TestTwoOldVotersFromBeforeTheFirstStrictSetHearOfItFromTheFormer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := atLevel1(t)
 		goBack := s.imageWhole(2, 3)
-		naming, err := (&consensuspb.Naming{Format: namingFormat, Notaries: strictSet("abcd", Silence{}).ToWire()}).MarshalVT()
-		must(t, err)
 		s.offices[4].hold(1)
-		s.host(1).submit(1, &proposal{kind: entryNaming, data: naming, done: func(any, error) {}})
+		s.nameWithoutATrial(strictSet("abcd", Silence{}))
 		if s.passTicks(1, 2); Notaries(s.status(1, 1).Notaries).Strict() {
 			t.Fatal("the naming counts before the former notary has it")
 		}
@@ -101,6 +105,18 @@ func TestAGroupKeepsASetOfLevel1ThatCannotNoteItsSuccessorUntilThatIsGone(t *tes
 		s.eventually("the set is named", func() bool {
 			return s.host(1).NameNotaries(t.Context(), 1, set) == nil
 		})
+		s.commit(1, 1, 0)
+	})
+}
+
+func TestAGroupOutlastsANotaryOfLevel1ThatDiesJustAfterItsTrial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := atLevel1(t)
+		s.stop(4)
+		s.nameWithoutATrial(strictSet("abcd", Silence{}))
+		s.passTicks(1, 2*unnotedTicks)
+		knownbug.Expect(t, "one-death-at-the-finish-stops-every-group", <-s.begin(1, 1, 0) != nil, "three voters that run wait for their former notary")
+		s.bringBack(4)
 		s.commit(1, 1, 0)
 	})
 }
