@@ -28,17 +28,16 @@ The last tester's finds came late. No fix has been tried for these, and their sc
 | `waiting-snapshots-fail-with-two-nodes-a-machine` | `LastRemoval` compares nodes where it means machines. |
 | `waiting-majority-stops-reading-snapshots` | `checkWord` applies in recovery too, and only a leader renews the word. |
 
-Another, `two-forced-root-recoveries-revive-both-old-disks`, is mended by 2cf833f8: a node announces its recall before it asks the others. That has no test in this repository.
+Another, `two-forced-root-recoveries-revive-both-old-disks`, is mended by 2cf833f8: a node announces its recall before it asks the others. It got its test and a model later.
 
 Leads that nobody has followed:
 
-- With only two sound meta nodes, a recovered group serves on one voter.
-- A removal on three machines is never recorded, which may matter once the cluster grows.
 - Raising only the copies widens de1d3e55's stripes too, on seven stores to all seven, which leaves no store to repair onto.
 - `Word.AddRead` lets any shard's store answer the roll call, though only one copy was read.
 - S3 says 410 for a version ID that only a snapshot holds. The dates of `ListObjectVersions` depend on the page's size.
 
 Three others proved to be bugs: [a false "nothing lost"](bug-recovery-says-nothing-lost-beside-a-lost-log.md), [a mirror's place](bug-place-given-before-its-backup.md), and [a count of lost files](bug-recovery-counts-files-that-it-could-not-list.md).
+That a removal on three machines is never recorded [did matter](bug-waiting-snapshots-fail-with-two-nodes-a-machine.md). A recovered group does serve on one voter while only two meta nodes are sound, as any cluster of that size does. That was read, and not changed.
 One said that `RecallIfLast` asks only the `--join` addresses. It is none: a node adds those of its saved map, and of two old disks that named only a third, only one went on.
 
 ## The promise check
@@ -57,6 +56,7 @@ Neither was proved, since those runs kept no disks. The last form looks for such
 1,426 seeds from 42000001 ran at 5bd58ebb. None lost anything. Seed 42000335 showed [a slow leader that finishes a move](bug-slow-leader-finishes-a-move.md).
 Seed 42000428 proved too little: six machines waited for a dead one through most of its load, and `extend` adds no round for that. Fourteen waits for `node rm` were counted as unexplained. `causeOfWait` has the rule of level 1, which may be why; their logs were not kept.
 Several changes to consensus came with no change of a model: the election after a split vote, `weighTail`, `TakeBack`, and how replicas compare their rows.
+The last three have since got `tail.pml`, `word.pml` and `verdict.pml`. The first only changes when a voter stands, which every model leaves free.
 
 ## Changed tests and proofs
 
