@@ -24,7 +24,7 @@ func (s strictStage) stallANote() (resume func()) {
 	if s.passTicks(1, slowNoteTicks); len(answer) > 0 {
 		s.t.Error("a command is answered without a note")
 	}
-	return func() { close(resumed); _ = <-answer }
+	return func() { close(resumed); s.t.Log("the command gave", <-answer) }
 }
 
 func TestAFreshReadWaitsForNoNotarysDisk(t *testing.T) {
