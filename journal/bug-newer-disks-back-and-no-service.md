@@ -11,6 +11,9 @@ Such a disk went on as it was only if the notaries knew of commits that the othe
 My first form knew only of a second disk that was lost, and failed five runs of six. A second that is merely empty does not count, since its volume may only be unmounted.
 A node's answer to a greeting now says that its disk seems old. That covers two which wait for each other, and replaces an operator's recovery.
 
+**What is left.** A second tester showed that a root of three voters, as on four machines, still stays stopped. The sponsor reads the root before it judges the disk, and that root cannot answer.
+The sponsor would have to go by its own map, which may be old. That was not tried. `TestARootOfThreeGoesOnThoughTwoOfItsDisksSeemOld` is expected to fail.
+
 **Test.** `TestTwoOldVotersLoseNoCommitThatAllThreeTook`, which showed it in ten runs of ten on busy cores.
 
 **Cost.** Below level 2 or four machines nothing changes. Elsewhere the counter no longer stops two old disks beside a third that is old and not found out, which is one fault more than is promised.

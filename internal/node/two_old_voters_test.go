@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
@@ -87,4 +90,17 @@ func TestANamespaceWithTwoOldVotersSaysWhyItWaitsAndIsRecoveredWithNoVersionGive
 	if err != nil || outcome.Version <= o.head {
 		t.Fatalf("after version %d a commit made version %d: %v", o.head, outcome.Version, err)
 	}
+}
+
+func TestARootOfThreeGoesOnThoughTwoOfItsDisksSeemOld(t *testing.T) {
+	s := newSalvaging(t, "abcd", 3)
+	voters, _ := s.byRoot(s.nodes)
+	s.lose(voters[:2]...)
+	for _, p := range voters[:2] {
+		s.restartSeemingOld(p, "cannot join")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := s.client(voters[2]).CreateNamespace(ctx, "later", copiesOn(2))
+	knownbug.Expect(t, "newer-disks-back-and-no-service", err != nil, "the root stays stopped, though its third voter and its notary answer")
 }
