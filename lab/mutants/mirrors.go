@@ -45,5 +45,9 @@ func mirrorClauses() []clause {
 		inFile("mirror-a-torn-branch", "TestABranchThatIsWrittenAllTheTimeComesAsItWasAtOneMoment", "mirror/branches.go", "page.LastWritten <= began", "true"),
 		inMirror("mirror-finishes-after-a-recovery", "TestAMirrorThatLosesItsWitnessBringsItsBranchesAgain", life, "s.leaseOf(finish.Witness) == 0", "false"),
 		inFile("mirror-drops-a-merged-branch", "TestABranchThatIsMergedWhileItIsBroughtComesAsItsMerge", "mirror/finish.go", "len(ended) > 0", "len(ended) < 0"),
+		inMirror("mirror-rests-no-untold-name", "TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches",
+			"metadata/namespace/branch_names.go", "s.resting(names.AnyBranch) != nil", "false"),
+		inFile("publish-an-excused-repeat", "TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes",
+			"metadata/namespace/repeated_jobs.go", "t.Repeat.Excused = true", ""),
 	}
 }
