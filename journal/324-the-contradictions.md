@@ -10,7 +10,7 @@ A reader (a model) of de1d3e55's documents listed 23 places where they promised 
 | C3 | One lost replica could need an operator. | The README says that a cluster of under eight waits for each machine after a power cut; going on is C1. A restarted replica [serves its snapshots](bug-restarted-in-an-outage.md), but on three machines, which is open. |
 | C4 | A commit could name bytes that were lost already. | [Fixed](bug-copy-names-rot.md): every byte is read. |
 | C5 | The cap of 16 GiB does not bound staging by default. | Both cannot hold: a commit of any size is staged whole, and a job that dies is like one that pauses. P53 and P153 have the exception, and `--hard-cap` ends it. The table of bounds in `docs/design/commit.md` lacked it, and now has it. What has stalled [no longer passes the cap](bug-dead-jobs-with-an-open-part-pile-past-the-cap.md). |
-| C6 | A keyed retry could be `full`, or apply again in a mirror. | Fixed [at a full quota](bug-keyed-transaction-through-http-is-full-when-repeated.md), and [in mirrors](bug-keyed-write-applies-again-in-a-mirror.md). Open for releases before de1d3e55. |
+| C6 | A keyed retry could be `full`, or apply again in a mirror. | Fixed [at a full quota](bug-keyed-transaction-through-http-is-full-when-repeated.md), and [in mirrors](bug-keyed-write-applies-again-in-a-mirror.md). Open below level 2. |
 | C7 | A citation could change its meaning. | [No snapshot is lost without `--force`](bug-recovery-loses-snapshots.md), which `docs/citing.md` now says. Open: `mirror-gives-a-name-again`, `mirror-strangers-meet`. |
 | C8 | The brief's load is not shown under faults. | Open: `zone-cut-never-catches-up`. It needs many machines, and `docs/scale.md` says that the size has not run again. |
 | C9 | A gateway on an old disk took a revoked key, or did not. | [Fixed](bug-old-gateway-takes-an-unheard-gateways-word.md). The changelog's sentence is of de1d3e55, and was too wide there. |

@@ -15,13 +15,12 @@ Only each key's SHA-256 is told, since whoever may read can ask. A mirror theref
 
 **Test.** `TestKeyedWritesAreReplayedInAMirrorAndInItsMirror`.
 
-**Below level 2** a cluster neither tells keys nor takes them, and the command only said so. Now it refuses, since a rolling upgrade gets either side there. That also removed its second way to finish.
-The cost: de1d3e55 is no source until it has been upgraded, and each run asks the mirror's cluster for its level. Tests: `TestAMirrorOfASourceBelowLevelTwoIsNeitherBegunNorFinished`, and the rolling drill.
+**A refusal below level 2** was built, since a rolling upgrade gets either side there, and was undone. It stopped every scheduled mirror during a roll, and the safety copy before `upgrade finish`, and so cost confirmed data its second site. The bug stayed for older sources anyway.
 
-A tester (a model) showed that de1d3e55's own command brings no keys between clusters at level 2, and that this build's repeat passed such a mirror. The repeat now looks for the source's oldest thousand, and is a `conflict` without them. The drill shows it.
+A tester (a model) showed that de1d3e55's own command brings no keys between clusters at level 2, and that this build's repeat passed such a mirror in silence. The repeat now looks for the source's oldest thousand, and says so as the first run does. The rolling drill shows it.
 
-**Still open.** Releases before de1d3e55 have no request that lists keys, and no rolling upgrade. A source whose version was made with a key answers every reader just as one whose version was made without.
-So the mirror must treat a repeat and a new write alike: apply both, or refuse every keyed write for ever. To refuse the source would end the only upgrade from format 1. The command says so.
-`TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell` expects it. de1d3e55's command could be refused at its finish, and is not, since that release's clients are to keep working.
+**Still open.** A source below level 2 has no request that lists keys. One whose version was made with a key answers every reader just as one whose version was made without.
+So the mirror must treat a repeat and a new write alike: apply both, or refuse every keyed write for ever. Nor do keys come into a cluster below level 2, from an unfinished mirror, or by de1d3e55's command. This build's command says so.
+`TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell` expects it.
 
 **A lead that was no bug.** A fingerprint leaves out `recursive`. But a folder's path is empty or ends in a slash, and a file's does neither: `TestNoPathServesBothAChangeToAFileAndOneToAFolder`.

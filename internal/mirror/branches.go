@@ -59,7 +59,7 @@ func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint6
 
 // bringBranch has it as it was at one moment. It returns nil for one that ends meanwhile.
 func (j *job) bringBranch(ctx context.Context, branch *pb.Transaction) (_ *broughtBranch, err error) {
-	t, brought := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref, follows: j.canTell}, &broughtBranch{}
+	t, brought := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref, follows: j.canTell && j.canTake}, &broughtBranch{}
 	if t.follows {
 		brought.asOf, err = t.followWrites(ctx, branch)
 	} else {
@@ -123,7 +123,7 @@ func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since u
 	}
 }
 
-// readTwice is for a source that cannot tell what has been written. If both readings agree, the branch was like that between them.
+// readTwice is for a source that cannot tell what has been written, or a mirror below level 2. If both readings agree, the branch was like that between them.
 func (t *transfer) readTwice(ctx context.Context, branch *pb.Transaction) (digest string, err error) {
 	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
 		return "", err
@@ -157,7 +157,9 @@ func (j *job) importEnded(ctx context.Context, page *pb.EndedBranches) error {
 
 // bringEnded keeps a job that repeats its merge or deletion in the mirror from a later branch of that name.
 func (j *job) bringEnded(ctx context.Context) error {
-	if !j.canTell {
+	if !j.canTake {
+		return nil
+	} else if !j.canTell {
 		anyName := &pb.EndedBranch{Name: names.AnyBranch, Role: pb.EndedBranch_PREVIOUS, RestMs: math.MaxUint64}
 		return j.importEnded(ctx, &pb.EndedBranches{Listed: []*pb.EndedBranch{anyName}})
 	}

@@ -111,7 +111,7 @@ func (j *job) sumBranch(ctx context.Context, s *site, branch *pb.Transaction, gi
 	switch {
 	case j.old:
 		err = oldFeed{source: s}.branch(ctx, branch, add)
-	case s == j.mirror && !j.finished:
+	case s == j.mirror && j.canTake && !j.finished:
 		_, _, err = s.followBranch(ctx, branch, 0, nil, add)
 	default:
 		err = ownFeed{source: s}.branch(ctx, branch, add)

@@ -30,7 +30,7 @@ func (e *ending) run(ctx context.Context) (Report, error) {
 		if len(e.owed) < owed {
 			fruitless = 0
 		}
-		if !metChange(err) || fruitless == maxFruitless || ctx.Err() != nil {
+		if !metChange(err) || e.finished || fruitless == maxFruitless || ctx.Err() != nil {
 			return report, err
 		}
 		if err := e.catchUp(ctx); err != nil {
@@ -66,15 +66,18 @@ func (e *ending) attempt(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	finish.Witness = e.witness
-	_, err = e.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
-	return report, err
+	return report, e.finish(ctx, finish, mirror)
+}
+
+func (e *ending) checkWitness(ctx context.Context) error {
+	_, err := e.To.Transaction(e.Name, e.witness).Renew(e.mirror.bind(ctx))
+	return err
 }
 
 // renewWitness begins one if there is none, and then trusts nothing that was done before.
 func (e *ending) renewWitness(ctx context.Context) (err error) {
 	if e.witness != "" {
-		if _, err := e.To.Transaction(e.Name, e.witness).Renew(e.mirror.bind(ctx)); !errs.Is(err, errs.NotFound) {
+		if err := e.checkWitness(ctx); !errs.Is(err, errs.NotFound) {
 			return err
 		}
 	}
@@ -168,6 +171,27 @@ func (e *ending) hasBranch(ctx context.Context, branch *pb.Transaction) (bool, e
 	return false, err
 }
 
+func (e *ending) finish(ctx context.Context, finish *pb.ImportFinish, compared *pb.Namespace) error {
+	step := &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}}
+	if e.canTake {
+		finish.Witness = e.witness
+		_, err := e.apply(ctx, step)
+		return err
+	}
+	// Below level 2 the log does not look at the witness, so a recovery at the last moment can only be noticed afterwards.
+	if err := e.checkWitness(ctx); err != nil {
+		return err
+	}
+	if _, err := e.apply(ctx, step); err != nil {
+		return err
+	}
+	now, err := e.mirror.describe(ctx)
+	if e.finished = true; err == nil && len(now.Recoveries) != len(compared.Recoveries) {
+		_, err = e.repeat(ctx)
+	}
+	return err
+}
+
 // repeat is for a namespace that is no mirror now. It succeeds only if the source could be given up.
 func (j *job) repeat(ctx context.Context) (Report, error) {
 	directory, err := ask[pb.ListNamespacesResponse](ctx, j.mirror, "ListNamespaces", &pb.ListNamespacesRequest{})
@@ -186,9 +210,6 @@ func (j *job) repeat(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	lacks, err := j.findShortfall(ctx, source, mirror, j.isSameBranch)
-	if err == nil && !j.old {
-		lacks.keys, err = j.lacksKeys(ctx, source.Head)
-	}
 	if err != nil {
 		return Report{}, err
 	} else if lacks.String() != "" {
@@ -220,12 +241,21 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	if late := lacks.String(); late != "" {
 		r.Notes = append(r.Notes, "the source is still being written, and the mirror lacks "+late)
 	}
-	if !j.finished && !j.canTell {
+	switch {
+	case j.finished:
+	case j.canTake && !j.canTell:
 		r.Notes = append(r.Notes, "the source does not tell which branches have ended, so for a day a branch is merged or removed here only with --branch-id, "+
 			"as `varve branch ls` gives it")
+	case !j.canTake:
+		r.Notes = append(r.Notes, "this cluster is below level 2, so the mirror does not know which branches have ended; "+
+			"for a day, merge and remove branches here only with --branch-id, as `varve branch ls` gives it")
 	}
-	if j.old {
-		r.Notes = append(r.Notes, "the mirror lacks the source's idempotency keys, which its release does not list; a job that is repeated here commits again")
+	keyless, err := j.mayLackKeys(ctx, source.Head)
+	if err != nil {
+		return Report{}, err
+	} else if keyless {
+		r.Notes = append(r.Notes, "the mirror may lack idempotency keys, which only this release's command brings, from a whole namespace and between clusters at level 2; "+
+			"a job that is repeated here then commits again")
 	}
 	if source.Mirror != nil {
 		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions and snapshots of its own source")
@@ -245,7 +275,6 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	if j.byChance {
 		r.Notes = append(r.Notes, "the source has set no version numbers aside for this mirror, so only chance keeps it from those of its other mirrors")
 	}
-	var err error
 	if r.LostFiles, err = j.mirror.countLost(ctx); r.LostFiles > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("files whose bytes are lost for good (%d) are here without them; `varve lost %s` lists them, "+
 			"and each heals when the same content is uploaded", r.LostFiles, j.Name))

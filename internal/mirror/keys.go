@@ -10,7 +10,7 @@ import (
 // bringKeys imports the idempotency keys of the versions up to a head, so that a write which is repeated in the mirror is replayed.
 // They come oldest first, so a page that has only later ones ends it, however fast the source is written.
 func (j *job) bringKeys(ctx context.Context, head uint64) error {
-	for from := (&pb.KeysPlace{}); from != nil && !j.old; {
+	for from := (&pb.KeysPlace{}); from != nil && j.listsKeys && j.canTake; {
 		page, err := j.source.listKeys(ctx, from)
 		if err != nil || !slices.ContainsFunc(page.Listed, func(key *pb.UsedKey) bool { return key.Version <= head }) {
 			return err
@@ -23,8 +23,12 @@ func (j *job) bringKeys(ctx context.Context, head uint64) error {
 	return nil
 }
 
-// lacksKeys reports whether a finished mirror is without its source's oldest keys, as one is that de1d3e55's command has made.
-func (j *job) lacksKeys(ctx context.Context, head uint64) (bool, error) {
+// mayLackKeys is true if a side cannot tell or take them. Otherwise it looks for the source's oldest in a mirror that was finished before this run,
+// perhaps below level 2, or by de1d3e55's command.
+func (j *job) mayLackKeys(ctx context.Context, head uint64) (bool, error) {
+	if told := j.canTell && j.canTake; !told || !j.finished {
+		return !told, nil
+	}
 	page, err := j.source.listKeys(ctx, &pb.KeysPlace{})
 	if err != nil {
 		return false, err

@@ -4,34 +4,25 @@ import (
 	"context"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// Below level 2 a cluster neither tells nor takes idempotency keys, so a write that was repeated in the mirror would apply again.
-// A rolling upgrade gets it there. An earlier release has no such way, and is mirrored as it is.
-
-// checkSourceLevel asks for something harmless, which is invalid below level 2.
-func (j *job) checkSourceLevel(ctx context.Context) error {
-	if j.old {
-		return nil
+// findLevels follows the finding of both namespaces.
+func (j *job) findLevels(ctx context.Context, source *pb.Namespace) (err error) {
+	if j.canTake, err = j.mirror.isAtLevelTwo(ctx); err != nil || j.old {
+		return err
 	}
+	j.listsKeys, err = j.source.isAtLevelTwo(ctx)
+	j.canTell = j.listsKeys && source.Mirror == nil
+	return err
+}
+
+// isAtLevelTwo asks for something harmless, which is invalid below that.
+func (s *site) isAtLevelTwo(ctx context.Context) (bool, error) {
 	const afterAllNames = "~"
-	_, err := j.source.listEnded(ctx, afterAllNames)
+	_, err := s.listEnded(ctx, afterAllNames)
 	if errs.Is(err, errs.Invalid) {
-		return errBelowLevelTwo("the source's cluster")
+		return false, nil
 	}
-	return err
-}
-
-func (j *job) checkMirrorLevel(ctx context.Context) error {
-	upgrade, err := j.To.GetUpgrade(ctx)
-	if err == nil && upgrade.Level < level.Two {
-		return errBelowLevelTwo("this cluster")
-	}
-	return err
-}
-
-func errBelowLevelTwo(cluster string) error {
-	return errs.New(errs.Invalid, "%s is below level 2, so the mirror would lack the source's idempotency keys, and apply a repeated write again; "+
-		"upgrade it, and run `varve upgrade finish` there first", cluster)
+	return err == nil, err
 }

@@ -62,9 +62,9 @@ type job struct {
 	feed           feed
 	// old is set if the source runs an earlier release.
 	old bool
-	// canTell is set if the source lists its ended branches, and what has been written to an open one. One that is itself an
-	// unfinished mirror may not have them whole.
-	canTell bool
+	// listsKeys and canTake are set if the source's cluster, and the mirror's, are at level 2. canTell is set if the source then also lists
+	// its ended branches, and what has been written to an open one. One that is itself an unfinished mirror may not have them whole.
+	listsKeys, canTell, canTake bool
 	// finished is set once the mirror is known to be. healing are the transactions that this run has then begun.
 	finished bool
 	healing  sync.Map
@@ -91,11 +91,13 @@ func Once(ctx context.Context, options Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	if j.finished = mirror.Mirror == nil; j.finished {
-		return j.repeat(ctx)
-	}
-	if j.Begun != nil {
+	if j.finished = mirror.Mirror == nil; !j.finished && j.Begun != nil {
 		j.Begun()
+	}
+	if err := j.findLevels(ctx, source); err != nil {
+		return Report{}, err
+	} else if j.finished {
+		return j.repeat(ctx)
 	}
 	owed, err := j.source.listBranches(ctx, source)
 	if err != nil {
@@ -124,11 +126,8 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 		return nil, nil, err
 	}
 	j.source.id, j.old = source.Id, source.Origin == nil
-	j.canTell = !j.old && source.Mirror == nil
-	for _, check := range []func(context.Context) error{j.checkMirrorLevel, j.checkSourceLevel, j.checkRemoved} {
-		if err := check(ctx); err != nil {
-			return nil, nil, err
-		}
+	if err := j.checkRemoved(ctx); err != nil {
+		return nil, nil, err
 	}
 	if mirror, err = j.mirror.describe(ctx); errs.Is(err, errs.NotFound) {
 		if err = j.create(ctx, source); err == nil {

@@ -9,23 +9,32 @@ import (
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/mirror"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // The source answers the question about its ended branches as one does below level 2.
-func TestAMirrorOfASourceBelowLevelTwoIsNeitherBegunNorFinished(t *testing.T) {
+func TestTheNameOfABranchThatEndedBelowLevelTwoRestsInItsMirror(t *testing.T) {
 	from, to := newPair(t)
 	from.commit(put("a", "1"))
-	below := from.refusing("ListTransactions", client.Invalid)
-	_, err := once(t.Context(), below, to)
-	wantError(t, err, client.Invalid, "the source's cluster is below level 2")
-	_, err = to.GetNamespace(t.Context(), "tiles")
-	wantError(t, err, client.NotFound, "")
-	if to.bringUntil(from, func() bool { return true }) {
-		t.Fatal("the mirror is finished")
+	from.branch("nightly", put("a", "2"))
+	must(t, from.Transaction("tiles", "nightly").Abort(t.Context()))
+	wantKeysNote(t, to.bring(from.refusing("ListTransactions", client.Invalid)), true)
+	wantError(t, from.repeatRemoval(), client.Invalid, "given again")
+	wantError(t, to.repeatRemoval(), client.Invalid, "--branch-id")
+}
+
+func (s site) repeatRemoval() error {
+	s.branch("nightly", put("a", "another job's"))
+	// The library itself would send the ID of the branch that it has made.
+	return s.Query(s.t.Context(), "tiles", "AbortTransaction", &varvepb.TransactionRequest{Namespace: "tiles", Transaction: "nightly"}, &varvepb.AbortTransactionResponse{})
+}
+
+func wantKeysNote(t *testing.T, report mirror.Report, want bool) {
+	t.Helper()
+	if strings.Contains(fmt.Sprint(report.Notes), "idempotency keys") != want {
+		t.Errorf("the notes are %q", report.Notes)
 	}
-	_, err = once(t.Context(), below, to)
-	wantError(t, err, client.Invalid, "the source's cluster is below level 2")
 }
 
 // An unfinished mirror has not been told of ended branches yet. Nor does an earlier release tell.
@@ -40,12 +49,10 @@ func TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches(t *t
 	if sites[1].bringUntil(from, func() bool { return sites[1].describe().Head == 1 }) {
 		t.Fatal("the mirror is finished")
 	}
-	sites[2].bring(sites[1])
-	sites[3].bring(sites[2])
+	wantKeysNote(t, sites[2].bring(sites[1]), true)
+	wantKeysNote(t, sites[3].bring(sites[2]), false)
 	for _, s := range sites[2:] {
-		s.branch("nightly", put("a", "another job's"))
-		err := s.Query(t.Context(), "tiles", "AbortTransaction", &varvepb.TransactionRequest{Namespace: "tiles", Transaction: "nightly"}, &varvepb.AbortTransactionResponse{})
-		wantError(t, err, client.Invalid, "--branch-id")
+		wantError(t, s.repeatRemoval(), client.Invalid, "--branch-id")
 		s.must(s.Transaction("tiles", "nightly").Commit(t.Context(), client.PublishOptions{})) // The library sends the ID of the branch that it has made.
 		s.wantClean()
 	}

@@ -11,7 +11,7 @@ import (
 
 // shortfall is what a source has now, and its mirror has not.
 type shortfall struct {
-	olderVersions, laterVersions, keys bool
+	olderVersions, laterVersions bool
 	// These are names. The removed are those of snapshots that the source has had, and that are not taken in the mirror, or mean something else.
 	snapshots, removed, branches []string
 }
@@ -25,9 +25,6 @@ func (s shortfall) String() string {
 	}
 	if s.laterVersions {
 		parts = append(parts, "its later versions")
-	}
-	if s.keys {
-		parts = append(parts, "its idempotency keys")
 	}
 	list := func(kind string, names []string) {
 		if len(names) > mostNames {

@@ -3,6 +3,8 @@ package upgrade
 import (
 	"fmt"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // mergeByID is how a branch is merged in the first day of a mirror of an earlier release.
@@ -27,14 +29,8 @@ func TestABranchOfAnEarlierReleaseKeepsItsRewritesInAMirror(t *testing.T) {
 			old.do("BeginTransaction", object{"branch": "draft"})
 			old.do("Commit", object{"transaction": "draft", "changes": []object{put("config", "same"), put("weights", "new")}})
 			old.commit(put("config", "other"))
-			create := []string{"mirror", "create", "tiles", "--from", old.ConfigFile(), "--once", "--removed-snapshots="}
-			if first == format5 {
-				s.wantRefused("the source's cluster is below level 2", create...)
-				old.crashInto(thisBuild)
-				old.command("upgrade", "finish")
-			}
 			for range 2 {
-				s.command(create...)
+				s.command("mirror", "create", "tiles", "--from", old.ConfigFile(), "--once", "--removed-snapshots=")
 			}
 			s.wantRefused("conflict", s.mergeByID("tiles", "draft")...)
 		})
@@ -54,4 +50,18 @@ func TestARemovalThatAnEarlierReleaseHasAnsweredMeetsNoLaterBranchInItsMirror(t 
 	s.wantRefused("--branch-id", "branch", "rm", "varve://tiles@nightly")
 	s.command(s.mergeByID("tiles", "nightly")...)
 	mirror.wantFile("a", "another job's")
+}
+
+func TestARepeatedRemovalMeetsNoLaterBranchInAMirrorBelowLevelTwo(t *testing.T) {
+	t.Parallel()
+	old := start(t, format5, 1).create("tiles", object{})
+	old.commit(put("a", "1"))
+	old.do("BeginTransaction", object{"branch": "nightly"})
+	old.do("AbortTransaction", object{"transaction": "nightly"})
+	operator := *old.site
+	operator.build = thisBuild
+	operator.command("mirror", "create", "copy", "--source", "tiles", "--from", old.ConfigFile(), "--once")
+	namespace{old.site, "copy"}.do("BeginTransaction", object{"branch": "nightly"})
+	knownbug.Expect(t, "older-mirror-forgets-ended-branches", operator.commandLine([]string{"branch", "rm", "varve://copy@nightly"}).Run() == nil,
+		"the repeat of a removal takes another job's branch of that name")
 }

@@ -48,10 +48,7 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 		t.Fatalf("the upgrade waits for %v (%v)", upgrade.WaitingFor, err)
 	}
 	s.wantFacts()
-	source.wantMirroredBy("mixed", format5)
-	operator := *s
-	operator.build = thisBuild
-	operator.wantRefused("this cluster is below level 2", "mirror", "create", "early", "--source", source.name, "--from", s.ConfigFile(), "--once")
+	source.wantMirroredByBothBuilds("mixed")
 	roll(next, "`varve upgrade finish` takes it to level 2", "n3", "n4", "n5")
 	probed.wantRules(1)
 	ns, err := c.GetNamespace(t.Context(), "tiles")
@@ -66,15 +63,8 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	probed.wantRules(2)
 	untouched.wantRules(2)
 	s.wantFacts()
-	source.wantMirroredBy("finished", format5, thisBuild)
-	repeat := func(by build) []string {
-		return []string{"mirror", "create", fmt.Sprint("finished-", by), "--source", source.name, "--from", s.ConfigFile(), "--once"}
-	}
-	operator.command(repeat(thisBuild)...)
-	operator.wantRefused("its idempotency keys", repeat(format5)...)
-	byOld := namespace{&operator, fmt.Sprint("finished-", format5)}
-	byOld.do("BeginTransaction", object{"branch": "nightly"})
-	operator.wantRefused("--branch-id", "branch", "rm", "varve://"+byOld.name+"@nightly")
+	source.wantMirroredByBothBuilds("finished")
+	source.wantToldWhatOlderMirrorsLack()
 	idle.finish()
 	stop()
 	s.wantSound()
@@ -152,10 +142,26 @@ func refuse(ctx context.Context, c *client.Client, name string) error {
 	return nil
 }
 
-// wantMirroredBy runs the `mirror create` of some builds, within the cluster.
-func (n namespace) wantMirroredBy(stage string, builds ...build) {
+// wantToldWhatOlderMirrorsLack follows those of both stages. Only the last has its source's keys and ended branches.
+func (n namespace) wantToldWhatOlderMirrorsLack() {
 	n.t.Helper()
-	for _, by := range builds {
+	operator := *n.site
+	operator.build = thisBuild
+	for name, lacks := range map[string]bool{"mixed-" + string(thisBuild): true, "finished-" + string(format5): true, "finished-" + string(thisBuild): false} {
+		notes := operator.command("mirror", "create", name, "--source", n.name, "--from", n.ConfigFile(), "--once")["notes"]
+		if strings.Contains(fmt.Sprint(notes), "idempotency keys") != lacks {
+			n.t.Errorf("the notes of %s are %v", name, notes)
+		}
+	}
+	byOld := namespace{&operator, "finished-" + string(format5)}
+	byOld.do("BeginTransaction", object{"branch": "nightly"})
+	operator.wantRefused("--branch-id", "branch", "rm", "varve://"+byOld.name+"@nightly")
+}
+
+// wantMirroredByBothBuilds runs the release's `mirror create` and this build's, within the cluster.
+func (n namespace) wantMirroredByBothBuilds(stage string) {
+	n.t.Helper()
+	for _, by := range []build{format5, thisBuild} {
 		operator, mirror := *n.site, namespace{n.site, fmt.Sprint(stage, "-", by)}
 		operator.build = by
 		operator.command("mirror", "create", mirror.name, "--source", n.name, "--from", n.ConfigFile(), "--once")

@@ -58,8 +58,9 @@ type plan struct {
 	// absent is the first source that was not there. A conflict is reported in its place, since the
 	// loser of a race to move a file meets both.
 	absent error
-	// excusedDeletions have found nothing, in a job that runs again.
-	excusedDeletions []*pb.Change
+	// doubtful are changes that a job's repeat is excused, and that may have been refused in its first run. inDoubt says so of the one being planned.
+	doubtful []*pb.Change
+	inDoubt  bool
 }
 
 // edit takes a path from one file to another. Either may be nil.
@@ -116,6 +117,10 @@ func (p *plan) addAll(changes []*pb.Change) error {
 		if err := p.add(change, ""); err != nil {
 			return err
 		}
+		if p.inDoubt && change.Change.GetCopy() == nil {
+			p.doubtful = append(p.doubtful, change)
+		}
+		p.inDoubt = false
 	}
 	return p.verdict()
 }
@@ -152,7 +157,7 @@ func (p *plan) add(c *pb.Change, from string) error {
 	case change.GetRestore() != nil:
 		return p.restore(source, change.Path, from)
 	}
-	return p.eachSource(c, source, from)
+	return p.eachSource(change, source, from)
 }
 
 // sourceOf returns the tree from which a change takes its files.
@@ -190,8 +195,7 @@ func (p *plan) take(change *varvepb.Change, path string, file *pb.File) error {
 }
 
 // eachSource takes the file that a change names, or for a recursive change every file under its folder.
-func (p *plan) eachSource(c *pb.Change, source tree, from string) error {
-	change := c.Change
+func (p *plan) eachSource(change *varvepb.Change, source tree, from string) error {
 	path, found := sourcePath(change), false
 	if change.Recursive {
 		w := source.walk(path, from)
@@ -213,7 +217,7 @@ func (p *plan) eachSource(c *pb.Change, source tree, from string) error {
 		p.delete(path, nil) // The transaction wants the path absent, which another commit can contest.
 	}
 	if !found && !change.GetDelete().GetMissingOk() && !change.GetCopy().GetMissingOk() {
-		if excused, err := p.excuseSource(c); excused {
+		if excused, err := p.excuseSource(change); excused {
 			return err
 		}
 		p.noteAbsent(change)

@@ -18,26 +18,25 @@ func (p *plan) excuses(path string) bool {
 	if !seesFirstRun(t) || p.intentAt(p.lease, path) != nil {
 		return false
 	}
-	if file := p.base.file(path); file != nil && file.Birth < t.Repeat.Version {
+	file := p.base.file(path)
+	if file != nil && file.Birth < t.Repeat.Version {
 		return false
 	}
 	t.Repeat.Excused = true
+	p.inDoubt = p.inDoubt || file.GetBirth() != t.Repeat.Version
 	return true
 }
 
 func seesFirstRun(t *pb.Transaction) bool { return t.GetRepeat() != nil && t.Base >= t.Repeat.Version }
 
 // excuseSource follows a change that has found nothing to take. It reports whether the first run may have taken that.
-func (p *plan) excuseSource(c *pb.Change) (excused bool, _ error) {
-	change, t := c.Change, p.leases.open[p.lease].GetTransaction()
+func (p *plan) excuseSource(change *varvepb.Change) (excused bool, _ error) {
+	t := p.leases.open[p.lease].GetTransaction()
 	if !seesFirstRun(t) || sourceRef(change) != "" {
 		return false, nil
 	}
 	if change.GetDelete() != nil {
-		if excused = p.excuses(change.Path); excused {
-			p.excusedDeletions = append(p.excusedDeletions, c)
-		}
-		return excused, nil
+		return p.excuses(change.Path), nil
 	}
 	// A copied file counts for the key, and is known only if it still lies where the first run has put it.
 	if made := p.base.file(change.Path); !change.Recursive && made.GetBirth() == t.Repeat.Version && p.excuses(sourcePath(change)) {

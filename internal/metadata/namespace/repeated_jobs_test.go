@@ -68,6 +68,15 @@ func TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes(t
 	b.wantCode(b.commitUnderKey(ref, "another").Error, errs.Invalid)
 }
 
+func TestAJobWhoseFirstRunWentOnAfterAConflictIsReplayed(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("config", "first"))
+	b.wantVersion(b.runKeyedJob(put("lock", "mine")), 2)
+	b.commit(put("config", "edited"))
+	b.keepOnlyTheHead()
+	b.wantReplay(b.runKeyedJob(ifVersion(0, put("config", "default")), ifVersion(0, put("lock", "mine"))), 2)
+}
+
 func TestACommitThatNamesNoKeyHasThatOfItsBeginning(t *testing.T) {
 	b := newRig(t)
 	for range 2 {
