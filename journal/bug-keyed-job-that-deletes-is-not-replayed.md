@@ -16,6 +16,7 @@ A transaction that has been excused never makes a version, under whatever key.
 
 A tester (a model) then showed that a shell job which syncs into a transaction was refused though it deleted nothing: its repeat found nothing to write, and `txn begin` could not name the key.
 Now it can, as can Go's `Begin`. The transaction keeps the key (`Transaction.idempotency_key`), so that a commit which forgets it does not apply twice.
+Below level 2 it cannot, and a tester (a model) showed that the key was then dropped in silence. So those two send `keep_key`, which is refused there; the rolling drill shows it.
 
 **What no design serves.** A job may choose its changes by what it reads. Once retention has erased those bytes, or if it has read the head before it named its key, its repeat asks for other changes.
 To the log that is another job under the same key, which must be refused (P18). The refusal used to say only "use a new key". It now says that the key has made a version, and that the same job is done.

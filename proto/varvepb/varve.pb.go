@@ -6607,8 +6607,10 @@ type BeginTransactionRequest struct {
 	// The key that it will commit with, unless the commit names another. If that has made a version, it begins where that run did, while
 	// that is retained. So a job that runs again finds what its first run did, and asks for the same changes. It has no effect below level 2.
 	IdempotencyKey string `protobuf:"bytes,9,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The commit may rely on that, and name no key. It is invalid below level 2.
+	KeepKey       bool `protobuf:"varint,641,opt,name=keep_key,json=keepKey,proto3" json:"keep_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginTransactionRequest) Reset() {
@@ -6716,6 +6718,13 @@ func (x *BeginTransactionRequest) GetIdempotencyKey() string {
 		return x.IdempotencyKey
 	}
 	return ""
+}
+
+func (x *BeginTransactionRequest) GetKeepKey() bool {
+	if x != nil {
+		return x.KeepKey
+	}
+	return false
 }
 
 type CommitTransactionRequest struct {
@@ -9737,7 +9746,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"protection\x12'\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x0f.varve.v1.BlockR\x06blocks\"*\n" +
 	"\x12FindBlocksResponse\x12\x14\n" +
-	"\x05found\x18\x01 \x03(\bR\x05found\"\xfa\x02\n" +
+	"\x05found\x18\x01 \x03(\bR\x05found\"\x96\x03\n" +
 	"\x17BeginTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x122\n" +
@@ -9751,7 +9760,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"for_mirror\x18\xa2\x02 \x01(\bR\tforMirror\x12'\n" +
 	"\funused_place\x18\x80\x05 \x01(\rH\x00R\vunusedPlace\x88\x01\x01\x12'\n" +
-	"\x0fidempotency_key\x18\t \x01(\tR\x0eidempotencyKeyB\x0f\n" +
+	"\x0fidempotency_key\x18\t \x01(\tR\x0eidempotencyKey\x12\x1a\n" +
+	"\bkeep_key\x18\x81\x05 \x01(\bR\akeepKeyB\x0f\n" +
 	"\r_unused_place\"\xcc\x01\n" +
 	"\x18CommitTransactionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12 \n" +

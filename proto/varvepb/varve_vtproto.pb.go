@@ -2262,6 +2262,7 @@ func (m *BeginTransactionRequest) CloneVT() *BeginTransactionRequest {
 	r.Branch = m.Branch
 	r.ForMirror = m.ForMirror
 	r.IdempotencyKey = m.IdempotencyKey
+	r.KeepKey = m.KeepKey
 	if rhs := m.UnusedPlace; rhs != nil {
 		tmpVal := *rhs
 		r.UnusedPlace = &tmpVal
@@ -9136,6 +9137,18 @@ func (m *BeginTransactionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepKey {
+		i--
+		if m.KeepKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.UnusedPlace != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnusedPlace))
 		i--
@@ -13892,6 +13905,9 @@ func (m *BeginTransactionRequest) SizeVT() (n int) {
 	}
 	if m.UnusedPlace != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnusedPlace))
+	}
+	if m.KeepKey {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29996,6 +30012,26 @@ func (m *BeginTransactionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnusedPlace = &v
+		case 641:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,6 +51,7 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	source.wantMirroredByBothBuilds("mixed")
 	roll(next, "`varve upgrade finish` takes it to level 2", "n3", "n4", "n5")
 	probed.wantRules(1)
+	s.Varve("txn", "begin", "tiles", "--key", "job").Fails(t, "invalid")
 	ns, err := c.GetNamespace(t.Context(), "tiles")
 	must(t, err)
 	back := ns.Replicas[0]

@@ -27,14 +27,17 @@ func (pl *Pipeline) BeginTransaction(ctx context.Context, r *varvepb.BeginTransa
 	if r.ReadOnly {
 		begin.Kind = pb.Transaction_KIND_READ_ONLY
 	}
+	belowLevel := pl.namespaces.CheckLevel(level.Two, "a key at a transaction's beginning, and not at its commit,")
 	switch err := namespace.CheckOptions(&varvepb.CommitOptions{IdempotencyKey: r.IdempotencyKey}); {
 	case err != nil:
 		return nil, err
 	case r.IdempotencyKey == "":
 	case r.ReadOnly || r.Branch != "":
 		return nil, errs.New(errs.Invalid, "a branch or a read-only transaction begins without an idempotency key")
-	case pl.namespaces.CheckLevel(level.Two, "") == nil:
+	case belowLevel == nil:
 		begin.IdempotencyKey = r.IdempotencyKey
+	case r.KeepKey:
+		return nil, belowLevel
 	}
 	command := &pb.Command{Request: r.RequestId, Op: &pb.Command_Begin{Begin: begin}}
 	if r.ForMirror {

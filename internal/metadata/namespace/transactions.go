@@ -60,6 +60,8 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		return failed(err)
 	}
 	switch {
+	case begin.GetIdempotencyKey() != "" && s.header.Level < level.Two:
+		return failed(errLevelLags())
 	case begin.GetBranch() != "":
 		return s.beginBranch(begin)
 	case begin.GetLifeMs() < minTransactionLifeMs || begin.LifeMs > maxTransactionLifeMs:
