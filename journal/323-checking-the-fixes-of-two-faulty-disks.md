@@ -68,6 +68,10 @@ A reader went through the tests that were changed up to 915600f4. It found two t
 
 In seed 2000500032 a rival's recovery fenced the root that had just been recovered. Its repeat was refused for the victims and a survivor on an old disk, and the drill's operator forced it only for victims. It now does for both.
 
+The drill also excused every breach of P160 in a namespace, once one recovery had done without a keeper. It now excuses only versions from before that recovery. 119 of 120 seeds from 3000700000 passed.
+Seed 3000700108 had no such excuse. On seven machines three replicas were cut off with the root's majority, both were recovered by force, and a snapshot that the far side had acknowledged was lost.
+In a replay with more logging, which took another course, a move just before the cut had made one victim a keeper. So this is taken for `recover-beside-running`, which was not proved. The drill still fails on it.
+
 The reader found a design that each of these "proofs" overlooks, so they are reasons and no proofs:
 
 | bug | the design |
