@@ -182,3 +182,34 @@ def test_a_final_slash_never_means_a_file(client: Client, fs: Any, ns: str) -> N
         with pytest.raises(FileNotFoundError):
             call()
     assert contents(client, ns) == kept | {"old/1": b"log/1"}
+
+
+EMPTYING: dict[str, Callable[[Any, str], Any]] = {
+    "rm": lambda fs, ns: fs.rm(f"{ns}/model/**"),
+    "mv": lambda fs, ns: fs.mv(f"{ns}/model/**", f"{ns}/old/", recursive=True),
+    "zarr": lambda fs, ns: [zarr.open_group(f"varve://{ns}/model/", mode="w"), fs.rm(f"{ns}/model/zarr.json")],
+    "clear": lambda fs, ns: fs.get_mapper(f"{ns}/model/").clear(),
+}
+
+
+@pytest.mark.parametrize("call", EMPTYING)
+def test_emptying_a_folder_spares_the_file_of_its_name(client: Client, fs: Any, ns: str, call: str) -> None:
+    client.publish(ns, [Put(path, path.encode()) for path in ("model", "model/x", "old")])
+    EMPTYING[call](fs, ns)
+    with suppress(FileNotFoundError):
+        EMPTYING[call](fs, ns)
+    assert contents(client, ns) == {"model": b"model", "old": b"old"} | ({"old/x": b"model/x"} if call == "mv" else {})
+
+
+def test_no_file_is_written_to_a_name_with_a_final_slash(client: Client, fs: Any, ns: str) -> None:
+    client.publish(ns, [Put("model", b"kept"), Put("new", b"")])
+    for call in (
+        lambda: fs.mv([f"{ns}/new"], [f"{ns}/model/"]),
+        lambda: fs.put_file(__file__, f"{ns}/model/"),
+        lambda: fs.pipe(f"{ns}/model/", b""),
+        lambda: fs.pipe({f"{ns}/model/": b""}),
+        lambda: fs.open(f"{ns}/model/", "wb"),
+    ):
+        with pytest.raises(varve.Invalid, match="names a folder"):
+            call()
+    assert client.namespace(ns).head == 1

@@ -53,6 +53,11 @@ def means_folder(path: Any) -> bool:
     return str(os.fspath(path)).endswith("/")
 
 
+def check_no_folder_meant(target: Any) -> None:
+    if means_folder(target):
+        raise Invalid(f"{target} names a folder, so no file can be written there; nothing was applied")
+
+
 def no_folder(path: str) -> NoSuchFile:
     return NoSuchFile(f"{path} is no folder, but a file")
 
@@ -126,6 +131,13 @@ def nothing_at(paths: Iterable[str]) -> NoSuchFile:
     return NoSuchFile(f"there is nothing at {text}{hint}")
 
 
+def _tops(pattern: str | None, names: Iterable[str]) -> list[str]:
+    """To fsspec a final /** also matches the name before it, which can only mean a folder."""
+    if pattern is None or not pattern.endswith("/**") or pattern.count("**") > 1:
+        return []
+    return [name for name in names if name.count("/") < pattern.count("/")]
+
+
 def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, reach: Reach) -> list[str]:
     if maxdepth is not None and maxdepth < 1:
         raise Invalid("maxdepth must be at least 1")
@@ -146,7 +158,7 @@ def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, reach: Re
             if not inner and pattern is None:
                 absent.add(name)
         # This follows the listing, since in a branch a look before it would have to agree with it.
-        files = set(filter(fs.isfile, names)) if means_folder(spelt) else set()
+        files = set(filter(fs.isfile, names if means_folder(spelt) else _tops(pattern, names)))
         if files and files == meant and (pattern is None or unescaped(pattern)):
             raise no_folder(spelt)
         found |= meant - files

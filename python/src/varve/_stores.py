@@ -3,6 +3,7 @@
 And only a key that is absent may be left out of a reading of several, since Zarr fills in what is left out.
 """
 
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 from functools import wraps
@@ -41,7 +42,7 @@ def _get_several(mapping: Any, keys: Any, on_error: str = "raise") -> Any:
 def _clear(mapping: Any) -> None:
     """Before 2027, fsspec's own hides every failure."""
     with suppress(*mapping.missing_exceptions):
-        mapping.fs.rm(mapping.root, True)
+        mapping.fs.rm(f"{mapping.root}/", True)
 
 
 def _delete(mapping: Any, key: str) -> None:
@@ -58,9 +59,11 @@ def _wrap(wrapper: Any, *arguments: Any, **options: Any) -> None:
         return
     remove_plainly = wrapper._rm
 
-    async def remove(*arguments: Any, **options: Any) -> Any:
+    async def remove(path: Any, *arguments: Any, **options: Any) -> Any:
+        if sys._getframe(1).f_code.co_name == "delete_dir":  # Zarr's `clear` makes the same call for files.
+            path = f"{path.rstrip('/')}/"
         with only_names():
-            return await remove_plainly(*arguments, **options)
+            return await remove_plainly(path, *arguments, **options)
 
     wrapper._rm = remove
 

@@ -34,6 +34,7 @@ from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, r
 from ._pairs import pair, place_of
 from ._patterns import (
     Reach,
+    check_no_folder_meant,
     check_unambiguous,
     expand,
     is_one,
@@ -268,10 +269,13 @@ class VarveFileSystem(AbstractFileSystem):
     # Writing
 
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
+        for target in path if isinstance(path, dict) else [path] if is_one(path) else ():
+            check_no_folder_meant(target)
         with self._bulk():
             super().pipe(path, value, **options)
 
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
+        check_no_folder_meant(path)
         at = self._locate(path, write=True)
         with self._bulk(callback) as call:
             call.changes[at.with_path("")].append(put_of(at, value, options, **condition_of(mode)))
@@ -365,6 +369,7 @@ class VarveFileSystem(AbstractFileSystem):
         with self._bulk() as call:
             if self.info(path1)["type"] == "directory":
                 return
+            check_no_folder_meant(path2)
             # From the call's version, a copy of a file onto itself would undo a write that has come since.
             onto_itself = self._strip_protocol(path1) == self._strip_protocol(path2)
             source, to = self._locate(path1, write=move or onto_itself), self._locate(path2, write=True)
@@ -498,6 +503,7 @@ class VarveFileSystem(AbstractFileSystem):
         """For a writer it puts on the wrappers itself, so that the file is published just if all of them end well."""
         if "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
+        check_no_folder_meant(path)
         adapt_compressors()
         text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
         compression = get_compression(path, compression)
