@@ -35,6 +35,8 @@ They were judged by reading the code and the journal at daffa6cd. None was run f
 
 | item | outcome |
 | --- | --- |
+| keeper-excuse | The drill no longer excuses what came after that recovery. |
+| checker-false-alarms | The two fields of one name are [mended](bug-checker-false-alarms.md). |
 | large-from-a-moving-ref | Its stale marks have gone. |
 | The eased tests of a revoked key's `RemoveNode`, and of the upgrade's forced recovery | Both are strict again. |
 | s3-nameless-retry | No fix is possible: the retry is byte for byte a second write, which must apply. |
@@ -53,7 +55,6 @@ A gateway could hold the listing's version. But S3's clients never say that they
 | item | what is left |
 | --- | --- |
 | An idle group with a dead follower and notaries that cannot write | `status` says that nothing need be done, since `wouldWaitFor` counts only those that are away. |
-| keeper-excuse | After one forced recovery beside a silent keeper, the drill excuses every later breach of P160 in that namespace. |
 | full-beside-down | Writes end `unknown`, and not `full`. |
 | paused-job-looks-dead | The libraries renew less often than every 15 s, and no reply says when they should not. |
 | node-rm-needs-force; `ns create` on three nodes with one down | Both are refused. |
@@ -61,6 +62,5 @@ A gateway could hold the listing's version. But S3's clients never say that they
 | mirror-rm-keeps-name | It was not checked again. |
 | slow-followers-unavailable, election-storm-309, seed 7322363 | Each was seen once, and never explained. |
 | uncaught-consensus-bugs, lending-unmodelled, erasure-mutant-survives, checker-blind-spots, no-verdict-at-400 | They are holes in the checks. Mirrors are in neither the simulation nor the promise check. |
-| checker-false-alarms | Two fields are still called `connected`, which can only make the check of P61 stricter. |
 | absent-folder-test, consensus-time-outs, drill-no-backup, endtoend-stalls, starved-packages, unproven-flakes | They failed on starved machines, and were not repeated. |
 | The eased bound for slow syncs, and the eased scan of the read cache | They were not restored. |
