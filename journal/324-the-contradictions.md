@@ -49,4 +49,5 @@ One row is new: [a keyed job that cannot see what its first run saw](bug-keyed-j
 ## Skips
 
 `TestAMirrorsLogHasADeletionThatItsSourceExpiresBeforeTheEnd` skipped when it "missed a race". The mirror took its source's retention at the finish, and could then expire the version itself. The source now lifts it first.
-The test of downloads skipped if another's sync had cleaned its file, and now writes that again. The other skips since de1d3e55 are for what a machine lacks: root, `cachestat`, a file system with a page cache, or a pandas that takes an old fsspec.
+The test of downloads skipped if another's sync had cleaned its file, and now writes that again. `test/cases` skipped a script that could not set its race up, and now fails it; the one such script waits for its first commit.
+The other skips since de1d3e55 are for what a machine lacks: root, `cachestat`, a file system with a page cache, or a pandas that takes an old fsspec.

@@ -25,9 +25,6 @@ const (
 	patience                 = 10 * time.Minute
 )
 
-// scriptsFault matches the errors that no timing explains.
-var scriptsFault = regexp.MustCompile(`(?m)^(Import|ModuleNotFound|Syntax|Name)Error`)
-
 func TestMain(m *testing.M) {
 	harness.LimitParallel(coresPerCase, mostAtOnce)
 	os.Exit(harness.Main(m))
@@ -62,10 +59,8 @@ func TestEachOpenBugStillShows(t *testing.T) {
 			t.Log(output)
 			verdict := regexp.MustCompile(`(?m)^(RIGHT|WRONG): .*`).FindString(output)
 			switch seen, races := strings.HasPrefix(verdict, "WRONG"), bytes.Contains(source, []byte(raceMark)); {
-			case verdict == "" && (!races || scriptsFault.MatchString(output)):
-				t.Error("the script came to no verdict")
 			case verdict == "":
-				t.Skip("the script could not set its race up this time")
+				t.Error("the script came to no verdict")
 			case races:
 				knownbug.ExpectSometimes(t, bug, seen, verdict)
 			default:

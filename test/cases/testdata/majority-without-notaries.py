@@ -17,7 +17,7 @@ c = cluster(12)
 A, B, C = groups(c)[ns]
 others = [n for n in c.names() if n not in (A, B, C)]
 time.sleep(3)
-assert touch(c, A, ns, "before")
+assert until(lambda: touch(c, A, ns, "before"), 120) is not None
 c.cut([C] if CONTROL else [A, B, *others[:2]])
 took = until(lambda: touch(c, A, ns, "during") and call(c, A, "List", namespace=ns)[0] == 200, 60)
 last = call(c, A, "List", namespace=ns)
