@@ -18,7 +18,7 @@ All gateways measure at the same moments of the wall clock, so that a queue whic
 
 Both scripts then passed on four busy cores, with their data in memory. The restart's had once passed with no fix.
 
-**Left.** `zone-cut-never-catches-up` has never shown on one machine. This and [replacements that piled up](bug-replacements-pile-up.md) are its known causes, but it was not run again on 400 stores.
+**Left.** `zone-cut-never-catches-up` has [never shown on one machine](bug-zone-cut-never-catches-up.md). This and [replacements that piled up](bug-replacements-pile-up.md) are its known causes, but it was not run again on 400 stores.
 
 **Cost.** While a backlog lasts, delays may be twice the fixed one, and the window is at its floor for five delays in each 20 s. Under true overload a flow has half its floor for a sixth of the time.
 

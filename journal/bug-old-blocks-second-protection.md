@@ -19,6 +19,6 @@ The settings with which the namespace was born would not narrow it further: a ki
 
 **Cost.** In such a namespace the upgrade re-codes every older block that has less parity than the copies or the stripe, also those that never chose it. In any other, the first raise does.
 Three copies beside 6+3 become four, which is a third more room. 2+1 beside three copies becomes 2+2, a third more too, or on four machines three copies, which is twice the room.
-The usual `auto` namespace pays only for copies that were chosen, or still wait to be re-coded. Where the room is lacking, the pass waits, and `PROTECTION_RISING` stays until there is more or the settings are lowered.
+The usual `auto` namespace pays only for copies that were chosen, or still wait to be re-coded. One or two copies beside 6+3 become four too, and a stripe becomes copies if only those survive a zone. The pass [leaves room](bug-finish-fills-the-cluster.md), and `PROTECTION_RISING` stays until there is more or the settings are lowered.
 
 **Tests.** Those from `TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind` on in `internal/metadata/namespace/protection_test.go`, and `OLD_ROWS` and `OLD_RAISES` in `model/owed.pml`.

@@ -385,3 +385,16 @@ func TestAnOldStripeThatFollowsTheCopiesLeavesAStoreToRepairOnto(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSurveyTellsABlockThatIsWeakFromOneThatOnlyMayBe(t *testing.T) {
+	for copies, wantInDoubt := range map[uint32]int{2: 1, 3: 0} {
+		b := newOneBlock(t, level.One, withSchemes(block.Replicated, 2, 2, 3), "")
+		b.set(withSchemes(block.Replicated, copies, 2, 3))
+		b.level = level.Two
+		b.apply(advancing())
+		found := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: 1 << 20, Weak: &pb.PackOffset{}}}})
+		if len(found.Places) != 1 || len(found.Weak.InDoubt) != wantInDoubt || (found.Weak.PackBytes > 0) != (wantInDoubt > 0) {
+			t.Errorf("with %d copies set it finds %v", copies, found.Weak)
+		}
+	}
+}
