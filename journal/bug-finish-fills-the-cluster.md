@@ -1,17 +1,19 @@
 # Finishing the upgrade filled the cluster
 
-Found by an independent tester (a model) of [the fix for old blocks](bug-old-blocks-second-protection.md), which caused it.
+Found by an independent tester (a model) of a fix for [`old-blocks-second-protection`](bug-old-blocks-second-protection.md), which caused it. No release has had it.
 
-**How it showed.** Ten machines were half full. Their namespace had two copies, and its retention had once been changed. `upgrade finish` made four copies of every block, until puts were `full` in every namespace.
+**How it showed.** Ten machines of de1d3e55 were about 52% full. Their namespace had had two copies from its birth, and its retention had once been changed. `upgrade finish`, which cannot be undone, made four copies of every block.
+The disks were 95% full in 10 s, and puts to other namespaces failed. One copy and three became four too, and 8+1 became three copies.
 
-**Cause.** The pass could take the last room, as for a raise that an owner has asked for. I had reckoned its cost for three copies, and had thought it enough that it waits on full disks.
+**Cause.** aaa3ff88 took any change of the settings before level 2 for a raise of both kinds, since no row says more. I had reckoned its cost only for three copies, a third more, and had thought it enough that the pass waits on full disks.
 
-**Fix.** The survey says which blocks are weak only in doubt. A store refuses to move those while under a quarter of its disk is free, unless that is still 16 times the namespace's size. The pass goes on with the others, does not end, and begins again each minute.
-The store decides, since the map has no disk's size, and hears of its room late. The second bound is for small namespaces on disks that something else has filled.
-Only the store that moves a block is asked, and not those that get it. In the tester's case no put failed, and after two minutes the disks were 58 to 80% full.
+| tried | result |
+| --- | --- |
+| Blocks that are weak only in doubt wait while the store that moves them has under a quarter of its disk free. It is the commit before the one that undoes both. | No put failed in the tester's case. But in two minutes the disks went from 34–68% to 58–80%, for good, and `PROTECTION_RISING` stayed with the blocks still weak. |
+| Make stripes of such copies, which take less room. Not built. | It would change the kind of every such `replicated` namespace unasked, and do nothing where a zone needs copies. |
 
-**Other ways, not built.** To make stripes of such copies would take less room, but would change the kind of every `replicated` namespace unasked, and do nothing where a zone needs copies. To undo the first fix would leave blocks weaker than was promised, in silence.
+**Fix.** That mend is undone, with its model. It multiplied the storage of anyone who had changed a setting. The old bug needs equal bytes under two protections and then a raise of the second, and leaves a block as strong as it was when it was put.
 
-**Cost.** Three fields in messages, none replicated. A cluster can still go from half to three quarters full, and its blocks in doubt then stay as they were, under `PROTECTION_RISING`. Very many small namespaces can together take more, until each store has 16 times the size of one left.
+**Cost.** `old-blocks-second-protection` is open again.
 
-**Tests.** `TestBlocksThatOnlyMayBeWeakLeaveAQuarterOfTheDisksFreeAndHoldUpNoOthers` and `TestTheSurveyTellsABlockThatIsWeakFromOneThatOnlyMayBe`.
+**Test.** `TestTheUpgradeLeavesTheSizeOfANamespaceAloneWhoseRetentionHasChanged`.

@@ -12,13 +12,10 @@ Such a block is owed the parity of each kind that has, at the gate, in the pass 
 
 **What cannot be known.** In a `replicated` namespace, put the same bytes twice, the second time as `erasure` while the stripe is no stronger than the copies, and then raise the stripe, all at level 1.
 Every row is then byte for byte what it would be had the second put been `replicated`, as `TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore` checks. The same holds with the kinds exchanged.
-So the upgrade takes both kinds for raised in each namespace whose settings have ever changed, be it only the retention, and calls for a pass if some pack has less parity than either.
-That was first rejected for its cost, which left the bug open. It spares a stripe for which the cluster has never had the stores, since no commit can have been given that.
+The upgrade could only strengthen every block of each namespace whose settings have ever changed, be it only the retention. That was built, and [undone](bug-finish-fills-the-cluster.md), since it was worse than the bug. So that test is expected to fail.
+The settings with which the namespace was born would not narrow it safely: a kind may have been lowered and then raised to where it was. Nor would a block's count of references, or its pack's lease, since files expire and packs are compacted.
+Any later raise of that kind mends the block, and so does another put.
 
-The settings with which the namespace was born would not narrow it further: a kind may have been lowered and then raised to where it was. Nor would a block's count of references, or its pack's lease, since files expire and packs are compacted.
+**Cost.** The first raise of either kind after the upgrade re-codes all older blocks that have less parity, also those that never chose it.
 
-**Cost.** In such a namespace the upgrade re-codes every older block that has less parity than the copies or the stripe, also those that never chose it. In any other, the first raise does.
-Three copies beside 6+3 become four, which is a third more room. 2+1 beside three copies becomes 2+2, a third more too, or on four machines three copies, which is twice the room.
-The usual `auto` namespace pays only for copies that were chosen, or still wait to be re-coded. One or two copies beside 6+3 become four too, and a stripe becomes copies if only those survive a zone. The pass [leaves room](bug-finish-fills-the-cluster.md), and `PROTECTION_RISING` stays until there is more or the settings are lowered.
-
-**Tests.** Those from `TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind` on in `internal/metadata/namespace/protection_test.go`, and `OLD_ROWS` and `OLD_RAISES` in `model/owed.pml`.
+**Tests.** Those of the upgrade in `internal/metadata/namespace/protection_test.go`, and `OLD_ROWS` in `model/owed.pml`.

@@ -3,7 +3,7 @@
  *
  * One small block, of commits that each choose a protection and upload or skip it. The owner raises the copies and the stripe,
  * the leader makes its passes and re-codes, and the block's pack may be degraded for a time. A d_step is one entry.
- * The block may be from before level 2, with a row that does not say all that was asked, and the settings may have been raised before that level.
+ * The block may be from before level 2, with a row that does not say all that was asked.
  *
  * check: holds
  * check: weakIsNoticed -DNO_PRESENT_SCHEME
@@ -12,7 +12,6 @@
  * check: weakIsNoticed -DNO_ASKED_AT_GATE
  * check: weakIsNoticed -DNO_ASKED_IN_PASS
  * check: weakIsNoticed -DNO_OLD_ROWS
- * check: weakIsNoticed -DNO_OLD_RAISES
  */
 #include "promise.h"
 
@@ -76,15 +75,7 @@ active proctype gateway() {
 		if
 		:: copies == 1 && stripe == 1 ->
 			old = true; parity = 1; forgotten = 1 << REPLICATED | 1 << ERASURE;
-			if :: coded = true; asked = 1 << ERASURE :: asked = 1 << REPLICATED fi;
-			/* Level 1 has raised the other kind, and its pass has left the block alone. All that shows is that the settings have changed. */
-			if
-			:: if :: coded -> copies++ :: else -> stripe++ fi;
-#ifndef NO_OLD_RAISES
-				copiesRaised = true; stripeRaised = true; raising = true; surveyed = false
-#endif
-			:: skip
-			fi
+			if :: coded = true; asked = 1 << ERASURE :: asked = 1 << REPLICATED fi
 		:: skip
 		fi
 	}

@@ -9,8 +9,6 @@ func upgradeClauses() []clause {
 			"metadata/cluster/entry.go", "raise.SeenFatesEpoch != m.state.fatesEpoch", "false"),
 		inFile("forget-that-old-rows-are-silent", "TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind",
 			"metadata/namespace/owed.go", "askedDefault|askedUnknown,", "askedDefault,"),
-		inFile("forget-raises-from-before-the-upgrade", "TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore",
-			"metadata/namespace/owed.go", "changed && h.PackBytes > 0", "§ && false"),
 		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
 			"node/formats.go", "found.Level > level.Newest", "§ && false"),
 	}

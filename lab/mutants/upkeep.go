@@ -7,8 +7,6 @@ func upkeepClauses() []clause {
 	}
 	const owedTest, owedFile = "TestABlockEndsAsStrongAsItIsOwedAndTheUpgradeMendsWhatLevelOneLeft", "internal/metadata/namespace/owed.go"
 	return []clause{
-		by("fill-the-cluster-on-a-doubt", "TestBlocksThatOnlyMayBeWeakLeaveAQuarterOfTheDisksFreeAndHoldUpNoOthers",
-			"internal/upkeep/collect/worker.go", "l.SpareBytes > 0", "§ && false"),
 		by("let-any-copy-answer-the-roll", "TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas",
 			"internal/storage/packs/ranges.go", "quorum{readers, ", "quorum{append(readers, holder(pack.Shards[len(pack.Shards)-1])), "),
 		by("copies-under-their-stripes-names", "TestAStripeThatWouldWaitForAStoreIsCopiesUnderNewNames",

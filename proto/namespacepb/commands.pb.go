@@ -4849,11 +4849,7 @@ type Weak struct {
 	TroubleIndex uint64            `protobuf:"varint,175,opt,name=trouble_index,json=troubleIndex,proto3" json:"trouble_index,omitempty"`
 	Settings     *varvepb.Settings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Some packs may be weaker than the settings ask, and stay since a zone would destroy stronger ones.
-	AwaitsZones bool `protobuf:"varint,226,opt,name=awaits_zones,json=awaitsZones,proto3" json:"awaits_zones,omitempty"`
-	// The places, by their index, that are weak only if a commit from before level 2 asked for more than their rows say.
-	InDoubt []uint32 `protobuf:"varint,227,rep,packed,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// The namespace's, if any place is in doubt.
-	PackBytes     uint64 `protobuf:"varint,228,opt,name=pack_bytes,json=packBytes,proto3" json:"pack_bytes,omitempty"`
+	AwaitsZones   bool `protobuf:"varint,226,opt,name=awaits_zones,json=awaitsZones,proto3" json:"awaits_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4928,20 +4924,6 @@ func (x *Weak) GetAwaitsZones() bool {
 		return x.AwaitsZones
 	}
 	return false
-}
-
-func (x *Weak) GetInDoubt() []uint32 {
-	if x != nil {
-		return x.InDoubt
-	}
-	return nil
-}
-
-func (x *Weak) GetPackBytes() uint64 {
-	if x != nil {
-		return x.PackBytes
-	}
-	return 0
 }
 
 // Recodable is a span of logged time in which packs entered.
@@ -6985,17 +6967,14 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
 	"PackOffset\x12'\n" +
 	"\x04pack\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x04pack\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\rR\x06offset\"\xbc\x02\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\"\x80\x02\n" +
 	"\x04Weak\x12*\n" +
 	"\aschemes\x18\x01 \x03(\v2\x10.varve.v1.SchemeR\aschemes\x12/\n" +
 	"\x04next\x18\x02 \x01(\v2\x1b.varve.namespace.PackOffsetR\x04next\x12!\n" +
 	"\fraised_index\x18\x03 \x01(\x04R\vraisedIndex\x12$\n" +
 	"\rtrouble_index\x18\xaf\x01 \x01(\x04R\ftroubleIndex\x12.\n" +
 	"\bsettings\x18\x04 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\"\n" +
-	"\fawaits_zones\x18\xe2\x01 \x01(\bR\vawaitsZones\x12\x1a\n" +
-	"\bin_doubt\x18\xe3\x01 \x03(\rR\ainDoubt\x12\x1e\n" +
-	"\n" +
-	"pack_bytes\x18\xe4\x01 \x01(\x04R\tpackBytes\"\x82\x02\n" +
+	"\fawaits_zones\x18\xe2\x01 \x01(\bR\vawaitsZones\"\x82\x02\n" +
 	"\tRecodable\x12\x17\n" +
 	"\afrom_ms\x18\x01 \x01(\x04R\x06fromMs\x12\x1b\n" +
 	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\x120\n" +

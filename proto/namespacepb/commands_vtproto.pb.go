@@ -2110,7 +2110,6 @@ func (m *Weak) CloneVT() *Weak {
 	r.RaisedIndex = m.RaisedIndex
 	r.TroubleIndex = m.TroubleIndex
 	r.AwaitsZones = m.AwaitsZones
-	r.PackBytes = m.PackBytes
 	if rhs := m.Schemes; rhs != nil {
 		tmpContainer := make([]*varvepb.Scheme, len(rhs))
 		for k, v := range rhs {
@@ -2128,11 +2127,6 @@ func (m *Weak) CloneVT() *Weak {
 		} else {
 			r.Settings = proto.Clone(rhs).(*varvepb.Settings)
 		}
-	}
-	if rhs := m.InDoubt; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.InDoubt = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -8200,35 +8194,6 @@ func (m *Weak) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PackBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PackBytes))
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0xa0
-	}
-	if len(m.InDoubt) > 0 {
-		var pksize2 int
-		for _, num := range m.InDoubt {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.InDoubt {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0x9a
-	}
 	if m.AwaitsZones {
 		i--
 		if m.AwaitsZones {
@@ -12498,16 +12463,6 @@ func (m *Weak) SizeVT() (n int) {
 	}
 	if m.AwaitsZones {
 		n += 3
-	}
-	if len(m.InDoubt) > 0 {
-		l = 0
-		for _, e := range m.InDoubt {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.PackBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.PackBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -25295,101 +25250,6 @@ func (m *Weak) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsZones = bool(v != 0)
-		case 227:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.InDoubt = append(m.InDoubt, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.InDoubt) == 0 {
-					m.InDoubt = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.InDoubt = append(m.InDoubt, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
-			}
-		case 228:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PackBytes", wireType)
-			}
-			m.PackBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PackBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -272,9 +272,7 @@ type Move_Load struct {
 	Places    []*blockpb.Place       `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`
 	Namespace uint64                 `protobuf:"fixed64,4,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The new pack takes the place of ones that are no smaller.
-	MakesRoom bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
-	// The store refuses the move as full if it has less room than this, and less than a quarter of its disk.
-	SpareBytes    uint64 `protobuf:"varint,86,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	MakesRoom     bool `protobuf:"varint,85,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,13 +340,6 @@ func (x *Move_Load) GetMakesRoom() bool {
 		return x.MakesRoom
 	}
 	return false
-}
-
-func (x *Move_Load) GetSpareBytes() uint64 {
-	if x != nil {
-		return x.SpareBytes
-	}
-	return 0
 }
 
 type Moved_Load struct {
@@ -435,19 +426,17 @@ const file_upkeeppb_upkeep_proto_rawDesc = "" +
 	"\x05Tally\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\x06R\tnamespace\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shards\"\xb5\x02\n" +
+	"\x06shards\x18\x03 \x01(\rR\x06shards\"\x94\x02\n" +
 	"\x04Move\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12-\n" +
-	"\x05loads\x18\x03 \x03(\v2\x17.varve.upkeep.Move.LoadR\x05loads\x1a\xdf\x01\n" +
+	"\x05loads\x18\x03 \x03(\v2\x17.varve.upkeep.Move.LoadR\x05loads\x1a\xbe\x01\n" +
 	"\x04Load\x12#\n" +
 	"\x02id\x18\x01 \x01(\v2\x13.varve.block.PackIdR\x02id\x12(\n" +
 	"\x06scheme\x18\x02 \x01(\v2\x10.varve.v1.SchemeR\x06scheme\x12*\n" +
 	"\x06places\x18\x03 \x03(\v2\x12.varve.block.PlaceR\x06places\x12\x1c\n" +
 	"\tnamespace\x18\x04 \x01(\x06R\tnamespace\x12\x1d\n" +
 	"\n" +
-	"makes_room\x18U \x01(\bR\tmakesRoom\x12\x1f\n" +
-	"\vspare_bytes\x18V \x01(\x04R\n" +
-	"spareBytesJ\x04\b\x02\x10\x03\"\xf8\x01\n" +
+	"makes_room\x18U \x01(\bR\tmakesRoomJ\x04\b\x02\x10\x03\"\xf8\x01\n" +
 	"\x05Moved\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12.\n" +
 	"\x05loads\x18\x02 \x03(\v2\x18.varve.upkeep.Moved.LoadR\x05loads\x1a\xa6\x01\n" +

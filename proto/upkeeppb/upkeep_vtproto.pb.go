@@ -78,7 +78,6 @@ func (m *Move_Load) CloneVT() *Move_Load {
 	r := new(Move_Load)
 	r.Namespace = m.Namespace
 	r.MakesRoom = m.MakesRoom
-	r.SpareBytes = m.SpareBytes
 	if rhs := m.Id; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *blockpb.PackId }); ok {
 			r.Id = vtpb.CloneVT()
@@ -355,13 +354,6 @@ func (m *Move_Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SpareBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpareBytes))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.MakesRoom {
 		i--
@@ -763,9 +755,6 @@ func (m *Move_Load) SizeVT() (n int) {
 	}
 	if m.MakesRoom {
 		n += 3
-	}
-	if m.SpareBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SpareBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1305,25 +1294,6 @@ func (m *Move_Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MakesRoom = bool(v != 0)
-		case 86:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SpareBytes", wireType)
-			}
-			m.SpareBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SpareBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -56,7 +56,7 @@ func (s *stores) owed(settings *varvepb.Settings, a asked, blockBytes uint32) (n
 	return now, recoded
 }
 
-// inDoubt raises a block's scheme to the parity of each kind that may have been raised, if a commit from before level 2 may have chosen
+// inDoubt raises a block's scheme to the parity of each kind that has been raised since level 2, if an earlier commit may have chosen
 // that. It keeps its own kind where it can, since copies in place of a stripe would take several times the room. Nobody has asked
 // for that stripe's width, so it is narrow enough to leave a machine to repair onto.
 func (s *stores) inDoubt(h *pb.Header, a asked, scheme *block.Scheme) *block.Scheme {
@@ -169,15 +169,7 @@ func (s step) staysQueued(b *blockpb.Block, to *blockpb.Pack) bool {
 func (s step) takeUpWeakBlocks() {
 	h, copies, stripe := s.header, s.header.Settings.GetCopies(), s.header.Settings.GetStripe()
 	changed, copiedBytes, belowStripe := h.SettingsIndex != 0, uint64(0), false
-	// Nothing says which settings changed. But a stripe for which there have never been the stores is the usual one, from the namespace's birth.
-	if changed && h.PackBytes > 0 {
-		h.RaisesCopies = true
-		h.RaisesStripes = h.RaisesStripes || block.Width(stripe) <= s.stores.atMostEver()
-	}
 	for l := range layouts(s.rows, nil) {
-		if s.stores.inDoubt(h, askedUnknown, l.sample.Scheme).GetParity() > l.sample.Scheme.Parity {
-			h.RaisedIndex = s.index
-		}
 		if had := l.sample.Scheme; had.Data == 1 {
 			copiedBytes, belowStripe = copiedBytes+l.ShardBytes, belowStripe || had.Parity < stripe.GetParity()
 		}
@@ -189,14 +181,4 @@ func (s step) takeUpWeakBlocks() {
 	if belowStripe && copiedBytes > h.RecodablePackBytes && mayBeOwed {
 		h.RaisedIndex = s.index
 	}
-}
-
-// atMostEver counts the nodes that have a store, or may have had one in an earlier incarnation.
-func (s *stores) atMostEver() (count int) {
-	for _, store := range s.byNode {
-		if !store.Absent || store.Incarnation > 1 {
-			count++
-		}
-	}
-	return count
 }

@@ -156,19 +156,15 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 		if waits || s.rows.Work() > maxPageWork {
 			found.Next = start
 		} else if schemeFor(1, askedAll) != nil || schemeFor(block.MaxBytes, askedAll) != nil {
-			found.Next = s.addWeak(found, start, func(b *blockpb.Block) (scheme *block.Scheme, inDoubt bool) {
-				scheme = schemeFor(b.Size, 0)
+			found.Next = s.addWeak(found, start, func(b *blockpb.Block) *block.Scheme {
+				scheme := schemeFor(b.Size, 0)
 				// A block's own row is dear to find, and seldom has anything to add.
 				if schemeFor(b.Size, askedAll).GetParity() > scheme.GetParity() {
-					a := stores.askedOf(h.Settings, s.known.named(s.rows, b.Sha256), s.known.namedPack(s.rows, nameOf(start.Pack)))
-					return schemeFor(b.Size, a), schemeFor(b.Size, a&^askedUnknown) == nil
+					scheme = schemeFor(b.Size, stores.askedOf(h.Settings, s.known.named(s.rows, b.Sha256), s.known.namedPack(s.rows, nameOf(start.Pack))))
 				}
-				return scheme, false
+				return scheme
 			})
 		}
-	}
-	if len(found.InDoubt) > 0 {
-		found.PackBytes = h.PackBytes
 	}
 	return found, nil
 }
@@ -188,7 +184,7 @@ func (s *stores) withNoneWrittenOff() stores {
 }
 
 // addWeak returns where to go on if the pack's blocks did not all fit.
-func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(*blockpb.Block) (_ *block.Scheme, inDoubt bool)) (next *pb.PackOffset) {
+func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(*blockpb.Block) *block.Scheme) (next *pb.PackOffset) {
 	before := len(s.places)
 	if !s.add(s.known.namedPack(s.rows, nameOf(start.Pack)), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
 		if next = start; len(s.places) > before {
@@ -198,10 +194,7 @@ func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(
 	added := s.places[before:]
 	s.places = s.places[:before]
 	for _, place := range added {
-		if scheme, inDoubt := schemeFor(place.Block); scheme != nil {
-			if inDoubt {
-				found.InDoubt = append(found.InDoubt, uint32(len(found.Schemes)))
-			}
+		if scheme := schemeFor(place.Block); scheme != nil {
 			s.places, found.Schemes = append(s.places, place), append(found.Schemes, scheme)
 		} else {
 			s.bytes -= uint64(place.Block.Size)

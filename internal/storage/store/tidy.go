@@ -184,9 +184,3 @@ func (s *Store) Pressed() bool {
 	usage, err := s.disk.fs.GetDiskUsage(s.disk.dir)
 	return s.disk.pressed() || err == nil && int64(usage.UsedBytes/usedForEachFree) > int64(usage.AvailBytes)-s.disk.reserveBytes
 }
-
-// Spares reports whether so many bytes are free beyond the reserve, or else a quarter of the disk.
-func (s *Store) Spares(bytes uint64) bool {
-	usage, err := s.disk.fs.GetDiskUsage(s.disk.dir)
-	return err != nil || s.FreeBytes() >= min(bytes, usage.TotalBytes/4)
-}

@@ -61,8 +61,6 @@ type load struct {
 	bytes  int
 	// makesRoom says that the blocks keep their scheme, and so take no more than they leave behind.
 	makesRoom bool
-	// spareBytes is the room that the store which moves it must have to spare.
-	spareBytes uint64
 	// from is set if the places are a fallback's, and is the pack that the rows have the blocks in.
 	from *blockpb.PackId
 
@@ -157,7 +155,7 @@ func firstPart(loads []*load) []*load {
 func (m *mover) write(ctx context.Context, namespace uint64, lease *leases.Lease, part []*load) error {
 	asked, room := make([]*upkeeppb.Move_Load, len(part)), make([]upkeeppb.Move_Load, len(part))
 	for i, l := range part {
-		room[i] = upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places, MakesRoom: l.makesRoom, SpareBytes: l.spareBytes}
+		room[i] = upkeeppb.Move_Load{Namespace: namespace, Id: lease.NextPack(), Scheme: l.scheme, Places: l.places, MakesRoom: l.makesRoom}
 		asked[i] = &room[i]
 	}
 	moved, err := m.batcher.write(ctx, asked)

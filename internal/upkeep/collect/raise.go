@@ -3,7 +3,6 @@ package collect
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -18,10 +17,6 @@ import (
 const (
 	raisingBytes = 32 << 20
 	zonesRest    = 3 * time.Second
-	// Nobody may have asked for a block that is in doubt to be stronger, so that must not fill the cluster. It waits while a
-	// store has under a quarter of its disk free, unless that is still so many times the namespace's size.
-	sparedSizes = 16
-	roomRest    = time.Minute
 )
 
 // raising is how far a leader has got in a pass over the packs of a namespace whose protection was raised. A new leader
@@ -34,8 +29,6 @@ type raising struct {
 	unread int
 	// incomplete says that it may have left some for want of zones. Once at its end, it asks only whether that is still so.
 	incomplete bool
-	// cramped says that it leaves the blocks that are in doubt, for want of room.
-	cramped bool
 }
 
 func planRaising(p namespace.Progress, _ *state) *pb.Survey {
@@ -59,7 +52,7 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 		*pass = raising{index: answer.Weak.GetRaisedIndex(), troubleIndex: answer.Weak.GetTroubleIndex()}
 	}
 	pass.incomplete = pass.incomplete || answer.Weak.GetAwaitsZones()
-	unread, err := r.moveWeak(ctx, ns, answer, pass)
+	unread, err := r.moveWeak(ctx, ns, answer)
 	if err != nil {
 		return outcome{}, err
 	}
@@ -68,9 +61,6 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 	}
 	if pass.unread > 0 {
 		return outcome{}, errs.New(errs.Unavailable, "%d blocks of namespace %s cannot be read", pass.unread, ns.Name)
-	}
-	if pass.cramped {
-		return outcome{rest: roomRest}, nil
 	}
 	if pass.incomplete {
 		if !answer.Weak.GetAwaitsZones() || answer.Weak.GetRaisedIndex() != pass.index {
@@ -88,38 +78,12 @@ func (r *rewriter) raise(ctx context.Context, ns *clusterpb.Namespace, t *turn) 
 	return outcome{}, err
 }
 
-func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer *pb.Answer, pass *raising) (unread int, err error) {
-	if unread, err = r.carryWeak(ctx, ns, weakLoads(answer, false)); err != nil || pass.cramped {
-		return unread, err
-	}
-	more, err := r.carryWeak(ctx, ns, weakLoads(answer, true))
-	if pass.cramped = errs.Is(err, errs.Full); pass.cramped {
-		r.Log.Info("older blocks that may be owed more protection wait for room", "namespace", ns.Name)
-		err = nil
-	}
-	return unread + more, err
-}
-
-// weakLoads has either the blocks that are in doubt, or the others.
-func weakLoads(answer *pb.Answer, inDoubt bool) []*load {
-	var places []*blockpb.Place
-	var schemes []*block.Scheme
-	for i, scheme := range answer.Weak.GetSchemes() {
-		if _, doubted := slices.BinarySearch(answer.Weak.InDoubt, uint32(i)); doubted == inDoubt {
-			places, schemes = append(places, answer.Places[i]), append(schemes, scheme)
-		}
-	}
-	loads := gather(places, answer.Weak.GetSettings(), func(i int) *block.Scheme { return schemes[i] })
-	for i := 0; i < len(loads) && inDoubt; i++ {
-		loads[i].spareBytes = sparedSizes * answer.Weak.PackBytes
-	}
-	return loads
-}
-
-func (r *rewriter) carryWeak(ctx context.Context, ns *clusterpb.Namespace, loads []*load) (unread int, err error) {
-	if len(loads) == 0 {
+func (r *rewriter) moveWeak(ctx context.Context, ns *clusterpb.Namespace, answer *pb.Answer) (unread int, err error) {
+	schemes := answer.Weak.GetSchemes()
+	if len(schemes) == 0 {
 		return 0, nil
 	}
+	loads := gather(answer.Places, answer.Weak.Settings, func(i int) *block.Scheme { return schemes[i] })
 	if err := r.checkRoom(loads[0]); err != nil {
 		return 0, err
 	}

@@ -141,36 +141,3 @@ func TestAPassDoesNotEndARaiseIfAStoreWasWrittenOffAndCameBackBetweenItsPages(t 
 	}
 	r.eventually("another pass ends it", func() bool { _, raising := round(); return !raising })
 }
-
-func TestBlocksThatOnlyMayBeWeakLeaveAQuarterOfTheDisksFreeAndHoldUpNoOthers(t *testing.T) {
-	r := newRig(t)
-	ns, want := r.create("tiles", block.MaxBytes), files{"doubted": random(100), "weak": random(200)}
-	r.commit(ns, want)
-	r.raiseToFourCopies(ns)
-	r.run(firstStore, gatewayNode, nil)
-	leader := newRewriter(r.config(gatewayNode))
-	defer leader.mover.leases.Close()
-	for _, roomy := range []bool{false, true} {
-		if r.availableBytes.Store(1<<30 - 1); roomy {
-			r.availableBytes.Store(2 << 30)
-		}
-		var pass raising
-		r.eventually("a round succeeds", func() bool {
-			answer, _, err := r.meta.Query(t.Context(), ns, &pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{MostBytes: raisingBytes, Weak: &pb.PackOffset{}}}})
-			for i, place := range answer.GetPlaces() {
-				if place.Block.Size == 100 {
-					answer.Weak.InDoubt, answer.Weak.PackBytes = []uint32{uint32(i)}, 1<<30
-				}
-			}
-			if pass = (raising{}); err == nil {
-				_, err = leader.moveWeak(t.Context(), ns, answer, &pass)
-			}
-			return err == nil
-		})
-		doubted, weak := r.packOf(ns, "", "doubted").Scheme, r.packOf(ns, "", "weak").Scheme
-		if pass.cramped == roomy || (doubted.Parity == 3) != roomy || weak.Parity != 3 {
-			t.Fatalf("with room: %t, the pass is cramped: %t, and leaves %v and %v", roomy, pass.cramped, doubted, weak)
-		}
-	}
-	r.wantFiles(ns, want)
-}

@@ -9,7 +9,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,20 +59,6 @@ type rig struct {
 	dirs    map[uint32]string // of the stores
 	// backsUp is for servers that start later. No store keeps a backup, so theirs stall.
 	backsUp bool
-	// availableBytes, unless 0, is the room that each store's disk of 4 GiB says it has.
-	availableBytes atomic.Uint64
-}
-
-type gaugedFS struct {
-	vfs.FS
-	availableBytes *atomic.Uint64
-}
-
-func (g gaugedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if bytes := g.availableBytes.Load(); bytes != 0 {
-		return vfs.DiskUsage{TotalBytes: 4 << 30, AvailBytes: bytes, UsedBytes: 4<<30 - bytes}, nil
-	}
-	return g.FS.GetDiskUsage(path)
 }
 
 func must(t testing.TB, err error) {
@@ -115,7 +100,7 @@ func newRigZoned(t *testing.T, found func(*consensus.Host, *membershippb.Identit
 			continue
 		}
 		r.dirs[id] = t.TempDir()
-		s, err := store.Open(store.Config{FS: gaugedFS{vfs.Default, &r.availableBytes}, Dir: r.dirs[id], Log: r.log})
+		s, err := store.Open(store.Config{FS: vfs.Default, Dir: r.dirs[id], Log: r.log})
 		must(t, err)
 		t.Cleanup(func() { _ = s.Close() })
 		s.Serve(r.mesh.Net(id))

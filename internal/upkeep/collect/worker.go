@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
-	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
@@ -38,7 +37,6 @@ const (
 // them as new packs. It decides nothing, and what it writes for a leader that has gone is garbage like any other.
 type worker struct {
 	packs *packs.Packs
-	store *store.Store
 	moves chan call
 	// memory is counted and not pooled, so that a node with nothing to move holds none.
 	memory *semaphore.Weighted
@@ -53,7 +51,7 @@ type call struct {
 }
 
 func newWorker(c Config, p *packs.Packs) *worker {
-	w := &worker{packs: p, store: c.Store, moves: make(chan call, maxMoves), memory: semaphore.NewWeighted(MemoryBytes)}
+	w := &worker{packs: p, moves: make(chan call, maxMoves), memory: semaphore.NewWeighted(MemoryBytes)}
 	w.arenas.New = func() any { return new(arena.Arena) }
 	c.Net.Handle(kindMove, func(_ transport.Peer, request []byte, reply transport.Reply) {
 		if reply == nil {
@@ -131,11 +129,7 @@ func (w *worker) carry(ctx context.Context, request []byte) (*upkeeppb.Moved, er
 	defer w.memory.Release(weight)
 
 	blocks := 0
-	var refused []int
-	for i, l := range move.Loads {
-		if l.SpareBytes > 0 && !w.store.Spares(l.SpareBytes) {
-			l.Places, refused = nil, append(refused, i)
-		}
+	for _, l := range move.Loads {
 		blocks += len(l.Places)
 	}
 	wanted := make([]packs.Wanted, 0, blocks)
@@ -153,11 +147,7 @@ func (w *worker) carry(ctx context.Context, request []byte) (*upkeeppb.Moved, er
 	}
 	w.batches.Add(1)
 	w.packs.ReadMany(ctx, wanted)
-	moved := w.write(ctx, move, wanted, buffers)
-	for _, i := range refused {
-		moved.Loads[i].Error = errs.New(errs.Full, "the store has no room to spare for that move")
-	}
-	return moved, nil
+	return w.write(ctx, move, wanted, buffers), nil
 }
 
 // written is the memory that one load needs.
