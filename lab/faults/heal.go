@@ -113,7 +113,8 @@ func (n *nemesis) noteWaitsForGone() (awaited []string) {
 	awaited = n.where(func(m *member) bool { return m.gone && names(status, "GROUP_WAITING", "rm "+m.Name) })
 	for _, node := range awaited {
 		if !n.look(node).awaited {
-			cause := causeOfWait(len(n.where(present)), without(n.where(func(m *member) bool { return m.since.lostReplicas }), node))
+			alsoLost := without(n.where(func(m *member) bool { return m.since.lostReplicas }), node)
+			cause := causeOfWait(len(n.where(present)), alsoLost, n.where(func(m *member) bool { return present(m) && m.since.restarted }))
 			n.say(operator, "a group waits for %s, which was destroyed (%s)", node, cause)
 			n.edit(node, func(m *member) { m.awaited = true })
 			n.locked(func() { n.result.Waits[cause]++ })
@@ -122,20 +123,23 @@ func (n *nemesis) noteWaitsForGone() (awaited []string) {
 	return awaited
 }
 
-// A group waits for a destroyed voter only if it lacks its majority or its notaries too. Any other wait excuses nothing.
+// A group waits for a destroyed node only if it lacks its majority or its notaries too, or if a restart bears no silence. Any other wait excuses nothing.
 const (
 	waitBesideAnotherLoss = "beside another lost disk"
 	waitAmongFewNodes     = "with too few nodes for notaries"
+	waitAfterARestart     = "after a restart, on fewer than eight machines"
 	waitUnexplained       = "unexplained"
 )
 
-// causeOfWait takes how many nodes are left, and the others that have lost their disks since the cluster was whole.
-func causeOfWait(nodesLeft int, alsoLost []string) string {
+// causeOfWait takes how many nodes are left, and the others that have lost their disks or restarted since the cluster was whole.
+func causeOfWait(nodesLeft int, alsoLost, restarted []string) string {
 	switch {
 	case len(alsoLost) > 0:
 		return waitBesideAnotherLoss
 	case nodesLeft < 4:
 		return waitAmongFewNodes
+	case nodesLeft+1 < 8 && len(restarted) > 0:
+		return waitAfterARestart
 	}
 	return waitUnexplained
 }

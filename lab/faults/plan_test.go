@@ -87,8 +87,11 @@ func TestOnlyAWaitExcusesARunThatIsUnderAFloor(t *testing.T) {
 }
 
 func TestOneDestroyedNodeOfFiveExplainsNoWait(t *testing.T) {
-	if causeOfWait(4, nil) != waitUnexplained || causeOfWait(3, nil) != waitAmongFewNodes || causeOfWait(7, []string{"b"}) != waitBesideAnotherLoss {
-		t.Error("a wait is explained only by a second lost disk, or by a cluster of four nodes at most")
+	if causeOfWait(4, nil, nil) != waitUnexplained || causeOfWait(3, nil, nil) != waitAmongFewNodes || causeOfWait(7, []string{"b"}, nil) != waitBesideAnotherLoss {
+		t.Error("with no restart, a wait is explained only by a second lost disk, or by a cluster of four nodes at most")
+	}
+	if restarted := []string{"b"}; causeOfWait(6, nil, restarted) != waitAfterARestart || causeOfWait(7, nil, restarted) != waitUnexplained {
+		t.Error("a restart explains a wait on seven machines, and not on eight")
 	}
 }
 
