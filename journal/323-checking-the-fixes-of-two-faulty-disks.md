@@ -55,6 +55,9 @@ Neither was proved, since those runs kept no disks. The last form looks for such
 
 1,426 seeds from 42000001 ran at 5bd58ebb. None lost anything. Seed 42000335 showed [a slow leader that finishes a move](bug-slow-leader-finishes-a-move.md).
 Seed 42000428 proved too little: six machines waited for a dead one through most of its load, and `extend` adds no round for that. Fourteen waits for `node rm` were counted as unexplained. `causeOfWait` has the rule of level 1, which may be why; their logs were not kept.
+Both are mended since. `extend` now counts a wait that a scene has accepted. Three such waits for `node rm` came in about 300 seeds of a later build, each on six or seven machines after a restart, where [the table](../docs/design/metadata.md#notaries) has a group wait.
+Two older failures were replayed on their own builds. In 640000172 all voters of five machines had restarted while a notary stayed dead, which is a wait that the scene now accepts.
+41002448 has the faults that [its entry](bug-voter-stays-in-recovery.md) names, though its log does not prove the cause. Both pass now, on schedules that have shifted.
 Several changes to consensus came with no change of a model: the election after a split vote, `weighTail`, `TakeBack`, and how replicas compare their rows.
 The last three have since got `tail.pml`, `word.pml` and `verdict.pml`. The first only changes when a voter stands, which every model leaves free.
 

@@ -43,6 +43,8 @@ type room struct {
 	// others has, for each node that says it is short, its last word. anyOther is set once one has.
 	others   sync.Map // uint32 → shortWord
 	anyOther atomic.Bool
+	// warned have been told that this node is short. It belongs to whoever is measuring.
+	warned []transport.Peer
 
 	// deleting has what it would write to delete all of each group's files, and allDeleting their sum.
 	deleting    sync.Map // uint64 → *atomic.Uint64
@@ -155,9 +157,22 @@ func (s *Server) tellShort(short bool) {
 	if short {
 		word[0] = 1
 	}
-	for _, peer := range route.Fellows(s.maps.Map(), s.net.Self()) {
+	for _, peer := range s.room.whomToTell(short, route.Fellows(s.maps.Map(), s.net.Self())) {
 		s.net.Send(peer, transport.Control, kindShort, word)
 	}
+}
+
+// whomToTell takes a warning back from those too that share no group with this node just now. They may again while they believe it.
+func (r *room) whomToTell(short bool, fellows []transport.Peer) []transport.Peer {
+	for _, peer := range fellows {
+		if !slices.Contains(r.warned, peer) {
+			r.warned = append(r.warned, peer)
+		}
+	}
+	if !short {
+		fellows, r.warned = r.warned, nil
+	}
+	return fellows
 }
 
 func (s *Server) handleShort(from transport.Peer, word []byte, reply transport.Reply) {
