@@ -73,7 +73,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	}
 	r.addGroups(reports())
 	r.addHomes()
-	r.addWaits(waits())
+	r.addWaits(waits(), reports().silent())
 	r.addReports(reports())
 	r.addSlow(reports())
 	r.addProtection(counts, reports().lackingRoom(m))
@@ -229,10 +229,10 @@ func (r report) addGroups(reports nodeReports) {
 }
 
 // addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
-func (r report) addWaits(waits []rollback.Wait) {
+func (r report) addWaits(waits []rollback.Wait, silent map[uint32]bool) {
 	var culprits, commands, lacking []string
 	waits = filter(waits, func(wait rollback.Wait) bool { return !wait.Early })
-	needed := r.awaitedMajorities(waits)
+	needed := r.awaitedMajorities(waits, silent)
 	for _, wait := range waits {
 		waiter := "node " + nodeName(r.m, wait.Node)
 		if wait.Group == cluster.RootGroup {
@@ -260,11 +260,14 @@ func (r report) addWaits(waits []rollback.Wait) {
 }
 
 // awaitedMajorities returns the nodes that are waited for, and leave some group no majority. To wipe or remove one could end its last chance.
-func (r report) awaitedMajorities(waits []rollback.Wait) map[transport.Peer]bool {
+// A notary that answers, and only cannot save its notes, is missing from no majority.
+func (r report) awaitedMajorities(waits []rollback.Wait, silent map[uint32]bool) map[transport.Peer]bool {
 	awaited, needed := map[transport.Peer]bool{}, map[transport.Peer]bool{}
 	for _, wait := range waits {
 		for _, peer := range wait.For {
-			awaited[peer] = true
+			isSilent, asked := silent[peer.Node]
+			votes := slices.ContainsFunc(r.m.Leaders(wait.Group), func(voter uint64) bool { return peerOf(voter) == peer })
+			awaited[peer] = awaited[peer] || votes || isSilent || !asked
 		}
 	}
 	for _, g := range groups(r.m) {

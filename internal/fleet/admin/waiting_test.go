@@ -28,7 +28,7 @@ func TestNobodyIsToldToWipeOrRemoveTheMajorityThatAGroupWaitsFor(t *testing.T) {
 	m, _, nodes := votersOnThreeOfFour()
 	for awaited, advised := range map[[2]int]bool{{1, 2}: false, {2, 3}: true} {
 		r := report{StatusResponse: &varvepb.StatusResponse{}, m: m}
-		r.addWaits([]rollback.Wait{{Node: 1, Group: cluster.RootGroup, For: []transport.Peer{cluster.Peer(nodes[awaited[0]]), cluster.Peer(nodes[awaited[1]])}}})
+		r.addWaits([]rollback.Wait{{Node: 1, Group: cluster.RootGroup, For: []transport.Peer{cluster.Peer(nodes[awaited[0]]), cluster.Peer(nodes[awaited[1]])}}}, nil)
 		if said := r.Problems[0].Message; strings.Contains(said, "node rm") != advised || strings.Contains(said, "empty disk") != advised {
 			t.Errorf("for the nodes %v it says: %s", awaited, said)
 		}
