@@ -57,7 +57,7 @@ func (p *plan) checkEtag(path, want string) {
 	if want == "" {
 		return
 	}
-	if file := p.base.file(path); (file == nil || etag(file) != want) && !p.excuses(path) {
+	if file := p.base.file(path); (file == nil || etag(file) != want) && !p.excusesCondition(path) {
 		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
 	}
 }

@@ -58,9 +58,9 @@ type plan struct {
 	// absent is the first source that was not there. A conflict is reported in its place, since the
 	// loser of a race to move a file meets both.
 	absent error
-	// doubtful are changes that a job's repeat is excused, and that may have been refused in its first run. inDoubt says so of the one being planned.
-	doubtful []*pb.Change
-	inDoubt  bool
+	// whole are the changes of addAll. inDoubt says that a job's repeat is excused something for which its first run may have been refused them.
+	whole   []*pb.Change
+	inDoubt bool
 }
 
 // edit takes a path from one file to another. Either may be nil.
@@ -110,6 +110,7 @@ func (p *plan) overfull() bool { return p.work() > maxEntryWork || p.bytes > max
 
 // addAll plans whole changes. One change to a single path always fits.
 func (p *plan) addAll(changes []*pb.Change) error {
+	p.whole = changes
 	for _, change := range changes {
 		if p.overfull() {
 			return errPlanFull
@@ -117,10 +118,6 @@ func (p *plan) addAll(changes []*pb.Change) error {
 		if err := p.add(change, ""); err != nil {
 			return err
 		}
-		if p.inDoubt && change.Change.GetCopy() == nil {
-			p.doubtful = append(p.doubtful, change)
-		}
-		p.inDoubt = false
 	}
 	return p.verdict()
 }
@@ -366,7 +363,7 @@ func (p *plan) delete(path string, file *pb.File) {
 
 // checkCondition takes an absent file to be at version 0.
 func (p *plan) checkCondition(path string, file *pb.File, ifVersion *uint64) {
-	if ifVersion != nil && *ifVersion != file.GetBirth() && !p.excuses(path) {
+	if ifVersion != nil && *ifVersion != file.GetBirth() && !p.excusesCondition(path) {
 		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
 	}
 }

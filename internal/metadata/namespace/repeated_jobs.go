@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -26,6 +27,19 @@ func (p *plan) excuses(path string) bool {
 	p.inDoubt = p.inDoubt || file.GetBirth() != t.Repeat.Version
 	return true
 }
+
+// excusesCondition leaves one that is in doubt to fail if the write takes other files, since the key could not be compared without those.
+func (p *plan) excusesCondition(path string) bool {
+	t := p.leases.open[p.lease].GetTransaction()
+	if !seesFirstRun(t) || slices.ContainsFunc(p.whole, takesFiles) && p.base.file(path).GetBirth() != t.Repeat.Version {
+		return false
+	}
+	return p.excuses(path)
+}
+
+func takesFiles(c *pb.Change) bool { return c.Change.GetCopy() != nil || c.Change.GetRestore() != nil }
+
+func isClaim(c *pb.Change) bool { return ClaimsAbsence(c.Change) }
 
 func seesFirstRun(t *pb.Transaction) bool { return t.GetRepeat() != nil && t.Base >= t.Repeat.Version }
 

@@ -77,6 +77,21 @@ func TestAJobWhoseFirstRunWentOnAfterAConflictIsReplayed(t *testing.T) {
 	b.wantReplay(b.runKeyedJob(ifVersion(0, put("config", "default")), ifVersion(0, put("lock", "mine"))), 2)
 }
 
+func TestAJobWhoseFirstRunWasRefusedACopyOrSeveralFilesIsReplayed(t *testing.T) {
+	b := newRig(t)
+	b.commit(puts("config", "template")...)
+	b.wantVersion(b.runKeyedJob(put("out", "mine")), 2)
+	b.commit(put("config", "edited"))
+	b.keepOnlyTheHead()
+	ref := b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"})
+	b.wantCode(b.writeInto(ref, ifVersion(0, cp("template", "config", false))).Error, errs.Conflict)
+	both := b.request(three(), ifVersion(0, put("config", "default")), put("beside", "it"))
+	both.GetCommit().Transaction = ref
+	b.wantCode(b.apply(both).Error, "")
+	b.wantCode(b.writeInto(ref, put("out", "mine")).Error, "")
+	b.wantReplay(b.commitUnderKey(ref, "job"), 2)
+}
+
 func TestACommitThatNamesNoKeyHasThatOfItsBeginning(t *testing.T) {
 	b := newRig(t)
 	for range 2 {

@@ -110,7 +110,9 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		s.addRemovals(t, commit.Changes)
-		t.Absences = addChanges(t.Absences, p.doubtful) // The first run may have gone on without them.
+		if p.inDoubt && !slices.ContainsFunc(commit.Changes, takesFiles) {
+			t.Absences = addChanges(t.Absences, slices.DeleteFunc(slices.Clone(commit.Changes), isClaim)) // The first run may have gone on without them.
+		}
 	} else {
 		t.Fingerprint = addChanges(t.Fingerprint, commit.Changes)
 		for _, change := range commit.Changes {
