@@ -14,6 +14,7 @@ A tester (a model) showed that the first run may have been refused there too, an
 Another showed that a refusal is of a whole write, so all its changes are left out; a copy cannot be, and meets its `conflict` as it did before (`TestAJobWhoseFirstRunWasRefusedACopyOrSeveralFilesIsReplayed`).
 The key is compared with all such writes or with none, since its row has only their sum. So a job that was granted one and refused another is told that its key has made a version, and is not replayed.
 So is one that did something else on such a refusal, which used to be replayed.
+That is open, as `keyed-job-with-two-excuses-is-not-replayed`, which `TestAJobThatWasGrantedOneDeletionAndRefusedAnotherIsReplayed` expects. The key's row could list the writes that were refused; there was no time to try that.
 A transaction that has been excused never makes a version, under whatever key.
 
 A tester (a model) then showed that a shell job which syncs into a transaction was refused though it deleted nothing: its repeat found nothing to write, and `txn begin` could not name the key.

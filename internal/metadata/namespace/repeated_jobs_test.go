@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -90,6 +91,15 @@ func TestAJobWhoseFirstRunWasRefusedACopyOrSeveralFilesIsReplayed(t *testing.T) 
 	b.wantCode(b.apply(both).Error, "")
 	b.wantCode(b.writeInto(ref, put("out", "mine")).Error, "")
 	b.wantReplay(b.commitUnderKey(ref, "job"), 2)
+}
+
+func TestAJobThatWasGrantedOneDeletionAndRefusedAnotherIsReplayed(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("tmp", "1"))
+	b.wantVersion(b.runKeyedJob(del("tmp")), 2)
+	b.keepOnlyTheHead()
+	again := b.runKeyedJob(del("never there"), del("tmp"))
+	knownbug.Expect(t, "keyed-job-with-two-excuses-is-not-replayed", strings.Contains(again.Error.GetMessage(), "that is done"), "the repeat is refused, and not replayed")
 }
 
 func TestACommitThatNamesNoKeyHasThatOfItsBeginning(t *testing.T) {
