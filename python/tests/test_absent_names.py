@@ -213,3 +213,24 @@ def test_no_file_is_written_to_a_name_with_a_final_slash(client: Client, fs: Any
         with pytest.raises(varve.Invalid, match="names a folder"):
             call()
     assert client.namespace(ns).head == 1
+
+
+@pytest.mark.parametrize("call", ["cp", "mv", "rm", "get", "put"])
+def test_a_pattern_of_all_folders_takes_their_files(client: Client, fs: Any, ns: str, tmp_path: Path, call: str) -> None:
+    inner = {name: name.encode() for name in ("a/f", "b/c/f", "top")}
+    old = {f"data/{name}": data for name, data in inner.items()}
+    new = {f"to/{name}": data for name, data in inner.items()}
+    client.publish(ns, [Put(name, data) for name, data in (old | {"data": b"kept"}).items()])
+    if call == "rm":
+        fs.rm(f"{ns}/data/**/", recursive=True)
+    elif call == "get":
+        fs.get(f"{ns}/data/**/", f"{tmp_path}/got/", recursive=True)
+        fs.put(f"{tmp_path}/got/", f"{ns}/to/", recursive=True)
+    elif call == "put":
+        for name, data in old.items():
+            (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / name).write_bytes(data)
+        fs.put(f"{tmp_path}/data/**/", f"{ns}/to/", recursive=True)
+    else:
+        getattr(fs, call)(f"{ns}/data/**/", f"{ns}/to/", recursive=True)
+    assert contents(client, ns) == {"data": b"kept"} | {"rm": {}, "mv": new}.get(call, old | new)

@@ -149,16 +149,19 @@ def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, reach: Re
         names = [path] if pattern is None else fs.glob(pattern, maxdepth=maxdepth)
         depth = maxdepth if pattern is None or maxdepth is None else maxdepth - 1
         meant = set(names)
+        inside: set[str] = set()
         # It may be a name, or be meant to match more.
         if not names and ("*" not in path or unescaped(path) or pattern != path and fs.glob(path)):
             found.add(path)
             absent.add(path)
         for name in names if recursive and depth != 0 else ():
             meant.update(inner := fs.find(name, maxdepth=depth, withdirs=True))
+            inside.update(set(inner) - {name})
             if not inner and pattern is None:
                 absent.add(name)
         # This follows the listing, since in a branch a look before it would have to agree with it.
-        files = set(filter(fs.isfile, names if means_folder(spelt) else _tops(pattern, names)))
+        folders = set(names if means_folder(spelt) else _tops(pattern, names))
+        files = set(filter(fs.isfile, folders - inside))
         if files and files == meant and (pattern is None or unescaped(pattern)):
             raise no_folder(spelt)
         found |= meant - files
