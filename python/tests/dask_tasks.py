@@ -1,6 +1,7 @@
 """A task of dask's `distributed` fails just if it leaves a file unclosed. test/python runs this with dask on its path."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
@@ -12,6 +13,15 @@ def write(url: str, closes: bool) -> None:
     file.write(b"rows")
     if closes:
         file.close()
+
+
+def write_in_a_thread(url: str) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(write, url, False).result()
+
+
+async def write_on_the_loop(url: str) -> None:
+    write(url, False)
 
 
 def keep_open(url: str) -> None:
@@ -49,6 +59,10 @@ if __name__ == "__main__":
         actor.go_on(f"{ns}/second").result()
         dask.submit(write, f"{ns}/9", True).result()
         actor.end().result()
+        # These come last, since each may leave its loss to the worker's next call.
+        print("in a thread:", dask.submit(write_in_a_thread, f"{ns}/thread").exception())
+        dask.submit(write, f"{ns}/9", True, pure=False).exception()
+        print("on the loop:", dask.submit(write_on_the_loop, f"{ns}/loop").exception())
     assert errors[1::2] == [None] * 4, errors
     assert all(isinstance(errors[n], varve.Invalid) and f"{ns}/{n} " in str(errors[n]) for n in range(0, 8, 2)), errors
     assert [file.path for file in varve.Client().ls(ns)] == ["1", "3", "5", "7", "9", "first", "second"]
