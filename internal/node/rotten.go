@@ -48,8 +48,8 @@ func withStandIns(files vfs.FS, dir string, log *slog.Logger) vfs.FS {
 	return s
 }
 
-// locate returns the name under which a path's file lies, and gives it a stand-in if it needs one.
-func (s *standInFS) locate(path string) (string, error) {
+// locate returns the name under which a path's file lies, and gives it a stand-in if its error counts as rot.
+func (s *standInFS) locate(path string, isRot func(error) bool) (string, error) {
 	if store.HoldsShards(path) {
 		return path, nil
 	}
@@ -62,7 +62,7 @@ func (s *standInFS) locate(path string) (string, error) {
 		return path, errors.Join(s.FS.Remove(path+rottenSuffix), syncDirectory(s.FS, s.PathDir(path)))
 	case !errors.Is(markErr, fs.ErrNotExist):
 		return standIn, markErr
-	case s.countsAsRotten(path, err) && s.isFile(path):
+	case isRot(err) && s.isFile(path):
 		s.log.Error("a file's inode has rotted, so it counts as damaged; only fsck frees its room", "error", err)
 		return standIn, s.makeStandIn(path)
 	}
@@ -107,26 +107,28 @@ func (s *standInFS) makeStandIn(path string) error {
 
 // onFile runs a call on the name under which a path's file lies. On a sound disk it adds no other.
 func onFile[T any](s *standInFS, path string, call func(string) (T, error)) (result T, err error) {
+	isRot := func(err error) bool { return s.countsAsRotten(path, err) }
 	if !s.marked.Load() {
-		if result, err = call(path); !s.countsAsRotten(path, err) {
+		if result, err = call(path); !isRot(err) {
 			return result, err
 		}
 	}
-	if path, err = s.locate(path); err != nil {
+	if path, err = s.locate(path, isRot); err != nil {
 		return result, err
 	}
 	return call(path)
 }
 
-// onFiles is onFile for a call with two names.
+// onFiles is onFile for a call with two names. It never takes an I/O error for rot: a ledger that was saved to a stand-in
+// would go on there in the same lineage, and leave a stale one under the name that an older build reads.
 func (s *standInFS) onFiles(from, to string, call func(from, to string) error) error {
 	if !s.marked.Load() {
-		if err := call(from, to); !s.countsAsRotten(to, err) {
+		if err := call(from, to); !store.IsRottenInode(err) {
 			return err
 		}
 	}
-	from, fromErr := s.locate(from)
-	to, toErr := s.locate(to)
+	from, fromErr := s.locate(from, store.IsRottenInode)
+	to, toErr := s.locate(to, store.IsRottenInode)
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return err
 	}

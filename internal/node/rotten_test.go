@@ -17,7 +17,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
+	"github.com/tidewater-imaging/varve/proto/witnesspb"
 )
 
 // rottenDisk answers as ext4 does while the inode of one path is corrupt.
@@ -147,5 +149,42 @@ func TestALockWhoseNameGivesAnErrorOfTheDiskIsStillHeldByOnlyOne(t *testing.T) {
 			t.Fatalf("two hold the lock; the first met the error: %t", badFirst)
 		}
 		d.must(lock.Close())
+	}
+}
+
+// checksTargets also fails a renaming whose target gives an error, which errorfs does not look at.
+type checksTargets struct{ vfs.FS }
+
+func (c checksTargets) Rename(from, to string) error {
+	if _, err := c.Stat(to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return c.FS.Rename(from, to)
+}
+
+func TestAnErrorThatPassesWhileTheLedgerIsSavedLeavesItUnderItsOwnName(t *testing.T) {
+	for _, othersHaveStandIns := range []bool{false, true} {
+		d := &rottenDisk{T: t, dir: t.TempDir(), errno: syscall.EIO}
+		if othersHaveStandIns {
+			d.write(vfs.Default, anyRottenFile, "")
+		}
+		files := WithStandIns(checksTargets{d.mount().Unwrap()}, d.dir)
+		save := func(floor uint64) error {
+			return membership.SaveRecord(files, d.dir, "ledger", &witnesspb.Ledger{Floor: floor})
+		}
+		d.must(save(1))
+		d.rotten.Store(new(d.path("ledger")))
+		if err := save(2); !errors.Is(err, syscall.EIO) {
+			t.Errorf("the save that meets the error gives %v", err)
+		}
+		d.rotten.Store(nil)
+		d.must(save(3))
+		for _, reader := range []vfs.FS{files, vfs.Default} {
+			ledger := &witnesspb.Ledger{}
+			d.must(membership.LoadRecord(reader, d.dir, "ledger", ledger))
+			if ledger.Floor != 3 {
+				t.Errorf("%T reads save %d; others have stand-ins: %t", reader, ledger.Floor, othersHaveStandIns)
+			}
+		}
 	}
 }
