@@ -259,6 +259,9 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [321](321-three-guards.md) Three guards, and the scripts of open bugs
 - [322](322-checking-the-fixes-of-level-2.md) Checking the fixes of level 2
 - [323](323-checking-the-fixes-of-two-faulty-disks.md) Checking the fixes of two faulty disks, and of the wrong answers
+- [324](324-the-contradictions.md) The 23 contradictions
+- [325](325-the-rest-of-the-readers-lists.md) The rest of the readers' lists
+- [326](326-checking-the-fixes-after-a-refused-build.md) Checking the fixes after a refused build
 
 ## Bugs
 
@@ -722,3 +725,53 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Zarr 2 over s3fs read zeros from a bucket that had gone](bug-zarr-2-reads-zeros-from-a-bucket-that-has-gone.md)
 - [zone-lost-after-a-move](bug-zone-lost-after-a-move.md)
 - [zone-lost-during-a-drain](bug-zone-lost-during-a-drain.md)
+- [A line end after a large PUT got the next request a 400](bug-a-line-end-after-a-large-put-gets-a-400.md)
+- [The checker blamed a status for a shard that came after it](bug-checker-blames-a-status-for-a-later-shard.md)
+- [The promise check could blame a cut-off gateway for a revoked key](bug-checker-false-alarms.md)
+- [commit-before-the-first-naming](bug-commit-before-the-first-naming.md)
+- [A dask task with a thread of its own loses an unclosed file](bug-dask-task-with-a-thread-loses-its-file.md)
+- [`diff` of the last commit lost its versions](bug-diff-loses-its-version.md)
+- [A failed `ExitStack` published half a file](bug-failed-exit-stack-publishes-half-a-file.md)
+- [Finishing the upgrade filled the cluster](bug-finish-fills-the-cluster.md)
+- [A keyed `fs.transaction` that began with `put` or `cp` was not replayed](bug-keyed-fs-transaction-is-not-replayed.md)
+- [A true repeat across the upgrade was told to use a new key](bug-keyed-repeat-across-the-upgrade-is-invalid.md)
+- [A keyed transaction that wrote through HTTP or S3 was `full` when it ran again](bug-keyed-transaction-through-http-is-full-when-repeated.md)
+- [Leads in the stores and upkeep that showed no bug](bug-leads-in-the-stores-and-upkeep.md)
+- [A lost zone with a gateway in it stopped new keys](bug-lost-zone-with-a-gateway-stops-new-keys.md)
+- [A mapping's `clear` succeeded, and deleted nothing](bug-mapper-clear-succeeds-and-deletes-nothing.md)
+- [newer-disks-back-and-no-service](bug-newer-disks-back-and-no-service.md)
+- [Raising the copies widened old stripes to every store](bug-old-stripes-widen-to-every-store.md)
+- [A mirror of an older cluster forgot which branches had ended](bug-older-mirror-forgets-ended-branches.md)
+- [A pattern of all folders left out every file](bug-pattern-of-all-folders-copies-nothing.md)
+- [A pattern that matched one folder dropped its name](bug-pattern-with-one-folder-drops-its-name.md)
+- [A place for a mirror was given before it was backed up](bug-place-given-before-its-backup.md)
+- [Python's listings lost their version](bug-python-listing-loses-its-version.md)
+- [`ns recover` counted lost files that it could not list](bug-recovery-counts-files-that-it-could-not-list.md)
+- [A recovery said that nothing was lost, beside a voter that had lost its log](bug-recovery-says-nothing-lost-beside-a-lost-log.md)
+- [The refs of one commit counted from different heads](bug-refs-of-one-commit-count-from-different-heads.md)
+- [renewed-note-forgets-removals](bug-renewed-note-forgets-removals.md)
+- [A file that was always being rewritten stopped a mirror](bug-rewritten-file-stops-a-mirror.md)
+- [Removing a folder deleted the file of its name](bug-rm-of-a-folder-deletes-the-file-of-its-name.md)
+- [A rotten folder kept a node from starting](bug-rotten-folder-stops-a-start.md)
+- [The dates of `ListObjectVersions` depended on the page's size](bug-s3-dates-depend-on-the-page.md)
+- [S3 said 410 for a version ID that a snapshot had](bug-s3-version-of-a-snapshot-is-gone.md)
+- [A client that names no cluster takes a second one for its own](bug-second-cluster.md)
+- [Short dips of a leader's disk refused puts](bug-short-dips-refuse-puts.md)
+- [slow-leader-finishes-a-move](bug-slow-leader-finishes-a-move.md)
+- [slow-syncs-outlast-an-election](bug-slow-syncs-outlast-an-election.md)
+- [slow-syncs-stop-fresh-reads-and-puts](bug-slow-syncs-stop-fresh-reads-and-puts.md)
+- [stale-replica-drill-fails-now-and-then](bug-stale-replica-drill-fails-now-and-then.md)
+- [stale-word-of-a-full-disk](bug-stale-word-of-a-full-disk.md)
+- [A passing I/O error on the ledger made a sound disk look old at each change of build](bug-stand-in-ledger-makes-a-sound-disk-old-on-the-way-back.md)
+- [Many `Stat`s of one very large file never ended](bug-stats-of-a-large-file-never-end.md)
+- [`status` offered to remove a group's majority](bug-status-offers-to-remove-a-majority.md)
+- [`status` said `ok`, though one zone's loss would stop every group](bug-status-ok-though-one-zone-stops-all.md)
+- [two-disks-from-before-the-finish-lose-a-commit](bug-two-disks-from-before-the-finish-lose-a-commit.md)
+- [An unforced recovery of the root left the old root running](bug-unforced-root-recovery-leaves-the-old-root-running.md)
+- [A store that had read nothing could answer the roll call](bug-unread-copy-answers-the-roll.md)
+- [An I/O error on a lock, the ledger or the index kept a node from starting](bug-unreadable-inode-still-stops-a-start.md)
+- [A URL with `::` meant another path](bug-url-with-two-colons-means-another-path.md)
+- [waiting-majority-stops-reading-snapshots](bug-waiting-majority-stops-reading-snapshots.md)
+- [waiting-snapshots-fail-with-two-nodes-a-machine](bug-waiting-snapshots-fail-with-two-nodes-a-machine.md)
+- [Zarr 2 over s3fs read zeros without the right, or when its retries ended early](bug-zarr-2-reads-zeros-without-the-right.md)
+- [A zone's outage, on 36 nodes of one machine](bug-zone-cut-never-catches-up.md)
