@@ -11,6 +11,8 @@ So `test/` and `internal/node` were run over and over on busy cores, and in part
 - `TestOneWayPartitionsCauseNoFlapping` allows a starved node to mark itself slow. But the founder's record gains its `fate_epoch` at its first change, which the comparison took for a change of fate.
 
 Two rehearsals failed for certain causes: a finding of the linter, and a change to `status` that hid the advice of `node rm` beside notaries that answer and cannot save (ab863c71).
+A third failed under the race detector in `TestManySmallWritesToATransactionLeaveSmallPublishesTheirRoom`: a shard of one of its 64 writes was not stored in time, in a run of 28 s that takes 2 s alone.
+Its stores synced a disk that eight packages shared, beside its own package's heaviest tests. That cause is inferred, and the failure was not repeated. It now runs by itself, in memory, with the same writes and demands. Nobody else has checked that change, and the package's other tests still use that disk.
 
 ## What the testers found
 
@@ -29,6 +31,11 @@ Four testers of the fixes wrote 13 more, of which nine showed harm that a fix ha
 
 Three fixes were undone, and one narrowed, since each did more harm in plain use than its bug:
 [strengthening old blocks](bug-finish-fills-the-cluster.md), [refusing a mirror below level 2](bug-keyed-write-applies-again-in-a-mirror.md), [strict patterns](bug-pattern-characters-still-match.md), and [the first key's wait](bug-old-gateway-takes-an-unheard-gateways-word.md).
+
+## Simulation and mutants
+
+Of 3,000 seeds from 53000001, at a09bd6d5, 2,999 passed and none broke a promise. Seed 53002659 proved too little: one namespace made a single version, since its group waited about 20 s beside an old disk, for which `extend` adds no round. Sixteen waits for `node rm` were counted as unexplained, before 390c8e6e.
+At daffa6cd, 157 of 160 mutants were caught. The other three are caught by the tests of 4808f287 and 764b2fbb.
 
 ## Leads that nobody has followed
 

@@ -4,14 +4,16 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // They all begin under the shared lease, while the gateway still believes that there is room.
+// Each has only seconds to be stored, so this runs by itself, and waits for no disk that other tests keep busy.
 func TestManySmallWritesToATransactionLeaveSmallPublishesTheirRoom(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, &varvepb.Settings{MaxStagedBytes: new(uint64(16 * mib))}, 0)
+	r := newRigOn(t, vfs.NewMem(), &varvepb.Settings{MaxStagedBytes: new(uint64(16 * mib))}, 0)
 	_, err := r.transaction(13 * mib)
 	must(t, err)
 	transaction, err := r.transaction(0)
