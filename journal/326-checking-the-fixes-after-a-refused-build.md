@@ -35,7 +35,7 @@ Three fixes were undone, and one narrowed, since each did more harm in plain use
 ## Simulation and mutants
 
 Of 3,000 seeds from 53000001, at a09bd6d5, 2,999 passed and none broke a promise. Seed 53002659 proved too little: one namespace made a single version, since its group waited about 20 s beside an old disk, for which `extend` adds no round. Sixteen waits for `node rm` were counted as unexplained, before 390c8e6e.
-At daffa6cd, 157 of 160 mutants were caught. The other three are caught by the tests of 4808f287 and 764b2fbb.
+At daffa6cd, 157 of 160 mutants were caught. At 96eb50e9 the other three were, and so were eight new or changed ones; the rest did not run again.
 
 ## Leads that nobody has followed
 

@@ -13,6 +13,9 @@ That is one more ended branch, named `*`, so it needs no new field, and reaches 
 
 **Cost.** For that day a merge or removal needs the branch's ID, also of a name that was never used. The libraries send it for their own branches.
 
+At first that held for the source's own open branches too, which broke the case `mirror-of-an-old-release-drops-a-branchs-rewrites`: a plain merge after a mirror was refused.
+Those are now marked as they are brought, and end by their names. So a repeat can still meet one that the source began under a used name, which has no test. No tester has had this change.
+
 **Still open.** A mirror in a cluster that is itself below level 2, whose log cannot take that. To refuse it [was tried, and undone](bug-keyed-write-applies-again-in-a-mirror.md). `TestARepeatedRemovalMeetsNoLaterBranchInAMirrorBelowLevelTwo` expects it.
 
 **Test.** `TestTheNameOfABranchThatEndedBelowLevelTwoRestsInItsMirror`, `TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches`, `TestARemovalThatAnEarlierReleaseHasAnsweredMeetsNoLaterBranchInItsMirror`, and the rolling drill.

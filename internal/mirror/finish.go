@@ -244,7 +244,7 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	switch {
 	case j.finished:
 	case j.canTake && !j.canTell:
-		r.Notes = append(r.Notes, "the source does not tell which branches have ended, so for a day a branch is merged or removed here only with --branch-id, "+
+		r.Notes = append(r.Notes, "the source does not tell which branches have ended, so for a day a new branch is merged or removed here only with --branch-id, "+
 			"as `varve branch ls` gives it")
 	case !j.canTake:
 		r.Notes = append(r.Notes, "this cluster is below level 2, so the mirror does not know which branches have ended; "+

@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
-// mergeByID is how a branch is merged in the first day of a mirror of an earlier release.
+// mergeByID is how a new branch is merged in the first day of a mirror of an earlier release.
 func (s *site) mergeByID(namespace, branch string) []string {
 	s.t.Helper()
 	for _, open := range objects(s.call("ListTransactions", object{"namespace": namespace, "branches": true})["transactions"]) {
@@ -32,7 +32,7 @@ func TestABranchOfAnEarlierReleaseKeepsItsRewritesInAMirror(t *testing.T) {
 			for range 2 {
 				s.command("mirror", "create", "tiles", "--from", old.ConfigFile(), "--once", "--removed-snapshots=")
 			}
-			s.wantRefused("conflict", s.mergeByID("tiles", "draft")...)
+			s.wantRefused("conflict", "branch", "merge", "varve://tiles@draft")
 		})
 	}
 }

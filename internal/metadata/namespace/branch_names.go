@@ -61,12 +61,16 @@ func (s step) checkMeant(name string, id uint64, fate *pb.Fate) error {
 		return errs.New(errs.Invalid, "the name %q has been given again within a day, so say which branch is meant, with --branch-id or branch_id: "+
 			"%s, or the earlier %s; nothing was applied", name, describeFate(fate), describeFate(earlier))
 	}
-	if s.header.Level >= level.Two && s.header.EraOffset != 0 && (fate.Lease != 0 || hasEnded(fate)) && s.resting(names.AnyBranch) != nil {
+	if s.header.Level >= level.Two && s.header.EraOffset != 0 && (fate.Lease != 0 || hasEnded(fate)) && s.resting(names.AnyBranch) != nil &&
+		!s.rows.Get(broughtKey(cmp.Or(fate.Lease, fate.BranchId)), &pb.Fate{}) {
 		return errs.New(errs.Invalid, "the namespace was mirrored within a day from a source that does not tell which branches have ended, so say which %q is meant, "+
 			"with --branch-id or branch_id: %s; nothing was applied", name, describeFate(fate))
 	}
 	return nil
 }
+
+// broughtKey marks a branch that came from a source which tells of no ended ones. It is ended by its name, as it would be there.
+func broughtKey(id uint64) []byte { return formerFateKey(names.AnyBranch, id) }
 
 // resting returns the fate of the branch before a name's last, unless its day is over.
 func (s step) resting(name string) *pb.Fate {

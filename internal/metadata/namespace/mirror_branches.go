@@ -77,6 +77,9 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 	if keepsID && result.Error == nil {
 		s.batch.Put(formerFateKey(branch.Ref, branch.GetBranchId()), &pb.Fate{BranchId: s.index})
 	}
+	if result.Error == nil && s.resting(names.AnyBranch) != nil {
+		s.batch.Put(broughtKey(s.index), &pb.Fate{BranchId: s.index})
+	}
 	return result
 }
 
