@@ -44,8 +44,8 @@ They were judged by reading the code and the journal at daffa6cd. None was run f
 | loss-in-flight, young-copies | They take more losses than the protection covers. |
 | arena-differs | No encoder makes that field, and to refuse it is right. |
 | delta-abort-at-exit | The answers were right, and nothing points to Varve. The recipe avoids it. |
-| one-applier, equal-bytes-slow, upkeep-behind-after-load, disk-stalls | They are about speed alone. |
-| stale-limits | Its three lines are still in limits.md. Each warns of more than may be so. |
+| one-applier, equal-bytes-slow, upkeep-behind-after-load, disk-stalls, the eased scan of the read cache | They are about speed alone. |
+| stale-limits | The line on five keys was out of date, and is mended. The other two stand: a bare `tiles@v42` does go by the name, though a successor has no such version, and `ok-to-stop` has a reading in one gateway again. |
 
 The leads about S3 are in [another entry](bug-s3-copy-with-another-checksum-is-full.md). `aws s3 rm --recursive` can still expire its own listing, with a true error; a repeat goes on.
 A gateway could hold the listing's version. But S3's clients never say that they have given a listing up, so the holds would take the places of transactions, and keep a bucket from being deleted. It was not built.
@@ -63,4 +63,4 @@ A gateway could hold the listing's version. But S3's clients never say that they
 | slow-followers-unavailable, election-storm-309, seed 7322363 | Each was seen once, and never explained. |
 | uncaught-consensus-bugs, lending-unmodelled, erasure-mutant-survives, checker-blind-spots, no-verdict-at-400 | They are holes in the checks. Mirrors are in neither the simulation nor the promise check. |
 | absent-folder-test, consensus-time-outs, drill-no-backup, endtoend-stalls, starved-packages, unproven-flakes | They failed on starved machines, and were not repeated. |
-| The eased bound for slow syncs, and the eased scan of the read cache | They were not restored. |
+| The eased bound for slow syncs | It was not restored. |
