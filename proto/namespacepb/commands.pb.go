@@ -150,6 +150,8 @@ type Entry struct {
 	SeenIndex uint64 `protobuf:"varint,6,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
 	// The namespace rises to this level, if it is lower, before the command runs.
 	Level uint32 `protobuf:"varint,7,opt,name=level,proto3" json:"level,omitempty"`
+	// Those with which the namespace was born. Only an entry that may take it to level 2 has them.
+	FirstSettings *varvepb.Settings `protobuf:"bytes,610,opt,name=first_settings,json=firstSettings,proto3" json:"first_settings,omitempty"`
 	// The group's disks have only the room that is kept for deleting, so large work that adds files is not to go on.
 	ShortOfRoom bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// The leader has been slow to apply, so a piece of large work is to be halved this many times.
@@ -238,6 +240,13 @@ func (x *Entry) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Entry) GetFirstSettings() *varvepb.Settings {
+	if x != nil {
+		return x.FirstSettings
+	}
+	return nil
 }
 
 func (x *Entry) GetShortOfRoom() bool {
@@ -6560,7 +6569,7 @@ var File_namespacepb_commands_proto protoreflect.FileDescriptor
 
 const file_namespacepb_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xf8\x02\n" +
+	"\x1anamespacepb/commands.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x16namespacepb/rows.proto\x1a\x13varvepb/varve.proto\"\xb4\x03\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1b\n" +
 	"\tlogged_ms\x18\x02 \x01(\x04R\bloggedMs\x12\x17\n" +
@@ -6569,7 +6578,8 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x1d\n" +
 	"\n" +
 	"seen_index\x18\x06 \x01(\x04R\tseenIndex\x12\x14\n" +
-	"\x05level\x18\a \x01(\rR\x05level\x12#\n" +
+	"\x05level\x18\a \x01(\rR\x05level\x12:\n" +
+	"\x0efirst_settings\x18\xe2\x04 \x01(\v2\x12.varve.v1.SettingsR\rfirstSettings\x12#\n" +
 	"\rshort_of_room\x18\xc4\x01 \x01(\bR\vshortOfRoom\x12\x1b\n" +
 	"\bhalvings\x18\xc0\x02 \x01(\rR\bhalvings\x12$\n" +
 	"\rsince_format3\x18\xcf\x02 \x01(\bR\fsinceFormat3\x12$\n" +
@@ -7223,8 +7233,8 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*Fallbacks_Found)(nil),                  // 70: varve.namespace.Fallbacks.Found
 	nil,                                      // 71: varve.namespace.Inspection.CountsEntry
 	nil,                                      // 72: varve.namespace.TakeInventory.CheckedEntry
-	(*varvepb.RequestId)(nil),                // 73: varve.v1.RequestId
-	(*varvepb.Settings)(nil),                 // 74: varve.v1.Settings
+	(*varvepb.Settings)(nil),                 // 73: varve.v1.Settings
+	(*varvepb.RequestId)(nil),                // 74: varve.v1.RequestId
 	(*varvepb.Recovery)(nil),                 // 75: varve.v1.Recovery
 	(*Turn)(nil),                             // 76: varve.namespace.Turn
 	(*blockpb.Pack)(nil),                     // 77: varve.block.Pack
@@ -7269,180 +7279,181 @@ var file_namespacepb_commands_proto_goTypes = []any{
 	(*varvepb.File)(nil),                     // 116: varve.v1.File
 }
 var file_namespacepb_commands_proto_depIdxs = []int32{
-	73,  // 0: varve.namespace.Command.request:type_name -> varve.v1.RequestId
-	27,  // 1: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
-	28,  // 2: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
-	74,  // 3: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
-	4,   // 4: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
-	22,  // 5: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
-	25,  // 6: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
-	26,  // 7: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
-	74,  // 8: varve.namespace.Command.configure:type_name -> varve.v1.Settings
-	8,   // 9: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
-	6,   // 10: varve.namespace.Command.import:type_name -> varve.namespace.Import
-	7,   // 11: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
-	11,  // 12: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
-	27,  // 13: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
-	28,  // 14: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
-	29,  // 15: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
-	30,  // 16: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
-	10,  // 17: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
-	12,  // 18: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
-	13,  // 19: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
-	14,  // 20: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
-	16,  // 21: varve.namespace.Command.report:type_name -> varve.namespace.Report
-	17,  // 22: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
-	20,  // 23: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
-	18,  // 24: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
-	19,  // 25: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
-	9,   // 26: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
-	23,  // 27: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
-	75,  // 28: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
-	76,  // 29: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
-	5,   // 30: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
-	21,  // 31: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
-	77,  // 32: varve.namespace.Commit.packs:type_name -> varve.block.Pack
-	78,  // 33: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
-	79,  // 34: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
-	80,  // 35: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
-	77,  // 36: varve.namespace.Batch.packs:type_name -> varve.block.Pack
-	3,   // 37: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
-	81,  // 38: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
-	79,  // 39: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
-	82,  // 40: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
-	83,  // 41: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
-	76,  // 42: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
-	78,  // 43: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
-	79,  // 44: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
-	79,  // 45: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
-	77,  // 46: varve.namespace.Swap.packs:type_name -> varve.block.Pack
-	84,  // 47: varve.namespace.Swap.from:type_name -> varve.block.PackId
-	15,  // 48: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
-	84,  // 49: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
-	85,  // 50: varve.namespace.Replacement.old:type_name -> varve.block.Shard
-	85,  // 51: varve.namespace.Replacement.new:type_name -> varve.block.Shard
-	60,  // 52: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
-	86,  // 53: varve.namespace.Change.change:type_name -> varve.v1.Change
-	87,  // 54: varve.namespace.Change.blocks:type_name -> varve.block.Block
-	88,  // 55: varve.namespace.Change.object:type_name -> varve.namespace.Object
-	89,  // 56: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
-	90,  // 57: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
-	76,  // 58: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
-	79,  // 59: varve.namespace.Result.error:type_name -> varve.v1.Error
-	91,  // 60: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
-	33,  // 61: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
-	32,  // 62: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
-	31,  // 63: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
-	92,  // 64: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
-	93,  // 65: varve.namespace.Result.header:type_name -> varve.namespace.Header
-	31,  // 66: varve.namespace.Result.results:type_name -> varve.namespace.Result
-	24,  // 67: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
-	77,  // 68: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
-	94,  // 69: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
-	40,  // 70: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
-	42,  // 71: varve.namespace.Query.list:type_name -> varve.namespace.List
-	62,  // 72: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
-	63,  // 73: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
-	64,  // 74: varve.namespace.Query.census:type_name -> varve.namespace.Census
-	43,  // 75: varve.namespace.Query.log:type_name -> varve.namespace.Log
-	44,  // 76: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
-	45,  // 77: varve.namespace.Query.find:type_name -> varve.namespace.Find
-	48,  // 78: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
-	49,  // 79: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
-	50,  // 80: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
-	56,  // 81: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
-	59,  // 82: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
-	95,  // 83: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
-	96,  // 84: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
-	97,  // 85: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
-	98,  // 86: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
-	38,  // 87: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
-	46,  // 88: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
-	68,  // 89: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
-	37,  // 90: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
-	41,  // 91: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
-	99,  // 92: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
-	100, // 93: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
-	35,  // 94: varve.namespace.Query.review:type_name -> varve.namespace.Review
-	101, // 95: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
-	69,  // 96: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
-	102, // 97: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
-	35,  // 98: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
-	77,  // 99: varve.namespace.Held.packs:type_name -> varve.block.Pack
-	51,  // 100: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
-	103, // 101: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
-	40,  // 102: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
-	87,  // 103: varve.namespace.Find.blocks:type_name -> varve.block.Block
-	1,   // 104: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
-	21,  // 105: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
-	73,  // 106: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
-	84,  // 107: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
-	84,  // 108: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
-	77,  // 109: varve.namespace.References.packs:type_name -> varve.block.Pack
-	21,  // 110: varve.namespace.References.jobs:type_name -> varve.namespace.Change
-	84,  // 111: varve.namespace.References.from_pack:type_name -> varve.block.PackId
-	77,  // 112: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
-	84,  // 113: varve.namespace.Survey.skip:type_name -> varve.block.PackId
-	54,  // 114: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
-	52,  // 115: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
-	70,  // 116: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
-	77,  // 117: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
-	74,  // 118: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
-	84,  // 119: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
-	94,  // 120: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
-	52,  // 121: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
-	74,  // 122: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
-	84,  // 123: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
-	84,  // 124: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
-	74,  // 125: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
-	58,  // 126: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
-	71,  // 127: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
-	77,  // 128: varve.namespace.Need.pack:type_name -> varve.block.Pack
-	72,  // 129: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
-	60,  // 130: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
-	90,  // 131: varve.namespace.Census.stores:type_name -> varve.namespace.Store
-	79,  // 132: varve.namespace.Answer.error:type_name -> varve.v1.Error
-	66,  // 133: varve.namespace.Answer.located:type_name -> varve.namespace.Located
-	104, // 134: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
-	105, // 135: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
-	106, // 136: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
-	67,  // 137: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
-	107, // 138: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
-	108, // 139: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
-	109, // 140: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
-	0,   // 141: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
-	51,  // 142: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
-	110, // 143: varve.namespace.Answer.places:type_name -> varve.block.Place
-	57,  // 144: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
-	61,  // 145: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
-	111, // 146: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
-	55,  // 147: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
-	112, // 148: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
-	53,  // 149: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
-	39,  // 150: varve.namespace.Answer.held:type_name -> varve.namespace.Held
-	47,  // 151: varve.namespace.Answer.references:type_name -> varve.namespace.References
-	113, // 152: varve.namespace.Answer.call:type_name -> varve.namespace.Key
-	66,  // 153: varve.namespace.Answer.many:type_name -> varve.namespace.Located
-	24,  // 154: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
-	114, // 155: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
-	115, // 156: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
-	36,  // 157: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
-	116, // 158: varve.namespace.Located.file:type_name -> varve.v1.File
-	110, // 159: varve.namespace.Located.places:type_name -> varve.block.Place
-	88,  // 160: varve.namespace.Located.object:type_name -> varve.namespace.Object
-	87,  // 161: varve.namespace.Located.blocks:type_name -> varve.block.Block
-	110, // 162: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
-	79,  // 163: varve.namespace.Located.error:type_name -> varve.v1.Error
-	94,  // 164: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
-	74,  // 165: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
-	94,  // 166: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
-	80,  // 167: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
-	110, // 168: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
-	169, // [169:169] is the sub-list for method output_type
-	169, // [169:169] is the sub-list for method input_type
-	169, // [169:169] is the sub-list for extension type_name
-	169, // [169:169] is the sub-list for extension extendee
-	0,   // [0:169] is the sub-list for field type_name
+	73,  // 0: varve.namespace.Entry.first_settings:type_name -> varve.v1.Settings
+	74,  // 1: varve.namespace.Command.request:type_name -> varve.v1.RequestId
+	27,  // 2: varve.namespace.Command.also_reserve:type_name -> varve.namespace.Reserve
+	28,  // 3: varve.namespace.Command.also_end:type_name -> varve.namespace.EndLease
+	73,  // 4: varve.namespace.Command.if_retention:type_name -> varve.v1.Settings
+	4,   // 5: varve.namespace.Command.commit:type_name -> varve.namespace.Commit
+	22,  // 6: varve.namespace.Command.settle:type_name -> varve.namespace.Settle
+	25,  // 7: varve.namespace.Command.create_snapshot:type_name -> varve.namespace.CreateSnapshot
+	26,  // 8: varve.namespace.Command.delete_snapshot:type_name -> varve.namespace.DeleteSnapshot
+	73,  // 9: varve.namespace.Command.configure:type_name -> varve.v1.Settings
+	8,   // 10: varve.namespace.Command.commit_transaction:type_name -> varve.namespace.CommitTransaction
+	6,   // 11: varve.namespace.Command.import:type_name -> varve.namespace.Import
+	7,   // 12: varve.namespace.Command.begin:type_name -> varve.namespace.Begin
+	11,  // 13: varve.namespace.Command.abort:type_name -> varve.namespace.Abort
+	27,  // 14: varve.namespace.Command.reserve:type_name -> varve.namespace.Reserve
+	28,  // 15: varve.namespace.Command.end_lease:type_name -> varve.namespace.EndLease
+	29,  // 16: varve.namespace.Command.tell_stores:type_name -> varve.namespace.TellStores
+	30,  // 17: varve.namespace.Command.seal:type_name -> varve.namespace.Seal
+	10,  // 18: varve.namespace.Command.renew:type_name -> varve.namespace.Renew
+	12,  // 19: varve.namespace.Command.advance:type_name -> varve.namespace.Advance
+	13,  // 20: varve.namespace.Command.swap:type_name -> varve.namespace.Swap
+	14,  // 21: varve.namespace.Command.repair:type_name -> varve.namespace.Repair
+	16,  // 22: varve.namespace.Command.report:type_name -> varve.namespace.Report
+	17,  // 23: varve.namespace.Command.mended:type_name -> varve.namespace.Mended
+	20,  // 24: varve.namespace.Command.checked:type_name -> varve.namespace.Checked
+	18,  // 25: varve.namespace.Command.raised:type_name -> varve.namespace.Raised
+	19,  // 26: varve.namespace.Command.relieve:type_name -> varve.namespace.Relieve
+	9,   // 27: varve.namespace.Command.vouch:type_name -> varve.namespace.Vouch
+	23,  // 28: varve.namespace.Command.note_backup:type_name -> varve.namespace.NoteBackup
+	75,  // 29: varve.namespace.Command.begin_era:type_name -> varve.v1.Recovery
+	76,  // 30: varve.namespace.Command.fence:type_name -> varve.namespace.Turn
+	5,   // 31: varve.namespace.Command.batch:type_name -> varve.namespace.Batch
+	21,  // 32: varve.namespace.Commit.changes:type_name -> varve.namespace.Change
+	77,  // 33: varve.namespace.Commit.packs:type_name -> varve.block.Pack
+	78,  // 34: varve.namespace.Commit.options:type_name -> varve.v1.CommitOptions
+	79,  // 35: varve.namespace.Commit.unconfirmed:type_name -> varve.v1.Error
+	80,  // 36: varve.namespace.Commit.attempt:type_name -> varve.namespace.Attempt
+	77,  // 37: varve.namespace.Batch.packs:type_name -> varve.block.Pack
+	3,   // 38: varve.namespace.Batch.commands:type_name -> varve.namespace.Command
+	81,  // 39: varve.namespace.Import.request:type_name -> varve.v1.ImportRequest
+	79,  // 40: varve.namespace.Import.unconfirmed:type_name -> varve.v1.Error
+	82,  // 41: varve.namespace.Begin.kind:type_name -> varve.namespace.Transaction.Kind
+	83,  // 42: varve.namespace.Begin.upload:type_name -> varve.namespace.Upload
+	76,  // 43: varve.namespace.Begin.turn:type_name -> varve.namespace.Turn
+	78,  // 44: varve.namespace.CommitTransaction.options:type_name -> varve.v1.CommitOptions
+	79,  // 45: varve.namespace.CommitTransaction.unconfirmed:type_name -> varve.v1.Error
+	79,  // 46: varve.namespace.Vouch.unconfirmed:type_name -> varve.v1.Error
+	77,  // 47: varve.namespace.Swap.packs:type_name -> varve.block.Pack
+	84,  // 48: varve.namespace.Swap.from:type_name -> varve.block.PackId
+	15,  // 49: varve.namespace.Repair.replacements:type_name -> varve.namespace.Replacement
+	84,  // 50: varve.namespace.Replacement.pack:type_name -> varve.block.PackId
+	85,  // 51: varve.namespace.Replacement.old:type_name -> varve.block.Shard
+	85,  // 52: varve.namespace.Replacement.new:type_name -> varve.block.Shard
+	60,  // 53: varve.namespace.Checked.stores:type_name -> varve.namespace.Inventory
+	86,  // 54: varve.namespace.Change.change:type_name -> varve.v1.Change
+	87,  // 55: varve.namespace.Change.blocks:type_name -> varve.block.Block
+	88,  // 56: varve.namespace.Change.object:type_name -> varve.namespace.Object
+	89,  // 57: varve.namespace.Change.reuse:type_name -> varve.namespace.Reuse
+	90,  // 58: varve.namespace.TellStores.stores:type_name -> varve.namespace.Store
+	76,  // 59: varve.namespace.Seal.turn:type_name -> varve.namespace.Turn
+	79,  // 60: varve.namespace.Result.error:type_name -> varve.v1.Error
+	91,  // 61: varve.namespace.Result.outcome:type_name -> varve.v1.Outcome
+	33,  // 62: varve.namespace.Result.refusals:type_name -> varve.namespace.Refusal
+	32,  // 63: varve.namespace.Result.sources:type_name -> varve.namespace.SourceRanges
+	31,  // 64: varve.namespace.Result.reserved:type_name -> varve.namespace.Result
+	92,  // 65: varve.namespace.Result.lease:type_name -> varve.namespace.Lease
+	93,  // 66: varve.namespace.Result.header:type_name -> varve.namespace.Header
+	31,  // 67: varve.namespace.Result.results:type_name -> varve.namespace.Result
+	24,  // 68: varve.namespace.Result.awaited:type_name -> varve.namespace.Awaited
+	77,  // 69: varve.namespace.SourceRanges.packs:type_name -> varve.block.Pack
+	94,  // 70: varve.namespace.Refusal.scheme:type_name -> varve.v1.Scheme
+	40,  // 71: varve.namespace.Query.locate:type_name -> varve.namespace.Locate
+	42,  // 72: varve.namespace.Query.list:type_name -> varve.namespace.List
+	62,  // 73: varve.namespace.Query.describe:type_name -> varve.namespace.Describe
+	63,  // 74: varve.namespace.Query.list_snapshots:type_name -> varve.namespace.ListSnapshots
+	64,  // 75: varve.namespace.Query.census:type_name -> varve.namespace.Census
+	43,  // 76: varve.namespace.Query.log:type_name -> varve.namespace.Log
+	44,  // 77: varve.namespace.Query.diff:type_name -> varve.namespace.Diff
+	45,  // 78: varve.namespace.Query.find:type_name -> varve.namespace.Find
+	48,  // 79: varve.namespace.Query.list_transactions:type_name -> varve.namespace.ListTransactions
+	49,  // 80: varve.namespace.Query.judge:type_name -> varve.namespace.Judge
+	50,  // 81: varve.namespace.Query.survey:type_name -> varve.namespace.Survey
+	56,  // 82: varve.namespace.Query.inspect:type_name -> varve.namespace.Inspect
+	59,  // 83: varve.namespace.Query.take_inventory:type_name -> varve.namespace.TakeInventory
+	95,  // 84: varve.namespace.Query.list_lost:type_name -> varve.v1.ListLostRequest
+	96,  // 85: varve.namespace.Query.list_objects:type_name -> varve.namespace.ListObjects
+	97,  // 86: varve.namespace.Query.list_parts:type_name -> varve.namespace.ListParts
+	98,  // 87: varve.namespace.Query.list_uploads:type_name -> varve.namespace.ListUploads
+	38,  // 88: varve.namespace.Query.list_held:type_name -> varve.namespace.ListHeld
+	46,  // 89: varve.namespace.Query.list_references:type_name -> varve.namespace.ListReferences
+	68,  // 90: varve.namespace.Query.find_call:type_name -> varve.namespace.FindCall
+	37,  // 91: varve.namespace.Query.check_date:type_name -> varve.namespace.CheckDate
+	41,  // 92: varve.namespace.Query.locate_many:type_name -> varve.namespace.LocateMany
+	99,  // 93: varve.namespace.Query.feed:type_name -> varve.v1.FeedRequest
+	100, // 94: varve.namespace.Query.feed_keys:type_name -> varve.v1.FeedKeysRequest
+	35,  // 95: varve.namespace.Query.review:type_name -> varve.namespace.Review
+	101, // 96: varve.namespace.Review.check:type_name -> varve.namespace.StagedCommit
+	69,  // 97: varve.namespace.Review.guards:type_name -> varve.namespace.Review.Guard
+	102, // 98: varve.namespace.Reviewed.contested:type_name -> varve.v1.Contested
+	35,  // 99: varve.namespace.Reviewed.next:type_name -> varve.namespace.Review
+	77,  // 100: varve.namespace.Held.packs:type_name -> varve.block.Pack
+	51,  // 101: varve.namespace.Held.fallbacks:type_name -> varve.namespace.Fallbacks
+	103, // 102: varve.namespace.Locate.detail:type_name -> varve.namespace.Detail
+	40,  // 103: varve.namespace.LocateMany.files:type_name -> varve.namespace.Locate
+	87,  // 104: varve.namespace.Find.blocks:type_name -> varve.block.Block
+	1,   // 105: varve.namespace.ListReferences.of:type_name -> varve.namespace.ListReferences.Of
+	21,  // 106: varve.namespace.ListReferences.changes:type_name -> varve.namespace.Change
+	74,  // 107: varve.namespace.ListReferences.request:type_name -> varve.v1.RequestId
+	84,  // 108: varve.namespace.ListReferences.from_pack:type_name -> varve.block.PackId
+	84,  // 109: varve.namespace.ListReferences.fallbacks_of:type_name -> varve.block.PackId
+	77,  // 110: varve.namespace.References.packs:type_name -> varve.block.Pack
+	21,  // 111: varve.namespace.References.jobs:type_name -> varve.namespace.Change
+	84,  // 112: varve.namespace.References.from_pack:type_name -> varve.block.PackId
+	77,  // 113: varve.namespace.References.fallbacks:type_name -> varve.block.Pack
+	84,  // 114: varve.namespace.Survey.skip:type_name -> varve.block.PackId
+	54,  // 115: varve.namespace.Survey.recodable:type_name -> varve.namespace.Recodable
+	52,  // 116: varve.namespace.Survey.weak:type_name -> varve.namespace.PackOffset
+	70,  // 117: varve.namespace.Fallbacks.found:type_name -> varve.namespace.Fallbacks.Found
+	77,  // 118: varve.namespace.Fallbacks.successors:type_name -> varve.block.Pack
+	73,  // 119: varve.namespace.Fallbacks.settings:type_name -> varve.v1.Settings
+	84,  // 120: varve.namespace.PackOffset.pack:type_name -> varve.block.PackId
+	94,  // 121: varve.namespace.Weak.schemes:type_name -> varve.v1.Scheme
+	52,  // 122: varve.namespace.Weak.next:type_name -> varve.namespace.PackOffset
+	73,  // 123: varve.namespace.Weak.settings:type_name -> varve.v1.Settings
+	84,  // 124: varve.namespace.Recodable.from_pack:type_name -> varve.block.PackId
+	84,  // 125: varve.namespace.Recodable.runt:type_name -> varve.block.PackId
+	73,  // 126: varve.namespace.Recodables.settings:type_name -> varve.v1.Settings
+	58,  // 127: varve.namespace.Inspection.needs:type_name -> varve.namespace.Need
+	71,  // 128: varve.namespace.Inspection.counts:type_name -> varve.namespace.Inspection.CountsEntry
+	77,  // 129: varve.namespace.Need.pack:type_name -> varve.block.Pack
+	72,  // 130: varve.namespace.TakeInventory.checked:type_name -> varve.namespace.TakeInventory.CheckedEntry
+	60,  // 131: varve.namespace.Inventories.stores:type_name -> varve.namespace.Inventory
+	90,  // 132: varve.namespace.Census.stores:type_name -> varve.namespace.Store
+	79,  // 133: varve.namespace.Answer.error:type_name -> varve.v1.Error
+	66,  // 134: varve.namespace.Answer.located:type_name -> varve.namespace.Located
+	104, // 135: varve.namespace.Answer.listing:type_name -> varve.v1.ListResponse
+	105, // 136: varve.namespace.Answer.description:type_name -> varve.v1.Namespace
+	106, // 137: varve.namespace.Answer.snapshots:type_name -> varve.v1.ListSnapshotsResponse
+	67,  // 138: varve.namespace.Answer.counted:type_name -> varve.namespace.Counted
+	107, // 139: varve.namespace.Answer.log:type_name -> varve.v1.LogResponse
+	108, // 140: varve.namespace.Answer.diff:type_name -> varve.v1.DiffResponse
+	109, // 141: varve.namespace.Answer.transactions:type_name -> varve.v1.ListTransactionsResponse
+	0,   // 142: varve.namespace.Answer.verdicts:type_name -> varve.namespace.Verdict
+	51,  // 143: varve.namespace.Answer.fallbacks:type_name -> varve.namespace.Fallbacks
+	110, // 144: varve.namespace.Answer.places:type_name -> varve.block.Place
+	57,  // 145: varve.namespace.Answer.inspection:type_name -> varve.namespace.Inspection
+	61,  // 146: varve.namespace.Answer.inventories:type_name -> varve.namespace.Inventories
+	111, // 147: varve.namespace.Answer.lost:type_name -> varve.v1.ListLostResponse
+	55,  // 148: varve.namespace.Answer.recodables:type_name -> varve.namespace.Recodables
+	112, // 149: varve.namespace.Answer.objects:type_name -> varve.namespace.Listing
+	53,  // 150: varve.namespace.Answer.weak:type_name -> varve.namespace.Weak
+	39,  // 151: varve.namespace.Answer.held:type_name -> varve.namespace.Held
+	47,  // 152: varve.namespace.Answer.references:type_name -> varve.namespace.References
+	113, // 153: varve.namespace.Answer.call:type_name -> varve.namespace.Key
+	66,  // 154: varve.namespace.Answer.many:type_name -> varve.namespace.Located
+	24,  // 155: varve.namespace.Answer.awaited:type_name -> varve.namespace.Awaited
+	114, // 156: varve.namespace.Answer.feed:type_name -> varve.v1.FeedResponse
+	115, // 157: varve.namespace.Answer.used_keys:type_name -> varve.v1.UsedKeys
+	36,  // 158: varve.namespace.Answer.reviewed:type_name -> varve.namespace.Reviewed
+	116, // 159: varve.namespace.Located.file:type_name -> varve.v1.File
+	110, // 160: varve.namespace.Located.places:type_name -> varve.block.Place
+	88,  // 161: varve.namespace.Located.object:type_name -> varve.namespace.Object
+	87,  // 162: varve.namespace.Located.blocks:type_name -> varve.block.Block
+	110, // 163: varve.namespace.Located.fallbacks:type_name -> varve.block.Place
+	79,  // 164: varve.namespace.Located.error:type_name -> varve.v1.Error
+	94,  // 165: varve.namespace.Counted.held_widest:type_name -> varve.v1.Scheme
+	73,  // 166: varve.namespace.Counted.settings:type_name -> varve.v1.Settings
+	94,  // 167: varve.namespace.Counted.schemes:type_name -> varve.v1.Scheme
+	80,  // 168: varve.namespace.FindCall.attempt:type_name -> varve.namespace.Attempt
+	110, // 169: varve.namespace.Fallbacks.Found.places:type_name -> varve.block.Place
+	170, // [170:170] is the sub-list for method output_type
+	170, // [170:170] is the sub-list for method input_type
+	170, // [170:170] is the sub-list for extension type_name
+	170, // [170:170] is the sub-list for extension extendee
+	0,   // [0:170] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_commands_proto_init() }

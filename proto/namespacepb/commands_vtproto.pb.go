@@ -42,6 +42,13 @@ func (m *Entry) CloneVT() *Entry {
 		copy(tmpBytes, rhs)
 		r.Command = tmpBytes
 	}
+	if rhs := m.FirstSettings; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *varvepb.Settings }); ok {
+			r.FirstSettings = vtpb.CloneVT()
+		} else {
+			r.FirstSettings = proto.Clone(rhs).(*varvepb.Settings)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2777,6 +2784,30 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstSettings != nil {
+		if vtmsg, ok := interface{}(m.FirstSettings).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FirstSettings)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.SinceFormat4 {
 		i--
@@ -10140,6 +10171,16 @@ func (m *Entry) SizeVT() (n int) {
 	if m.SinceFormat4 {
 		n += 3
 	}
+	if m.FirstSettings != nil {
+		if size, ok := interface{}(m.FirstSettings).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FirstSettings)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -13435,6 +13476,50 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SinceFormat4 = bool(v != 0)
+		case 610:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstSettings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FirstSettings == nil {
+				m.FirstSettings = &varvepb.Settings{}
+			}
+			if unmarshal, ok := interface{}(m.FirstSettings).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FirstSettings); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
