@@ -29,12 +29,9 @@ func (s *site) listNamed(ctx context.Context, described *pb.Namespace) (n named,
 
 // checkRemoved keeps a mirror of an earlier release from giving a cited name again. Such a source lists no removed snapshot, but knows one by its name.
 func (j *job) checkRemoved(ctx context.Context) error {
-	if j.old {
-		found, err := j.findRemoved(ctx)
-		if err != nil {
-			return err
-		}
-		j.RemovedSnapshots = append(j.RemovedSnapshots, found...)
+	if j.old && j.RemovedSnapshots == nil {
+		return errs.New(errs.Invalid, "the source runs an earlier release, which does not list its removed snapshots, so the mirror could give their names again; "+
+			"name them with --removed-snapshots NAME,NAME, or give --removed-snapshots= if there are none")
 	}
 	return forEach(ctx, j.RemovedSnapshots, func(ctx context.Context, name string) error {
 		_, err := ask[pb.ListResponse](ctx, j.source, "List", &pb.ListRequest{Namespace: j.Source, Ref: name, Limit: 1})
