@@ -2785,7 +2785,9 @@ type DeleteNamespace struct {
 	// The sealed namespace's head.
 	LastVersion uint64 `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// At level 0: as in the sealed namespace's header.
-	Retried       []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
+	Retried []byte `protobuf:"bytes,555,opt,name=retried,proto3" json:"retried,omitempty"`
+	// It counts from level 2 on: the sealed log is still a mirror's.
+	Unfinished    bool `protobuf:"varint,640,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2846,6 +2848,13 @@ func (x *DeleteNamespace) GetRetried() []byte {
 		return x.Retried
 	}
 	return nil
+}
+
+func (x *DeleteNamespace) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
 }
 
 type Result struct {
@@ -3750,12 +3759,15 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\rR\x05until\x12\x19\n" +
 	"\ahighest\x18\xad\x04 \x01(\rR\ahighest\x12\x18\n" +
 	"\x04next\x18\xae\x04 \x01(\x06H\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"\x97\x01\n" +
+	"\x05_next\"\xb8\x01\n" +
 	"\x0fDeleteNamespace\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x126\n" +
 	"\ttombstone\x18\x02 \x01(\v2\x18.varve.cluster.TombstoneR\ttombstone\x12!\n" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12\x19\n" +
-	"\aretried\x18\xab\x04 \x01(\fR\aretried\"\x85\x01\n" +
+	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x1f\n" +
+	"\n" +
+	"unfinished\x18\x80\x05 \x01(\bR\n" +
+	"unfinished\"\x85\x01\n" +
 	"\x06Result\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12'\n" +

@@ -884,6 +884,7 @@ func (m *DeleteNamespace) CloneVT() *DeleteNamespace {
 	r.Id = m.Id
 	r.Tombstone = m.Tombstone.CloneVT()
 	r.LastVersion = m.LastVersion
+	r.Unfinished = m.Unfinished
 	if rhs := m.Retried; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3660,6 +3661,18 @@ func (m *DeleteNamespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unfinished {
+		i--
+		if m.Unfinished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Retried) > 0 {
 		i -= len(m.Retried)
 		copy(dAtA[i:], m.Retried)
@@ -5293,6 +5306,9 @@ func (m *DeleteNamespace) SizeVT() (n int) {
 	l = len(m.Retried)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unfinished {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11493,6 +11509,26 @@ func (m *DeleteNamespace) UnmarshalVT(dAtA []byte) error {
 				m.Retried = []byte{}
 			}
 			iNdEx = postIndex
+		case 640:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unfinished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1159,6 +1159,8 @@ type Begin struct {
 	OwnPlace *uint32 `protobuf:"varint,19,opt,name=own_place,json=ownPlace,proto3,oneof" json:"own_place,omitempty"`
 	// With that, from level 2 on: a place that is given back instead.
 	UnusedPlace *uint32 `protobuf:"varint,640,opt,name=unused_place,json=unusedPlace,proto3,oneof" json:"unused_place,omitempty"`
+	// Also with that, from level 2 on: the namespace's family, as its ID names it.
+	Family *uint32 `protobuf:"varint,641,opt,name=family,proto3,oneof" json:"family,omitempty"`
 	// From level 2 on: the key that it will commit with.
 	IdempotencyKey string `protobuf:"bytes,20,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1296,6 +1298,13 @@ func (x *Begin) GetOwnPlace() uint32 {
 func (x *Begin) GetUnusedPlace() uint32 {
 	if x != nil && x.UnusedPlace != nil {
 		return *x.UnusedPlace
+	}
+	return 0
+}
+
+func (x *Begin) GetFamily() uint32 {
+	if x != nil && x.Family != nil {
+		return *x.Family
 	}
 	return 0
 }
@@ -6658,7 +6667,7 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x121\n" +
 	"\vunconfirmed\x18\x04 \x01(\v2\x0f.varve.v1.ErrorR\vunconfirmed\x12!\n" +
-	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\xd9\x04\n" +
+	"\fnext_version\x18\x05 \x01(\x04R\vnextVersion\"\x82\x05\n" +
 	"\x05Begin\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x17\n" +
 	"\alife_ms\x18\x02 \x01(\x04R\x06lifeMs\x12\x10\n" +
@@ -6674,11 +6683,13 @@ const file_namespacepb_commands_proto_rawDesc = "" +
 	"\x0fwaits_for_twins\x18\xe4\x02 \x01(\bR\rwaitsForTwins\x12)\n" +
 	"\x04turn\x18\x12 \x01(\v2\x15.varve.namespace.TurnR\x04turn\x12 \n" +
 	"\town_place\x18\x13 \x01(\rH\x00R\bownPlace\x88\x01\x01\x12'\n" +
-	"\funused_place\x18\x80\x05 \x01(\rH\x01R\vunusedPlace\x88\x01\x01\x12'\n" +
+	"\funused_place\x18\x80\x05 \x01(\rH\x01R\vunusedPlace\x88\x01\x01\x12\x1c\n" +
+	"\x06family\x18\x81\x05 \x01(\rH\x02R\x06family\x88\x01\x01\x12'\n" +
 	"\x0fidempotency_key\x18\x14 \x01(\tR\x0eidempotencyKeyB\f\n" +
 	"\n" +
 	"_own_placeB\x0f\n" +
-	"\r_unused_place\"\xce\x02\n" +
+	"\r_unused_placeB\t\n" +
+	"\a_family\"\xce\x02\n" +
 	"\x11CommitTransaction\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x121\n" +
 	"\aoptions\x18\x02 \x01(\v2\x17.varve.v1.CommitOptionsR\aoptions\x12\x1f\n" +

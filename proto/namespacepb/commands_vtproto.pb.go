@@ -532,6 +532,10 @@ func (m *Begin) CloneVT() *Begin {
 		tmpVal := *rhs
 		r.UnusedPlace = &tmpVal
 	}
+	if rhs := m.Family; rhs != nil {
+		tmpVal := *rhs
+		r.Family = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3996,6 +4000,13 @@ func (m *Begin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Family != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Family))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.UnusedPlace != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UnusedPlace))
@@ -10790,6 +10801,9 @@ func (m *Begin) SizeVT() (n int) {
 	if m.UnusedPlace != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.UnusedPlace))
 	}
+	if m.Family != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Family))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16249,6 +16263,26 @@ func (m *Begin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnusedPlace = &v
+		case 641:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Family", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Family = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2530,8 +2530,10 @@ type Transaction struct {
 	Repeat *Repeat `protobuf:"bytes,831,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// It began at level 2, and so has had all its `absences`. Those of any other are left out, since a repeat would have more.
 	CountsAbsences bool `protobuf:"varint,832,opt,name=counts_absences,json=countsAbsences,proto3" json:"counts_absences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if it began at level 2, until they are too many.
+	Refusals      *Refusals `protobuf:"bytes,833,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -2816,13 +2818,22 @@ func (x *Transaction) GetCountsAbsences() bool {
 	return false
 }
 
+func (x *Transaction) GetRefusals() *Refusals {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
 // Repeat marks the transaction of a job that runs again.
 type Repeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key's.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Some condition or absence has been passed over, since the first run did not see it. So it must never make a version.
-	Excused       bool `protobuf:"varint,2,opt,name=excused,proto3" json:"excused,omitempty"`
+	Excused bool `protobuf:"varint,2,opt,name=excused,proto3" json:"excused,omitempty"`
+	// Those of the first run that this one has yet to meet. Unset if they are not known.
+	Awaited       *Refusals `protobuf:"bytes,3,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2871,6 +2882,121 @@ func (x *Repeat) GetExcused() bool {
 	return false
 }
 
+func (x *Repeat) GetAwaited() *Refusals {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+// Refusals are all the writes that a transaction was refused for what its base had, or lacked.
+type Refusals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Listed        []*RefusedWrite        `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusals) Reset() {
+	*x = Refusals{}
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusals) ProtoMessage() {}
+
+func (x *Refusals) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusals.ProtoReflect.Descriptor instead.
+func (*Refusals) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Refusals) GetListed() []*RefusedWrite {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+type RefusedWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of the write's changes.
+	Write uint64 `protobuf:"fixed64,1,opt,name=write,proto3" json:"write,omitempty"`
+	// The place among them of one that was refused.
+	Change uint32 `protobuf:"varint,2,opt,name=change,proto3" json:"change,omitempty"`
+	// It found nothing to take. Otherwise its condition failed.
+	Absent        bool `protobuf:"varint,3,opt,name=absent,proto3" json:"absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedWrite) Reset() {
+	*x = RefusedWrite{}
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedWrite) ProtoMessage() {}
+
+func (x *RefusedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedWrite.ProtoReflect.Descriptor instead.
+func (*RefusedWrite) Descriptor() ([]byte, []int) {
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RefusedWrite) GetWrite() uint64 {
+	if x != nil {
+		return x.Write
+	}
+	return 0
+}
+
+func (x *RefusedWrite) GetChange() uint32 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *RefusedWrite) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 // Sources are the refs that a spill reads and that may come to name another version, or none.
 type Sources struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2887,7 +3013,7 @@ type Sources struct {
 
 func (x *Sources) Reset() {
 	*x = Sources{}
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3025,7 @@ func (x *Sources) String() string {
 func (*Sources) ProtoMessage() {}
 
 func (x *Sources) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[24]
+	mi := &file_namespacepb_rows_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3038,7 @@ func (x *Sources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sources.ProtoReflect.Descriptor instead.
 func (*Sources) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{24}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Sources) GetListed() []*Source {
@@ -2956,7 +3082,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3094,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[25]
+	mi := &file_namespacepb_rows_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3107,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{25}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Source) GetRef() string {
@@ -3026,7 +3152,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3164,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[26]
+	mi := &file_namespacepb_rows_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3177,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{26}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Job) GetChange() *varvepb.Change {
@@ -3124,7 +3250,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3262,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[27]
+	mi := &file_namespacepb_rows_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3275,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{27}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Waiter) GetRequest() *varvepb.RequestId {
@@ -3214,7 +3340,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3352,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[28]
+	mi := &file_namespacepb_rows_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3365,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{28}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Intent) GetFile() *File {
@@ -3355,7 +3481,7 @@ type Fate struct {
 
 func (x *Fate) Reset() {
 	*x = Fate{}
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3493,7 @@ func (x *Fate) String() string {
 func (*Fate) ProtoMessage() {}
 
 func (x *Fate) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[29]
+	mi := &file_namespacepb_rows_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3506,7 @@ func (x *Fate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fate.ProtoReflect.Descriptor instead.
 func (*Fate) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{29}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Fate) GetLease() uint64 {
@@ -3457,7 +3583,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3595,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[30]
+	mi := &file_namespacepb_rows_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3608,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{30}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Store) GetNode() uint32 {
@@ -3610,7 +3736,7 @@ type Outcomes struct {
 
 func (x *Outcomes) Reset() {
 	*x = Outcomes{}
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3748,7 @@ func (x *Outcomes) String() string {
 func (*Outcomes) ProtoMessage() {}
 
 func (x *Outcomes) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[31]
+	mi := &file_namespacepb_rows_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3761,7 @@ func (x *Outcomes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcomes.ProtoReflect.Descriptor instead.
 func (*Outcomes) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{31}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Outcomes) GetRequests() []byte {
@@ -3667,14 +3793,18 @@ type Key struct {
 	Fenced  uint32 `protobuf:"varint,555,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	Applied bool   `protobuf:"varint,556,opt,name=applied,proto3" json:"applied,omitempty"`
 	// From level 2 on: where the transaction began that made the version, if one did.
-	Base          *uint64 `protobuf:"varint,740,opt,name=base,proto3,oneof" json:"base,omitempty"`
+	Base *uint64 `protobuf:"varint,740,opt,name=base,proto3,oneof" json:"base,omitempty"`
+	// That transaction's.
+	Refusals *Refusals `protobuf:"bytes,741,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// From level 2 on, if the fingerprint is of the caller's own digest: that of the changes.
+	Changes       []byte `protobuf:"bytes,742,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3816,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[32]
+	mi := &file_namespacepb_rows_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3829,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{32}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Key) GetFingerprint() []byte {
@@ -3758,6 +3888,20 @@ func (x *Key) GetBase() uint64 {
 	return 0
 }
 
+func (x *Key) GetRefusals() *Refusals {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *Key) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // Attempt is what tells one attempt at a call from another.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3776,7 +3920,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3932,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[33]
+	mi := &file_namespacepb_rows_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3945,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{33}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Attempt) GetReply() []byte {
@@ -3845,7 +3989,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_namespacepb_rows_proto_msgTypes[34]
+	mi := &file_namespacepb_rows_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +4001,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[34]
+	mi := &file_namespacepb_rows_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +4014,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{34}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Turn) GetName() []byte {
@@ -3903,7 +4047,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_namespacepb_rows_proto_msgTypes[35]
+	mi := &file_namespacepb_rows_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +4059,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_namespacepb_rows_proto_msgTypes[35]
+	mi := &file_namespacepb_rows_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +4072,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_namespacepb_rows_proto_rawDescGZIP(), []int{35}
+	return file_namespacepb_rows_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Gap) GetRecovery() *varvepb.Recovery {
@@ -4203,8 +4347,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xde\n" +
-	"\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\x96\v\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
@@ -4243,15 +4386,23 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ewatches_copies\x18\xeb\x03 \x01(\bR\rwatchesCopies\x12(\n" +
 	"\x0fidempotency_key\x18\xbe\x06 \x01(\tR\x0eidempotencyKey\x120\n" +
 	"\x06repeat\x18\xbf\x06 \x01(\v2\x17.varve.namespace.RepeatR\x06repeat\x12(\n" +
-	"\x0fcounts_absences\x18\xc0\x06 \x01(\bR\x0ecountsAbsences\"9\n" +
+	"\x0fcounts_absences\x18\xc0\x06 \x01(\bR\x0ecountsAbsences\x126\n" +
+	"\brefusals\x18\xc1\x06 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\"9\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_LONG\x10\x00\x12\x0e\n" +
 	"\n" +
 	"KIND_SPILL\x10\x01\x12\x12\n" +
-	"\x0eKIND_READ_ONLY\x10\x02\"<\n" +
+	"\x0eKIND_READ_ONLY\x10\x02\"q\n" +
 	"\x06Repeat\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\aexcused\x18\x02 \x01(\bR\aexcused\"\x96\x01\n" +
+	"\aexcused\x18\x02 \x01(\bR\aexcused\x123\n" +
+	"\aawaited\x18\x03 \x01(\v2\x19.varve.namespace.RefusalsR\aawaited\"A\n" +
+	"\bRefusals\x125\n" +
+	"\x06listed\x18\x01 \x03(\v2\x1d.varve.namespace.RefusedWriteR\x06listed\"T\n" +
+	"\fRefusedWrite\x12\x14\n" +
+	"\x05write\x18\x01 \x01(\x06R\x05write\x12\x16\n" +
+	"\x06change\x18\x02 \x01(\rR\x06change\x12\x16\n" +
+	"\x06absent\x18\x03 \x01(\bR\x06absent\"\x96\x01\n" +
 	"\aSources\x12/\n" +
 	"\x06listed\x18\x01 \x03(\v2\x17.varve.namespace.SourceR\x06listed\x12\x1b\n" +
 	"\tmore_move\x18\x02 \x01(\bR\bmoreMove\x12%\n" +
@@ -4324,7 +4475,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x04used\x18\x1f \x01(\bR\x04used\"@\n" +
 	"\bOutcomes\x12\x1a\n" +
 	"\brequests\x18\x01 \x01(\fR\brequests\x12\x18\n" +
-	"\aresults\x18\x02 \x03(\fR\aresults\"\x8e\x02\n" +
+	"\aresults\x18\x02 \x03(\fR\aresults\"\xe1\x02\n" +
 	"\x03Key\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\"\n" +
 	"\fdoor_headers\x18\xbb\x05 \x01(\fR\vdoorHeaders\x12\x18\n" +
@@ -4333,7 +4484,9 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\bbranches\x18\xc9\x04 \x03(\tR\bbranches\x12\x17\n" +
 	"\x06fenced\x18\xab\x04 \x01(\rR\x06fenced\x12\x19\n" +
 	"\aapplied\x18\xac\x04 \x01(\bR\aapplied\x12\x18\n" +
-	"\x04base\x18\xe4\x05 \x01(\x04H\x00R\x04base\x88\x01\x01B\a\n" +
+	"\x04base\x18\xe4\x05 \x01(\x04H\x00R\x04base\x88\x01\x01\x126\n" +
+	"\brefusals\x18\xe5\x05 \x01(\v2\x19.varve.namespace.RefusalsR\brefusals\x12\x19\n" +
+	"\achanges\x18\xe6\x05 \x01(\fR\achangesB\a\n" +
 	"\x05_base\"~\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x12\x14\n" +
@@ -4364,7 +4517,7 @@ func file_namespacepb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_namespacepb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_namespacepb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_namespacepb_rows_proto_goTypes = []any{
 	(Transaction_Kind)(0),         // 0: varve.namespace.Transaction.Kind
 	(*Header)(nil),                // 1: varve.namespace.Header
@@ -4391,76 +4544,82 @@ var file_namespacepb_rows_proto_goTypes = []any{
 	(*Lease)(nil),                 // 22: varve.namespace.Lease
 	(*Transaction)(nil),           // 23: varve.namespace.Transaction
 	(*Repeat)(nil),                // 24: varve.namespace.Repeat
-	(*Sources)(nil),               // 25: varve.namespace.Sources
-	(*Source)(nil),                // 26: varve.namespace.Source
-	(*Job)(nil),                   // 27: varve.namespace.Job
-	(*Waiter)(nil),                // 28: varve.namespace.Waiter
-	(*Intent)(nil),                // 29: varve.namespace.Intent
-	(*Fate)(nil),                  // 30: varve.namespace.Fate
-	(*Store)(nil),                 // 31: varve.namespace.Store
-	(*Outcomes)(nil),              // 32: varve.namespace.Outcomes
-	(*Key)(nil),                   // 33: varve.namespace.Key
-	(*Attempt)(nil),               // 34: varve.namespace.Attempt
-	(*Turn)(nil),                  // 35: varve.namespace.Turn
-	(*Gap)(nil),                   // 36: varve.namespace.Gap
-	(*varvepb.Settings)(nil),      // 37: varve.v1.Settings
-	(*varvepb.Mirror)(nil),        // 38: varve.v1.Mirror
-	(*blockpb.PackId)(nil),        // 39: varve.block.PackId
-	(*blockpb.Block)(nil),         // 40: varve.block.Block
-	(*Object)(nil),                // 41: varve.namespace.Object
-	(*blockpb.Pack)(nil),          // 42: varve.block.Pack
-	(*varvepb.Error)(nil),         // 43: varve.v1.Error
-	(*varvepb.CommitOptions)(nil), // 44: varve.v1.CommitOptions
-	(*Upload)(nil),                // 45: varve.namespace.Upload
-	(*varvepb.Change)(nil),        // 46: varve.v1.Change
-	(*varvepb.RequestId)(nil),     // 47: varve.v1.RequestId
-	(*Completion)(nil),            // 48: varve.namespace.Completion
-	(*varvepb.Recovery)(nil),      // 49: varve.v1.Recovery
+	(*Refusals)(nil),              // 25: varve.namespace.Refusals
+	(*RefusedWrite)(nil),          // 26: varve.namespace.RefusedWrite
+	(*Sources)(nil),               // 27: varve.namespace.Sources
+	(*Source)(nil),                // 28: varve.namespace.Source
+	(*Job)(nil),                   // 29: varve.namespace.Job
+	(*Waiter)(nil),                // 30: varve.namespace.Waiter
+	(*Intent)(nil),                // 31: varve.namespace.Intent
+	(*Fate)(nil),                  // 32: varve.namespace.Fate
+	(*Store)(nil),                 // 33: varve.namespace.Store
+	(*Outcomes)(nil),              // 34: varve.namespace.Outcomes
+	(*Key)(nil),                   // 35: varve.namespace.Key
+	(*Attempt)(nil),               // 36: varve.namespace.Attempt
+	(*Turn)(nil),                  // 37: varve.namespace.Turn
+	(*Gap)(nil),                   // 38: varve.namespace.Gap
+	(*varvepb.Settings)(nil),      // 39: varve.v1.Settings
+	(*varvepb.Mirror)(nil),        // 40: varve.v1.Mirror
+	(*blockpb.PackId)(nil),        // 41: varve.block.PackId
+	(*blockpb.Block)(nil),         // 42: varve.block.Block
+	(*Object)(nil),                // 43: varve.namespace.Object
+	(*blockpb.Pack)(nil),          // 44: varve.block.Pack
+	(*varvepb.Error)(nil),         // 45: varve.v1.Error
+	(*varvepb.CommitOptions)(nil), // 46: varve.v1.CommitOptions
+	(*Upload)(nil),                // 47: varve.namespace.Upload
+	(*varvepb.Change)(nil),        // 48: varve.v1.Change
+	(*varvepb.RequestId)(nil),     // 49: varve.v1.RequestId
+	(*Completion)(nil),            // 50: varve.namespace.Completion
+	(*varvepb.Recovery)(nil),      // 51: varve.v1.Recovery
 }
 var file_namespacepb_rows_proto_depIdxs = []int32{
-	37, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
+	39, // 0: varve.namespace.Header.settings:type_name -> varve.v1.Settings
 	4,  // 1: varve.namespace.Header.staged_commit:type_name -> varve.namespace.StagedCommit
 	3,  // 2: varve.namespace.Header.freezes:type_name -> varve.namespace.Freeze
 	2,  // 3: varve.namespace.Header.open:type_name -> varve.namespace.OpenCounts
-	36, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
-	38, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
-	39, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
-	40, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
-	41, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
-	39, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
-	42, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
-	42, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
-	42, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
-	40, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
+	38, // 4: varve.namespace.Header.gaps:type_name -> varve.namespace.Gap
+	40, // 5: varve.namespace.Header.mirror:type_name -> varve.v1.Mirror
+	41, // 6: varve.namespace.StagedCommit.mend:type_name -> varve.block.PackId
+	42, // 7: varve.namespace.File.blocks:type_name -> varve.block.Block
+	43, // 8: varve.namespace.File.object:type_name -> varve.namespace.Object
+	41, // 9: varve.namespace.Block.pack:type_name -> varve.block.PackId
+	44, // 10: varve.namespace.Pack.pack:type_name -> varve.block.Pack
+	44, // 11: varve.namespace.Pack.previous:type_name -> varve.block.Pack
+	44, // 12: varve.namespace.Fallback.pack:type_name -> varve.block.Pack
+	42, // 13: varve.namespace.Contents.blocks:type_name -> varve.block.Block
 	13, // 14: varve.namespace.History.versions:type_name -> varve.namespace.Version
 	14, // 15: varve.namespace.Version.listed:type_name -> varve.namespace.Changed
 	13, // 16: varve.namespace.Pin.version:type_name -> varve.namespace.Version
 	23, // 17: varve.namespace.Lease.transaction:type_name -> varve.namespace.Transaction
 	0,  // 18: varve.namespace.Transaction.kind:type_name -> varve.namespace.Transaction.Kind
-	27, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
-	43, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
-	44, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
-	45, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
-	41, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
-	34, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
-	25, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
+	29, // 19: varve.namespace.Transaction.jobs:type_name -> varve.namespace.Job
+	45, // 20: varve.namespace.Transaction.failure:type_name -> varve.v1.Error
+	46, // 21: varve.namespace.Transaction.commit:type_name -> varve.v1.CommitOptions
+	47, // 22: varve.namespace.Transaction.upload:type_name -> varve.namespace.Upload
+	43, // 23: varve.namespace.Transaction.completes:type_name -> varve.namespace.Object
+	36, // 24: varve.namespace.Transaction.attempt:type_name -> varve.namespace.Attempt
+	27, // 25: varve.namespace.Transaction.sources:type_name -> varve.namespace.Sources
 	24, // 26: varve.namespace.Transaction.repeat:type_name -> varve.namespace.Repeat
-	26, // 27: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
-	46, // 28: varve.namespace.Job.change:type_name -> varve.v1.Change
-	28, // 29: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
-	47, // 30: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
-	46, // 31: varve.namespace.Waiter.change:type_name -> varve.v1.Change
-	5,  // 32: varve.namespace.Intent.file:type_name -> varve.namespace.File
-	43, // 33: varve.namespace.Fate.error:type_name -> varve.v1.Error
-	48, // 34: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
-	34, // 35: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
-	35, // 36: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
-	49, // 37: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 27: varve.namespace.Transaction.refusals:type_name -> varve.namespace.Refusals
+	25, // 28: varve.namespace.Repeat.awaited:type_name -> varve.namespace.Refusals
+	26, // 29: varve.namespace.Refusals.listed:type_name -> varve.namespace.RefusedWrite
+	28, // 30: varve.namespace.Sources.listed:type_name -> varve.namespace.Source
+	48, // 31: varve.namespace.Job.change:type_name -> varve.v1.Change
+	30, // 32: varve.namespace.Job.waiter:type_name -> varve.namespace.Waiter
+	49, // 33: varve.namespace.Waiter.request:type_name -> varve.v1.RequestId
+	48, // 34: varve.namespace.Waiter.change:type_name -> varve.v1.Change
+	5,  // 35: varve.namespace.Intent.file:type_name -> varve.namespace.File
+	45, // 36: varve.namespace.Fate.error:type_name -> varve.v1.Error
+	50, // 37: varve.namespace.Fate.completed:type_name -> varve.namespace.Completion
+	36, // 38: varve.namespace.Key.attempt:type_name -> varve.namespace.Attempt
+	25, // 39: varve.namespace.Key.refusals:type_name -> varve.namespace.Refusals
+	37, // 40: varve.namespace.Attempt.turn:type_name -> varve.namespace.Turn
+	51, // 41: varve.namespace.Gap.recovery:type_name -> varve.v1.Recovery
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_namespacepb_rows_proto_init() }
@@ -4470,16 +4629,16 @@ func file_namespacepb_rows_proto_init() {
 	}
 	file_namespacepb_objects_proto_init()
 	file_namespacepb_rows_proto_msgTypes[0].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[26].OneofWrappers = []any{}
 	file_namespacepb_rows_proto_msgTypes[28].OneofWrappers = []any{}
-	file_namespacepb_rows_proto_msgTypes[32].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[30].OneofWrappers = []any{}
+	file_namespacepb_rows_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_namespacepb_rows_proto_rawDesc), len(file_namespacepb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
