@@ -15,7 +15,7 @@ Found by: an independent tester (a model) of the clients and connectors, as a le
 
 So they now end in turn. These runs do not show less memory, since the peak counts garbage too.
 
-**Left.** One alone takes 3 s there, since each query decodes the whole row. The same tester suspects that one key with over 16 namespaces on a node can take every read worker, since a group's first job always passes. That was not followed.
+**Left.** One alone takes 3 s there, since each query decodes the whole row. The same tester suspects that one key with over 16 namespaces on a node can take every read worker, since a group's first job always passes. [It could](bug-one-key-takes-every-read-worker.md).
 
 **Cost.** One key has two such lists of the largest files under way at a gateway.
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 // workerShares keeps the long jobs of some groups or access keys, such as listings, from taking all the workers or heading their queue.
 // In each group a key gets one more worker only while it has fewer than are left, so one alone has half. All of a group's keys together
 // count as groupWeight of them. Their other jobs wait here, and the room for waiting is shared by the same rule.
+// A key's jobs in all groups together leave spareWorkers.
 type workerShares struct {
 	workers *workers
 	// costly has a time for each sharer whose brief jobs have not been so. Until then they count as long ones.
@@ -20,13 +22,18 @@ type workerShares struct {
 	mu              sync.Mutex
 	groups          map[uint64]*workerShare
 	passed, waiting int
+	turns           uint64
+	// byKey counts those that have passed. Queries that name no key are not one asker's, and are left out.
+	byKey map[uint64]int
 }
 
-const groupWeight = 2
+const groupWeight, spareWorkers = 2, 2
 
-// workerShare lasts while its group has a job with the workers.
+// workerShare lasts while its group has a job that waits, or is with the workers.
 type workerShare struct {
-	passed  int
+	passed int
+	// turn says when it was made, or last had a job pass.
+	turn    uint64
 	waiting []*sharedJob
 	askers  map[uint64]*askerShare
 }
@@ -48,7 +55,7 @@ type sharedJob struct {
 func shareOf(group uint64, query *pb.Query) sharer { return sharer{group, query.Asker} }
 
 func newWorkerShares(w *workers) *workerShares {
-	return &workerShares{workers: w, groups: map[uint64]*workerShare{}}
+	return &workerShares{workers: w, groups: map[uint64]*workerShare{}, byKey: map[uint64]int{}}
 }
 
 // add never blocks.
@@ -82,7 +89,7 @@ func (s *workerShares) enter(j *sharedJob) (passes bool, err error) {
 	defer s.mu.Unlock()
 	share := s.groups[j.group]
 	if share == nil {
-		share = &workerShare{askers: map[uint64]*askerShare{}}
+		share = &workerShare{turn: s.turns, askers: map[uint64]*askerShare{}}
 		s.groups[j.group] = share
 	}
 	if j.own = share.askers[j.asker]; j.own == nil {
@@ -93,7 +100,7 @@ func (s *workerShares) enter(j *sharedJob) (passes bool, err error) {
 		return true, nil
 	}
 	if left := maxWaitingQueries - s.waiting; j.own.waiting >= left || len(share.waiting) >= groupWeight*left {
-		share.forgetIfIdle(j)
+		s.forgetIfIdle(share, j)
 		return false, errs.New(errs.Overloaded, "too many reads are waiting")
 	}
 	share.waiting, j.own.waiting, s.waiting = append(share.waiting, j), j.own.waiting+1, s.waiting+1
@@ -103,16 +110,26 @@ func (s *workerShares) enter(j *sharedJob) (passes bool, err error) {
 
 // pass counts a job as with the workers, if its key and its group have room.
 func (s *workerShares) pass(share *workerShare, j *sharedJob) bool {
-	if left := queryWorkers - s.passed; j.own.passed >= max(left, 1) || share.passed >= max(groupWeight*left, 1) {
+	if left := queryWorkers - s.passed; j.own.passed >= max(left, 1) || share.passed >= max(groupWeight*left, 1) || s.hasMost(j.asker) {
 		return false
 	}
+	if j.asker != 0 {
+		s.byKey[j.asker]++
+	}
 	j.own.passed, share.passed, s.passed = j.own.passed+1, share.passed+1, s.passed+1
+	s.turns++
+	share.turn = s.turns
 	return true
 }
 
-func (share *workerShare) forgetIfIdle(j *sharedJob) {
+func (s *workerShares) hasMost(asker uint64) bool { return s.byKey[asker] >= queryWorkers-spareWorkers }
+
+func (s *workerShares) forgetIfIdle(share *workerShare, j *sharedJob) {
 	if *j.own == (askerShare{}) {
 		delete(share.askers, j.asker)
+	}
+	if len(share.askers) == 0 {
+		delete(s.groups, j.group)
 	}
 }
 
@@ -121,7 +138,7 @@ func (s *workerShares) expire(share *workerShare, j *sharedJob) {
 	i := slices.Index(share.waiting, j)
 	if i >= 0 {
 		share.waiting, j.own.waiting, s.waiting = slices.Delete(share.waiting, i, i+1), j.own.waiting-1, s.waiting-1
-		share.forgetIfIdle(j)
+		s.forgetIfIdle(share, j)
 	}
 	s.mu.Unlock()
 	if i >= 0 {
@@ -129,23 +146,50 @@ func (s *workerShares) expire(share *workerShare, j *sharedJob) {
 	}
 }
 
-// leave returns the jobs of the group that take the place of one which has ended.
+// leave returns the jobs that take the place of one which has ended.
 func (s *workerShares) leave(ended *sharedJob) (next []*sharedJob) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	share := s.groups[ended.group]
 	ended.own.passed, share.passed, s.passed = ended.own.passed-1, share.passed-1, s.passed-1
-	share.forgetIfIdle(ended)
+	hadMost := s.hasMost(ended.asker)
+	if s.byKey[ended.asker]--; s.byKey[ended.asker] <= 0 {
+		delete(s.byKey, ended.asker)
+	}
+	if hadMost {
+		next = s.passNeediest(ended.asker)
+	}
+	next = append(next, s.passWaiting(share)...)
+	s.forgetIfIdle(share, ended)
+	return next
+}
+
+func (s *workerShares) passWaiting(share *workerShare) (next []*sharedJob) {
 	for _, j := range share.waiting {
 		if s.pass(share, j) {
 			next, j.own.waiting, s.waiting = append(next, j), j.own.waiting-1, s.waiting-1
 		}
 	}
 	share.waiting = slices.DeleteFunc(share.waiting, func(j *sharedJob) bool { return slices.Contains(next, j) })
-	if share.passed == 0 {
-		delete(s.groups, ended.group)
-	}
 	return next
+}
+
+// passNeediest gives a key's free place to the group that has the fewest jobs with the workers, and of those to the one that has been
+// served longest ago. One that has none would not be looked at otherwise.
+func (s *workerShares) passNeediest(asker uint64) []*sharedJob {
+	var neediest *workerShare
+	for _, share := range s.groups {
+		if own := share.askers[asker]; own == nil || own.waiting == 0 {
+			continue
+		}
+		if neediest == nil || cmp.Or(cmp.Compare(share.passed, neediest.passed), cmp.Compare(share.turn, neediest.turn)) < 0 {
+			neediest = share
+		}
+	}
+	if neediest == nil {
+		return nil
+	}
+	return s.passWaiting(neediest)
 }
 
 func (j *sharedJob) run() {

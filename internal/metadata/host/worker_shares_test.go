@@ -72,3 +72,39 @@ func TestCostlyLookupsLeaveWorkersForOthers(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+func TestOneKeysLongJobsInManyGroupsLeaveWorkersForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shares := newWorkerShares(newWorkers())
+		for range queryWorkers {
+			go shares.workers.work()
+		}
+		defer shares.workers.close()
+		const groups, each, key = 40, 20, 1000
+		letGo, open := make(chan struct{}), make(chan struct{})
+		close(open)
+		busy, hasty, quick := &stuckJobs{letGo: letGo}, &stuckJobs{letGo: letGo}, &stuckJobs{letGo: open}
+		for job := range uint64(groups * each) {
+			shares.add(sharer{job / each, key}, busy, false, time.Hour)
+		}
+		shares.add(sharer{groups, key}, hasty, false, time.Second)
+		shares.add(sharer{groups + 1, key + 1}, quick, false, time.Second)
+		shares.add(sharer{groups + 1, key}, quick, true, time.Second)
+		if time.Sleep(time.Minute); quick.began.Load() != 2 || hasty.refused.Load() != 1 {
+			t.Errorf("%d of another key's listing and a lookup began, and %d were refused in time", quick.began.Load(), hasty.refused.Load())
+		}
+		// The key's own quiet group does not wait for the backlog of its busy ones.
+		shares.add(sharer{groups, key}, quick, false, time.Hour)
+		for range 2 * groups {
+			letGo <- struct{}{}
+			synctest.Wait()
+		}
+		if quick.began.Load() != 3 {
+			t.Error("its quiet group still waits")
+		}
+		close(letGo)
+		if synctest.Wait(); busy.began.Load() != groups*each || len(shares.groups)+len(shares.byKey)+shares.passed+shares.waiting != 0 {
+			t.Errorf("%d began; %d groups, %d keys, %d passed and %d waiting are left", busy.began.Load(), len(shares.groups), len(shares.byKey), shares.passed, shares.waiting)
+		}
+	})
+}
