@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from itertools import takewhile
 from typing import Any
 
@@ -27,7 +28,7 @@ def pair(
         sources = expand(fs, source, recursive, maxdepth, reach)
         if isinstance(source, str) and (not recursive or maxdepth is not None):
             sources = [path for path in sources if not fs.isdir(path)]
-        targets = to if isinstance(to, list) else _places(fs, source, sources, to_fs, to, maxdepth, reach)
+        targets = to if isinstance(to, list) else _places(fs, source, sources, to_fs, to, recursive, maxdepth, reach)
         if reach is Reach.LOOSE:
             _check_no_guess_replaces(fs, source, to_fs, targets)
     if len(sources) != len(targets):
@@ -38,23 +39,42 @@ def pair(
 
 
 def _places(
-    fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to: str, maxdepth: int | None, reach: Reach
+    fs: Any, source: str | list[Any], sources: list[str], to_fs: Any, to: str, recursive: bool, maxdepth: int | None, reach: Reach
 ) -> list[str]:
     top = to_fs._strip_protocol(to).rstrip("/")
     if isinstance(source, list):
         # fsspec would drop the inner folders of a folder in a list, and so scatter the chunks of an array.
         folders = set(sources) & {path.rpartition("/")[0] for path in sources}
-        return [top + path[len(_outermost(path, folders)) :] for path in sources]
+        matched = _matches_in(fs, source, recursive, maxdepth, reach)
+        return [
+            _below(top, path, matched[path]) if path in matched else top + path[len(_outermost(path, folders)) :]
+            for path in sources
+        ]
     base = fs._strip_protocol(source)
     if (pattern := pattern_of(fs, base, Reach.LOOSE)) is not None:
         if (name := unescaped(base)) is None:
-            fixed = len(list(takewhile(lambda part: unescaped(part) is not None, pattern.split("/"))))
             if reach is Reach.LOOSE and sources and _spills(fs, pattern, maxdepth):
                 return _spilt(pattern, sources, to_fs, top)
-            return ["/".join([top, *path.split("/")[fixed:]]) for path in sources]
+            return [_below(top, path, pattern) for path in sources]
         base = name
     top = place_of(fs, source, to_fs, to)
     return [top if path == base else f"{top}/{path[len(base) :].removeprefix('/')}" for path in sources]
+
+
+def _below(top: str, match: str, pattern: str) -> str:
+    """A match keeps its path from the pattern's first wild part on."""
+    fixed = len(list(takewhile(lambda part: unescaped(part) is not None, pattern.split("/"))))
+    return "/".join([top, *match.split("/")[fixed:]])
+
+
+def _matches_in(fs: Any, paths: list[Any], recursive: bool, maxdepth: int | None, reach: Reach) -> dict[str, str]:
+    """What the patterns of a list stand for, each with the first that does."""
+    matched: dict[str, str] = {}
+    for path in reversed(paths):
+        if (pattern := pattern_of(fs, fs._strip_protocol(path), reach)) is not None and unescaped(pattern) is None:
+            with suppress(NoSuchFile):
+                matched |= dict.fromkeys(expand(fs, path, recursive, maxdepth, reach), pattern)
+    return matched
 
 
 def _spills(fs: Any, pattern: str, maxdepth: int | None) -> bool:
