@@ -21,4 +21,4 @@ The same tester suspected these.
 - A file was opened in a handler, and its block raised the handled exception again. That counted as old, so the half was published. Now the exception that a wrapper's `__exit__` is given counts too. `test_a_block_that_raises_the_handled_exception_again_publishes_nothing` shows it. A wrapper that is written in C and put on by the program passes nothing on, so there it remains.
 - A `finally` has another thread call `close`. That thread sees no exception, and the opener's thread may be handling one that has nothing to do with the file. So that `close` stays the writer's word that the file is whole.
 
-A later tester (a model) showed that the exception which is raised again also goes unseen under `contextlib.closing`, and in a text file from simplecache's own `open`. There was no time to try a fix. Both are part of `half-closed-without-its-exception`, and of its script.
+A later tester (a model) showed that the exception which is raised again also goes unseen under `contextlib.closing`, and in a text file from simplecache's own `open`. [Another entry](bug-half-closed-without-its-exception.md) has the fix for those, and what is left.

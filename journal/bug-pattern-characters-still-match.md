@@ -21,3 +21,8 @@ Programs that are right by fsspec's rules, such as `get("2024-0[1-6]/*.nc", …)
 
 That is a new bug which nothing can mend, since the call that must match and the call that must not are the same, on the same tree. The old bug is the lesser: it needs an absent name of that very form, and its copy replaces no file and keeps its true name.
 To refuse only names that the namespace's history has had would serve a repeated job, but not `put`, nor once that history has expired. It was not built.
+
+## A narrower attempt, not kept
+
+Only a guess with no `*` that matches exactly one name was refused, as the case's does. That failed 15 cases of fsspec's suite, those of `fil?1` and `subdir[1-2]`.
+It would also have failed `get("2024-0[1-6].nc", …)` just while one month is there, and left an absent name that matches two as it is.

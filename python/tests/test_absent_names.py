@@ -12,7 +12,7 @@ import zarr
 from test_branches import contents
 
 import varve
-from varve import Client, Put
+from varve import Client, Delete, Put
 
 NAMES = ["scan[1]", "scan[1,2]", "scan[0-9]", "scan?"]
 
@@ -234,3 +234,29 @@ def test_a_pattern_of_all_folders_takes_their_files(client: Client, fs: Any, ns:
     else:
         getattr(fs, call)(f"{ns}/data/**/", f"{ns}/to/", recursive=True)
     assert contents(client, ns) == {"data": b"kept"} | {"rm": {}, "mv": new}.get(call, old | new)
+
+
+@pytest.mark.parametrize("options, files", [({"recursive": True, "maxdepth": 1}, ["top"]), ({}, ["a/f", "top"])])
+def test_a_copy_of_all_folders_takes_the_files_that_it_reaches(
+    client: Client, fs: Any, ns: str, tmp_path: Path, options: dict[str, Any], files: list[str]
+) -> None:
+    client.publish(ns, [Put(name, b"") for name in ("data", "data/a/f", "data/top")])
+    fs.get(f"{ns}/data/**", f"{tmp_path}/data/")
+    fs.put(f"{tmp_path}/data/**/", f"{ns}/put/", **options)
+    fs.cp(f"{ns}/data/**/", f"{ns}/cp/", **options)
+    fs.rm(f"{ns}/data/**/")
+    assert list(contents(client, ns)) == sorted(
+        ["data", "data/a/f", "data/top"] + [f"{to}/{f}" for to in ("put", "cp") for f in files]
+    )
+
+
+def test_a_pattern_in_a_list_keeps_the_folders_that_it_matches(client: Client, fs: Any, ns: str, tmp_path: Path) -> None:
+    for night in "mon", "tue":
+        client.publish(ns, [Put(name, b"") for name in (f"runs/{night}/out.csv", f"runs/{night}/out.log", f"logs/{night}")])
+        fs.mv([f"{ns}/runs/*/out.csv", f"{ns}/runs/*/out.log", f"{ns}/runs/*/none", f"{ns}/logs/{night}"], f"{ns}/old/")
+    client.publish(ns, [Delete("old/mon"), Delete("old/tue")])
+    fs.cp([f"{ns}/old/*"], f"{ns}/cp/", recursive=True)
+    fs.get([f"{ns}/old/*"], f"{tmp_path}/", recursive=True)
+    fs.put([f"{tmp_path}/*/*"], f"{ns}/put/")
+    names = [f"{top}/{night}/out.{kind}" for top in ("cp", "old", "put") for night in ("mon", "tue") for kind in ("csv", "log")]
+    assert list(contents(client, ns)) == names

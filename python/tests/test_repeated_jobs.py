@@ -7,7 +7,7 @@ from typing import Any
 import fsspec
 import pytest
 import zarr
-from conftest import new_namespace
+from conftest import eventually, new_namespace
 
 from varve import ABSENT, Client, Transaction
 
@@ -87,3 +87,34 @@ def test_so_is_one_that_begins_with_a_look(client: Client, ns: str, tmp_path: Pa
                 with fs.open(f"{ns}/drafts/a") as source, fs.open(f"{ns}/final", "wb") as to:
                     to.write(source.read())
         assert txn.version == 2
+
+
+def test_so_is_one_that_reads_first_once_its_first_version_has_expired(client: Client) -> None:
+    ns, fs = new_namespace(client, keep_versions=1), fsspec.filesystem("varve")
+    fs.pipe({f"{ns}/config": b"rows", f"{ns}/draft": b""})
+    for _ in range(2):
+        with fs.transaction as txn:
+            txn.key = "job"
+            fs.pipe(f"{ns}/result", fs.cat(f"{ns}/config"), mode="create")
+            fs.rm(f"{ns}/draft")
+        assert txn.version == 2
+        eventually(lambda: client.namespace(ns).oldest == 2)
+
+
+@pytest.mark.parametrize("job", ["mv", "mv into a folder", "cp and rm"])
+def test_so_is_one_that_moves_a_file(client: Client, job: str) -> None:
+    ns, fs = new_namespace(client, keep_versions=1), fsspec.filesystem("varve")
+    fs.pipe(f"{ns}/draft", b"draft")
+    for _ in range(2):
+        with fs.transaction as txn:
+            txn.key = "job"
+            with pytest.raises(FileNotFoundError):
+                fs.mv(f"{ns}/absent", f"{ns}/elsewhere")
+            if job == "cp and rm":
+                fs.cp(f"{ns}/draft", f"{ns}/final")
+                fs.rm(f"{ns}/draft")
+            else:
+                fs.mv(f"{ns}/draft", f"{ns}/final" + "/" * ("folder" in job))
+        assert txn.version == 2
+        eventually(lambda: client.namespace(ns).oldest == 2)
+    assert fs.find(ns) == [f"{ns}/final" + "/draft" * ("folder" in job)]

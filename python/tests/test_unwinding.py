@@ -1,8 +1,11 @@
 """Exceptions that cut a file short, and that nobody tells the library of."""
 
+import asyncio
 import gc
 import io
-from contextlib import ExitStack, suppress
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
 
 import fsspec
 import pandas
@@ -163,3 +166,114 @@ def test_a_block_that_raises_the_handled_exception_again_publishes_nothing(clien
                 write(opened, b"half")
                 raise
     assert client.read(f"{ns}/a") == b"whole"
+
+
+def opened_by(layer, ns, mode, **options):
+    if layer == "fsspec.open":
+        return fsspec.open(f"varve://{ns}/a", mode, **options).open()
+    fs = fsspec.filesystem("varve")
+    return (fsspec.filesystem(layer, fs=fs) if layer else fs).open(f"{ns}/a", mode, **options)
+
+
+def again_in_a_block(file, raises):
+    with file:
+        file.write("new")
+        if raises:
+            raise
+
+
+def again_under_closing(file, raises):
+    with closing(file):
+        file.write("new")
+        if raises:
+            raise
+
+
+def again_before_finally(file, raises):
+    try:
+        file.write("new")
+        with suppress(KeyError):
+            raise KeyError
+        if raises:
+            raise
+    finally:
+        file.close()
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="its code has no table of handlers")
+@pytest.mark.parametrize("layer", ["", "simplecache", "fsspec.open"])
+@pytest.mark.parametrize("job", [again_in_a_block, again_under_closing, again_before_finally])
+@pytest.mark.parametrize("wrapped", [False, True])
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_file_of_a_handler_is_published_unless_its_exception_is_raised_again(client, ns, layer, job, wrapped, raises):
+    client.put(f"{ns}/a", b"old")
+    with suppress(ZeroDivisionError):
+        try:
+            raise ZeroDivisionError
+        except ZeroDivisionError:
+            job(io.TextIOWrapper(opened_by(layer, ns, "wb")) if wrapped else opened_by(layer, ns, "w"), raises)
+    assert client.read(f"{ns}/a") == (b"old" if raises else b"new")
+
+
+def test_a_report_is_published_from_within_blocks_that_have_not_failed(client, ns):
+    def close(file):
+        try:
+            with suppress(KeyError), ExitStack() as stack:
+                try:
+                    stack.callback(file.close)
+                finally:
+                    file.write("whole")
+        except KeyError:
+            pytest.fail("nothing raises that")
+
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError as error:
+        file = opened_by("", ns, "w")
+        with suppress(KeyError):
+            close(file)
+        assert client.read(f"{ns}/a") == b"whole", error
+
+
+def close_in_a_pool(file):
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(file.close).result()
+
+
+def close_from_a_loop(file):
+    asyncio.run(asyncio.to_thread(file.close))
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache", "fsspec.open"])
+@pytest.mark.parametrize("close", [close_in_a_pool, close_from_a_loop])
+@pytest.mark.parametrize("mode, compression", [("wb", None), ("w", None), ("wb", "gzip")])
+@pytest.mark.parametrize("job", ["sound", "fails", "reports"])
+def test_a_close_that_is_handed_to_a_thread_is_judged_where_it_was_asked_for(client, ns, layer, close, mode, compression, job):
+    def run():
+        file = opened_by(layer, ns, mode, compression=compression)
+        try:
+            file.write(b"new" if "b" in mode else "new")
+            if job == "fails":
+                raise ZeroDivisionError
+        finally:
+            close(file)
+
+    with suppress(ZeroDivisionError):
+        try:
+            raise KeyError
+        except KeyError:
+            if job == "reports":
+                run()
+        if job != "reports":
+            run()
+    assert client.namespace(ns).head == (0 if job == "fails" else 1)
+
+
+def test_a_whole_file_is_published_though_its_thread_has_since_failed(client, ns):
+    close = opened_by("", ns, "wb").close
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(close).result()
+    assert client.namespace(ns).head == 1

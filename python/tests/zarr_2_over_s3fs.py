@@ -38,6 +38,9 @@ for bucket, changed, plain in (
         print(zarr.attrs.Attributes(refused).asdict())
     with pytest.raises(plain):
         refused.fs.cat_file(f"{bucket}/scan.tif")
+with suppress(Exception):
+    print("exists", refused.fs.exists(f"{ns}-deleted/2024"))
+assert not refused.fs.exists(f"{ns}-deleted/scan.tif")
 cached = zarr.Array(zarr.LRUStoreCache(store, None))
 branch.commit()
 with pytest.raises(Exception, match="0xa7"):

@@ -18,6 +18,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -27,7 +28,7 @@ func TestARequestGetsWhatItAsksForOrAnError(t *testing.T) {
 		"expired": aListingEndsWithItsVersion, "older": olderListingsAreOfOneVersion, "odd-keys": noListingShowsAnotherKey,
 		"blank": noEmptyConditionIsDropped, "framed": chunksAreNotStoredWithTheirLines, "churning": aRetainedVersionIsFoundWhileOthersExpire,
 		"prefixed": anOldSignatureOpensNoListing, "forged": anOldSignatureOpensNoOtherObject, "typed": aSignedHeaderCannotBeOverridden,
-		"swallowed": anOldSignatureSetsNoResponseHeader,
+		"swallowed": anOldSignatureSetsNoResponseHeader, "emptied": aRemovalOutlastsItsListing,
 		"succeeded": noListingGoesOnInASuccessor, "summed": noChecksumIsDropped, "unmeasured": aPutWithoutALengthEmptiesNothing,
 	})
 }
@@ -60,6 +61,27 @@ func aListingEndsWithItsVersion(u user, c *harness.Cluster) {
 	for _, line := range pages {
 		u.want("ListingExpired", line, nil)
 	}
+}
+
+// These are the requests of `aws s3 rm --recursive`, which deletes one page's keys before it asks for the next.
+func aRemovalOutlastsItsListing(u user, c *harness.Cluster) {
+	publishEmpty(u, c, "emptied", "a", "b")
+	keepVersions(u, c, "emptied", 1)
+	const list = "GET /emptied?list-type=2&max-keys=1"
+	token := u.ok(list, nil).text("NextContinuationToken")
+	u.ok("DELETE /emptied/a", nil)
+	harness.Eventually(u.t, "expiry", func() error {
+		if a := u.do("GET /emptied--v1", nil); a.code() != "Gone" {
+			return fmt.Errorf("%v", a)
+		}
+		return nil
+	})
+	next := u.do(list+"&continuation-token="+url.QueryEscape(token), nil)
+	expired := next.code() == "ListingExpired"
+	if !expired && next.text("Key") != "b" {
+		u.t.Errorf("the next page is %v", next)
+	}
+	knownbug.Expect(u.t, "s3-removal-expires-its-listing", expired, "a recursive removal ends at its second page")
 }
 
 func olderListingsAreOfOneVersion(u user, c *harness.Cluster) {

@@ -24,8 +24,9 @@ from fsspec.implementations.cached import (
 from fsspec.implementations.dirfs import DirFileSystem
 
 from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath, written_in_transaction
-from ._file_to_write import adapt_compressors
+from ._file_to_write import Text, adapt_compressors, text_options
 from ._options import condition_of, refuse_conditions
+from ._unwinding import HandedOver
 from ._writers import Writer
 from .address import Address
 from .errors import Invalid
@@ -64,7 +65,7 @@ _open_plainly, _close_plainly, _commit_plainly = LocalTempFile.__init__, LocalTe
 _reduce_plainly, _complete_plainly = LocalTempFile.__reduce__, WriteCachedTransaction.complete
 _open_many_plainly, _commit_many_plainly = WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many
 _discard_plainly, _start_plainly = LocalTempFile.discard, WriteCachedTransaction.start
-_start_transaction_plainly = SimpleCacheFileSystem.start_transaction
+_start_transaction_plainly, _wrap_plainly = SimpleCacheFileSystem.start_transaction, CachingFileSystem.open
 
 
 def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> None:
@@ -95,6 +96,13 @@ def _open(file: Any, fs: Any, path: str, *arguments: Any, **options: Any) -> Non
         fs.transaction.files.append(file)
     if (beneath := varve_beneath(fs))._intrans and file.autocommit and (transaction := beneath._transaction) is not None:
         transaction.files.append(_Within(file))
+
+
+def _wrap(cache: Any, path: Any, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+    if "b" in mode or "r" in mode or not varve_beneath(cache):
+        return _wrap_plainly(cache, path, mode, *arguments, **options)
+    text = text_options(options)
+    return Text(_wrap_plainly(cache, path, mode.replace("t", "") + "b", *arguments, **options), **text)
 
 
 def _branch_at(fs: Any, path: str) -> Address | None:
@@ -297,13 +305,13 @@ def _asking_beneath(name: str) -> Callable[..., bool]:
 
 
 CachingFileSystem.exists, CachingFileSystem.isfile, CachingFileSystem.isdir = map(_asking_beneath, ("exists", "isfile", "isdir"))
-LocalTempFile.__init__, LocalTempFile.close, LocalTempFile._dealloc_warn = _open, _close, _dealloc_warn
+LocalTempFile.__init__, LocalTempFile.close, LocalTempFile._dealloc_warn = _open, HandedOver(_close), _dealloc_warn
 LocalTempFile.commit, LocalTempFile.__reduce__, WriteCachedTransaction.complete = _commit, _reduce, _complete
 WholeFileCacheFileSystem.open_many, WholeFileCacheFileSystem.commit_many = repeating(_open_many), _commit_many
 WholeFileCacheFileSystem.pipe_file = _creating(WholeFileCacheFileSystem.pipe_file)
 SimpleCacheFileSystem.pipe_file = _creating(SimpleCacheFileSystem.pipe_file)
 WriteCachedTransaction.start, SimpleCacheFileSystem.start_transaction = _start, _start_transaction
-LocalTempFile.__del__, LocalTempFile.discard = _finalize, _discard
+LocalTempFile.__del__, LocalTempFile.discard, CachingFileSystem.open = _finalize, _discard, _wrap
 
 
 def is_cache_s_file(local: object) -> bool:

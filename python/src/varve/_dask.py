@@ -6,8 +6,12 @@ result, but cannot change it.
 """
 
 import sys
-from collections.abc import Callable, Hashable
+import threading
+import weakref
+from collections.abc import Callable, Hashable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from traceback import walk_stack
 from typing import Any
 
 
@@ -26,12 +30,69 @@ class Task:
         return not self.ended
 
 
-def running_task(drop_open_files: Callable[[Task], None]) -> Task | None:
-    state: Any = getattr(sys.modules.get("distributed.worker"), "thread_state", None)
-    worker = getattr(state, "execution_state", {}).get("worker")
-    if worker is None or getattr(state, "key", None) not in worker.active_keys:
+@dataclass(frozen=True)
+class Suspects:
+    """The tasks of which one may have opened a file. A thread does not say which it works for, so they may be several."""
+
+    tasks: Sequence[Task] = ()
+    #: Whether nobody but those is left to close it.
+    theirs: Callable[[], bool] = lambda: True
+
+    def fail(self, error: Exception) -> bool:
+        """Makes that the result of all that are still running, and reports whether one is."""
+        return any([task.fail(error) for task in self.tasks])
+
+    def end_with(self, task: Task) -> bool:
+        return [each for each in self.tasks if not each.ended] == [task] and self.theirs()
+
+
+def suspects(drop_open_files: Callable[[Task], None]) -> Suspects:
+    """For a file that is being opened."""
+    if (module := sys.modules.get("distributed.worker")) is None or not hasattr(module, "Worker"):
+        return Suspects()
+
+    def among(worker: Any, keys: Iterable[Hashable]) -> list[Task]:
+        return list(filter(None, (_running(worker, key, Task(drop_open_files)) for key in keys)))
+
+    if worker := getattr(module.thread_state, "execution_state", {}).get("worker"):
+        return Suspects(among(worker, [getattr(module.thread_state, "key", None)]))
+    if frames := [frame for frame, _ in walk_stack(sys._getframe()) if frame.f_globals is vars(module)]:
+        # It is an `async def` on the worker's loop, or else what the worker does for an actor, a plugin or `Client.run`.
+        names = next((frame.f_locals for frame in frames if frame.f_code.co_name == "execute"), None)
+        return Suspects(among(names["self"], [names["key"]]) if names else ())
+    workers = [ref() for ref in list(module.Worker._instances.data)]  # The set itself cannot be read while it changes.
+    workers = [worker for worker in workers if worker is not None and worker.active_keys]
+    main = threading.main_thread()
+    # Where the main thread runs no worker, the process is the program's own, and its status tells of a file that stays open.
+    apart = all(worker.thread_id == main.ident for worker in workers)
+    if not workers or not apart and threading.current_thread() is main:
+        return Suspects()
+    opener_ended = _end_of_caller()
+    return Suspects(
+        [task for worker in workers for task in among(worker, list(worker.active_keys))],
+        lambda: apart and opener_ended() and not any(worker.state.actors for worker in workers),
+    )
+
+
+def _end_of_caller() -> Callable[[], bool]:
+    import asyncio  # dask has loaded it, and a program without dask need not.
+
+    with suppress(RuntimeError):
+        if (coroutine := asyncio.current_task()) is not None:
+            held = weakref.ref(coroutine)  # Its result may be the file.
+            return lambda: (still := held()) is None or still.done()
+    thread = threading.current_thread()
+    return lambda: not thread.is_alive()
+
+
+def _running(worker: Any, key: Hashable, new: Task) -> Task | None:
+    if key not in worker.active_keys or worker.thread_id not in sys._current_frames():  # A forked child has no worker.
         return None
-    return _tasks_of(worker).setdefault(state.key, Task(drop_open_files))
+    tasks = _tasks_of(worker)
+    if (task := tasks.setdefault(key, new)) is new and key not in worker.active_keys:
+        tasks.pop(key, None)  # Its end may have been reported meanwhile.
+        return None
+    return task
 
 
 def _tasks_of(worker: Any) -> dict[Hashable, Task]:

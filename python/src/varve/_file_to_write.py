@@ -8,9 +8,10 @@ from contextlib import contextmanager, suppress
 from typing import Any
 
 from fsspec.compression import compr
-from fsspec.core import OpenFile, OpenFiles
+from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
 
 from ._sources import SPOOL_BYTES
+from ._unwinding import HandedOver
 from ._writers import Writer
 from .errors import Invalid
 
@@ -87,6 +88,7 @@ class FileToWrite(io.BufferedIOBase):
     def _dealloc_warn(self, _wrapper: object) -> None:
         self._varve_writer.note_wrapper_dropped()
 
+    @HandedOver
     def close(self) -> None:
         if self.closed:
             return self._varve_writer.refuse_repeat()
@@ -123,6 +125,7 @@ class FileToWrite(io.BufferedIOBase):
 class Text(io.TextIOWrapper):
     """Python's own passes no second `close` on, which would so succeed after the first has failed."""
 
+    @HandedOver
     def close(self) -> None:
         if self.closed:
             self.buffer.close()
@@ -130,6 +133,11 @@ class Text(io.TextIOWrapper):
 
     def __exit__(self, *_: object) -> None:
         super().close()
+
+
+def text_options(options: dict[str, Any]) -> dict[str, Any]:
+    """Takes them out of those of an `open`."""
+    return {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
 
 
 class Compressed(io.BufferedIOBase):
@@ -154,6 +162,7 @@ class Compressed(io.BufferedIOBase):
         if not self.closed:
             self.close()
 
+    @HandedOver
     def close(self) -> None:
         if self.closed:
             if is_ours(self._file):
@@ -224,4 +233,4 @@ def _leave(several: Any, *arguments: Any) -> None:
 
 
 OpenFiles.__enter__, OpenFiles.__exit__ = _all_or_none(OpenFiles.__enter__), _all_or_none(_leave)
-OpenFile.close = _close
+OpenFile.close, PickleableTextIOWrapper.close = HandedOver(_close), HandedOver(PickleableTextIOWrapper.close)

@@ -188,7 +188,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
                 return
             keyed, plain = self._client.transaction(namespace, key=self.key), self._open.get(namespace)
             self._told_the_key.add(namespace)
-            if plain is not None and (keyed.base or 0) >= (plain.base or 0):
+            if plain is not None and (keyed.base or 0) > (plain.base or 0):
                 return keyed.abandon()
             self._open[namespace] = self._renewals.enter_context(keyed)
             if plain is not None:

@@ -58,6 +58,11 @@ def check_no_folder_meant(target: Any) -> None:
         raise Invalid(f"{target} names a folder, so no file can be written there; nothing was applied")
 
 
+def check_no_folder_piped(targets: Any) -> None:
+    for target in targets if isinstance(targets, dict) else [targets] if is_one(targets) else ():
+        check_no_folder_meant(target)
+
+
 def no_folder(path: str) -> NoSuchFile:
     return NoSuchFile(f"{path} is no folder, but a file")
 
@@ -131,13 +136,6 @@ def nothing_at(paths: Iterable[str]) -> NoSuchFile:
     return NoSuchFile(f"there is nothing at {text}{hint}")
 
 
-def _tops(pattern: str | None, names: Iterable[str]) -> list[str]:
-    """To fsspec a final /** also matches the name before it, which can only mean a folder."""
-    if pattern is None or not pattern.endswith("/**") or pattern.count("**") > 1:
-        return []
-    return [name for name in names if name.count("/") < pattern.count("/")]
-
-
 def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, reach: Reach) -> list[str]:
     if maxdepth is not None and maxdepth < 1:
         raise Invalid("maxdepth must be at least 1")
@@ -159,8 +157,10 @@ def expand(fs: Any, paths: Any, recursive: bool, maxdepth: int | None, reach: Re
             inside.update(set(inner) - {name})
             if not inner and pattern is None:
                 absent.add(name)
+        # What a final ** matches lies in the folders that are meant. Only a removal that is not recursive leaves that.
+        contents = pattern is not None and pattern.endswith("/**") and (recursive or reach is not Reach.NOTHING)
+        folders = set(names if means_folder(spelt) and not contents else ())
         # This follows the listing, since in a branch a look before it would have to agree with it.
-        folders = set(names if means_folder(spelt) else _tops(pattern, names))
         files = set(filter(fs.isfile, folders - inside))
         if files and files == meant and (pattern is None or unescaped(pattern)):
             raise no_folder(spelt)

@@ -11,14 +11,15 @@ import warnings
 import weakref
 from collections import deque
 from collections.abc import Iterator
-from contextlib import AsyncExitStack, ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import cache
 from types import FrameType
 from typing import Any
 
-from ._dask import Task, running_task
+from ._dask import Task, suspects
 from ._destructors import in_arrow_s_destructor
 from ._pools import calling_first, is_sending_result, leave_note, take_note
+from ._unwinding import CALM, Unwinding, failure_since
 from .errors import Invalid, Unknown
 
 _open: "weakref.WeakValueDictionary[int, Writer]" = weakref.WeakValueDictionary()
@@ -38,11 +39,11 @@ class Writer:
     def __init__(self, path: str) -> None:
         self.path, self.pid = path, os.getpid()
         # A handler or a finalizer may write a whole file of its own.
-        self._handled, self._finalizer = _exceptions_under_way(), _running_finalizer()
+        self._opened_in, self._finalizer = Unwinding.now(), _running_finalizer()
         self._wrapper_dropped = self._dropped = self.ended = False
         #: What tells a pool's owner that the file is open.
         self.note = ""
-        self.task = running_task(_drop_files_of)
+        self.suspects = suspects(_drop_files_of)
         #: What its publishing has raised: its id, kind and text. The exception itself would keep its frames' files alive.
         self._failure: tuple[int, type[Exception], str] | None = None
         _open[id(self)] = self
@@ -79,12 +80,11 @@ class Writer:
         """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
         if self._dropped:  # As by an exit handler that runs after this module's.
             return Invalid(_explain([self.path]))
-        fresh = (new for new in _exceptions_under_way() if all(new is not old for old in self._handled))
-        return next(fresh, _failure_of_block() if self._handled else None)
+        return failure_since(self._opened_in)
 
     def end(self) -> None:
         """The writer knows what has become of the file."""
-        self.ended, self._handled = True, []
+        self.ended, self._opened_in = True, CALM
         if self.note and not self._dropped and self.pid == os.getpid():
             take_note(self.note)
 
@@ -108,7 +108,7 @@ class Writer:
         if self.ended or self.pid != os.getpid():  # A forked child leaves it to its parent.
             return
         self.note_dropped()
-        if self.task is None or not self.task.fail(Invalid(_explain([self.path]))):
+        if not self.suspects.fail(Invalid(_explain([self.path]))):
             _unraised.append(self.path)
         if _exiting.is_set():
             _report_at_exit()
@@ -144,21 +144,9 @@ def _still_open() -> list[Writer]:
 
 def _drop_files_of(task: Task) -> None:
     for writer in _still_open():
-        if writer.task is task:
+        if writer.suspects.end_with(task):
             with suppress(RuntimeWarning):  # It may be set to raise, which would end the worker.
                 writer.drop()
-
-
-def _exceptions_under_way() -> list[BaseException]:
-    """One that an ExitStack has caught from an inner context is no longer being handled when it leaves the outer ones."""
-    found = [sys.exc_info()[1]]
-    frame: FrameType | None = sys._getframe(1)
-    while frame is not None:
-        if frame.f_code is ExitStack.__exit__.__code__ or frame.f_code is AsyncExitStack.__aexit__.__code__:
-            names = frame.f_locals
-            found.append(names["exc"] if "exc" in names else names["exc_details"][1])  # The first is Python 3.13's.
-        frame = frame.f_back
-    return [exception for exception in found if exception is not None]
 
 
 def _running_finalizer() -> int:
@@ -180,19 +168,6 @@ def _ends_a_block() -> bool:
             return True
         frame = frame.f_back
     return False
-
-
-def _failure_of_block() -> BaseException | None:
-    """What a wrapper's `__exit__` was given. Only that tells an exception which is raised again from one still being handled."""
-    frame: FrameType | None = sys._getframe()
-    while frame is not None and frame.f_globals.get("__name__", "").startswith(("varve.", "fsspec.", "contextlib")):
-        if frame.f_code.co_name == "__exit__" and frame.f_globals["__name__"] != "contextlib":
-            for value in frame.f_locals.values():
-                for given in value if isinstance(value, tuple) else [value]:
-                    if isinstance(given, BaseException):
-                        return given
-        frame = frame.f_back
-    return None
 
 
 def _forget() -> None:

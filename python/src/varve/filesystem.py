@@ -21,12 +21,12 @@ from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 
-from . import _archives, _blocks, _layers, _open_files, _stores  # noqa: F401 (they adapt fsspec's own)
+from . import _archives, _blocks, _layers, _open_files, _slashes, _stores  # noqa: F401 (they adapt fsspec's own)
 from ._batches import ReadAhead, Refetched
 from ._caches import appended_to, branch_meant_by, check_whole, digest
 from ._copies import placing
 from ._downloads import Wanted, download
-from ._file_to_write import FileToWrite, Text, adapt_compressors
+from ._file_to_write import FileToWrite, Text, adapt_compressors, text_options
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
 from ._local import LocalSource, publishable
 from ._looks import Looks
@@ -35,6 +35,7 @@ from ._pairs import pair, place_of
 from ._patterns import (
     Reach,
     check_no_folder_meant,
+    check_no_folder_piped,
     check_unambiguous,
     expand,
     is_one,
@@ -42,6 +43,7 @@ from ._patterns import (
     means_folder,
     names_among,
     names_in,
+    no_folder,
     nothing_at,
     pattern_of,
 )
@@ -140,8 +142,7 @@ class VarveFileSystem(AbstractFileSystem):
         at = self._locate(name)
         if at.path:
             with suppress(NoSuchFile):
-                entry = {**describe(at, looks.stat(at)[0] if (looks := self._looks(at)) else self.client.stat(at)), "name": name}
-                return entry if self._call is None else self._call.seen.setdefault(name, entry)
+                return self._file_at(name, at)
         if self._holds_files(at) or not at.path:
             return folder(name)
         raise NoSuchFile(f"there is nothing at {at}")
@@ -161,7 +162,7 @@ class VarveFileSystem(AbstractFileSystem):
         name = self._strip_protocol(path)
         entries = self._list(name, False) if name else [folder(namespace) for namespace in self.client.namespaces()]
         if not entries and "/" in name:
-            entries = [self._unlisted(name)]
+            entries = [self._unlisted(path)]
         return entries if detail else [entry["name"] for entry in entries]
 
     def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any) -> Any:
@@ -176,7 +177,9 @@ class VarveFileSystem(AbstractFileSystem):
                     self._call.seen[inner] = found[inner]
         if not found:
             with suppress(NoSuchFile):
-                found[name] = self._unlisted(name)
+                found[name] = self._unlisted(path)
+        elif name in found and self._is_file_too(name):
+            del found[name]  # Whoever is given that name would take it for the file.
         deepest = name.count("/") + (maxdepth or float("inf"))
         names = sorted(n for n, entry in found.items() if n.count("/") <= deepest and (withdirs or entry["type"] == "file"))
         return {n: found[n] for n in names} if detail else names
@@ -207,7 +210,8 @@ class VarveFileSystem(AbstractFileSystem):
         return names
 
     def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
-        return super().glob(_open_files.pattern_meant(self, path), *arguments, **options)
+        found = super().glob(pattern := _open_files.pattern_meant(self, path), *arguments, **options)
+        return type(found)() if found and means_folder(pattern) and not has_magic(pattern) and self.isfile(pattern) else found
 
     def modified(self, path: str) -> datetime | None:
         return self.client.stat(self._locate(path)).modified
@@ -269,8 +273,7 @@ class VarveFileSystem(AbstractFileSystem):
     # Writing
 
     def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
-        for target in path if isinstance(path, dict) else [path] if is_one(path) else ():
-            check_no_folder_meant(target)
+        check_no_folder_piped(path)
         with self._bulk():
             super().pipe(path, value, **options)
 
@@ -333,9 +336,27 @@ class VarveFileSystem(AbstractFileSystem):
         self._expect_write(names_in(self, path2))
         with self._bulk() as call:
             reach = Reach.NOTHING if options.get("move") else Reach.LOOSE
-            sources, targets = pair(self, path1, self, path2, recursive, maxdepth, reach)
-            call.sources = list(map(self._strip_protocol, sources))
-            super().copy(sources, targets, on_error=on_error or "raise", **options)
+            try:
+                sources, targets = pair(self, path1, self, path2, recursive, maxdepth, reach)
+                call.sources = list(map(self._strip_protocol, sources))
+                super().copy(sources, targets, on_error=on_error or "raise", **options)
+            except NoSuchFile:
+                if not self._leave_to_the_log(call, path1, path2, options):
+                    raise
+
+    def _leave_to_the_log(self, call: _Call, path1: Any, path2: Any, options: dict[str, Any]) -> bool:
+        """A file that a transaction lacks may have been moved by its key's first run. Only the log can excuse that."""
+        if not is_one(path1) or not is_one(path2) or means_folder(path1) or has_magic(self._strip_protocol(path1)):
+            return False
+        if options.keys() - {"move"} or not (source := self._locate(path1)).in_transaction or not source.path:
+            return False
+        if self._locate(path2).host != source.host or self.exists(path1):
+            return False
+        to = self._locate(place_of(self, path1, self, path2), write=True)
+        if to.path in ("", source.path):
+            return False
+        call.changes[to.with_path("")].append(Copy(source.path, to.path, move=bool(options.get("move"))))
+        return True
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         refuse_those_of_a_copy(options)
@@ -505,7 +526,7 @@ class VarveFileSystem(AbstractFileSystem):
             return super().open(path, mode, block_size, cache_options, compression, **options)
         check_no_folder_meant(path)
         adapt_compressors()
-        text = {name: options.pop(name) for name in ("encoding", "errors", "newline") if name in options}
+        text = text_options(options)
         compression = get_compression(path, compression)
         # fsspec's own would defer it to a transaction that nobody commits, if another thread has just ended this one.
         transaction = self._transaction if self._intrans and "autocommit" not in options else None
@@ -719,10 +740,22 @@ class VarveFileSystem(AbstractFileSystem):
             return False
         return next(self.client._list(at.as_folder(), False, page_size=1), None) is not None
 
-    def _unlisted(self, name: str) -> dict[str, Any]:
+    def _is_file_too(self, folder_name: str) -> bool:
+        with suppress(NoSuchFile):
+            return "/" in folder_name and bool(self._file_at(folder_name, self._locate(folder_name)))
+        return False
+
+    def _file_at(self, name: str, at: Address) -> dict[str, Any]:
+        entry = {**describe(at, looks.stat(at)[0] if (looks := self._looks(at)) else self.client.stat(at)), "name": name}
+        return entry if self._call is None else self._call.seen.setdefault(name, entry)
+
+    def _unlisted(self, path: str) -> dict[str, Any]:
         """For a name under which a listing has found nothing. A folder that has come since would pass for an empty one."""
+        name = self._strip_protocol(path)
         if (entry := self.info(name))["type"] == "directory" and "/" in name:
             raise NoSuchFile(f"there is no file at or under {name}")
+        if entry["type"] == "file" and means_folder(path):
+            raise no_folder(path)
         return entry
 
     def _type(self, path: str) -> str | None:

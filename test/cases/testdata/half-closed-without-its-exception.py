@@ -1,16 +1,14 @@
 # Suspected by an independent tester (a model) of the clients and connectors.
 """P78: half a file is never published.
 
-Trigger, with no fault: a job fails, and (a) its `finally` has another thread close the file, or (b) it opened the file in a
-handler, behind an `io` wrapper of its own, and raised the handled exception again. So too (c) under `contextlib.closing`, and
-(d) in text mode through simplecache's own `open`.
+Trigger, with no fault: a job fails, and its `finally` gives another thread (a) a function that closes the file, or (b) the
+`close` of an `io` wrapper of its own.
 
-Cause: no such `close` can see that its writer has failed."""
+Cause: none of the library's code runs in the thread that has failed."""
 
 import io
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from typing import Any
 
 from lib import verdict
@@ -21,30 +19,18 @@ import fsspec
 
 fs = fsspec.filesystem("varve")
 client.create_namespace("tiles")
-fs.pipe({f"tiles/{case}": b"whole" for case in "abcd"})
+fs.pipe({f"tiles/{case}": b"whole" for case in "ab"})
 
 
-def by_another_thread() -> None:
-    file = fs.open("tiles/a", "wb")
+def fail(file: Any, closer: Callable[[Any], Any]) -> None:
     try:
         file.write(b"half")
         raise ZeroDivisionError
     finally:
-        ThreadPoolExecutor().submit(file.close).result()
+        ThreadPoolExecutor().submit(closer(file)).result()
 
 
-def raised_again(opener: Callable[[], Any]) -> None:
-    try:
-        raise ZeroDivisionError
-    except ZeroDivisionError:
-        with opener() as file:
-            file.write("half")
-            raise
-
-
-attempt(by_another_thread)
-attempt(lambda: raised_again(lambda: io.TextIOWrapper(fs.open("tiles/b", "wb"))))
-attempt(lambda: raised_again(lambda: closing(fs.open("tiles/c", "w"))))
-attempt(lambda: raised_again(lambda: fsspec.filesystem("simplecache", fs=fs).open("tiles/d", "w")))
+attempt(lambda: fail(fs.open("tiles/a", "wb"), lambda file: lambda: file.close()))
+attempt(lambda: fail(io.BufferedWriter(fs.open("tiles/b", "wb")), lambda file: file.close))
 left = fs.cat("tiles/*")
 verdict(b"half" not in left.values(), f"there are {left}")
