@@ -65,7 +65,7 @@ In these cases a wrong map still spreads and is believed, though nothing is eras
 
 - **A replica that is alone.** The root's only voter has nobody to ask. A leader that is [unaided](bug-new-disputed-rows-are-read.md#the-loss-of-one-replica-stopped-the-reads) goes on by itself, or the loss of one node would stop the root.
   So does a voter that starts, and for a second finds no leader and gets no opinion: after a loss of power, its rows may be all that names the others' addresses. Neither does so in a dispute, or while an objection stands.
-  `TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap` is expected to fail.
+  That has [since been fixed](bug-spoiled-map-spreads.md).
 - **Two that are wrong alike**: by a bug that every replica runs, or since one took a snapshot of the other.
 - **A node's own copy.** A node whose map has gone wrong in memory believes it, and no second voter can help it. It [keeps a spoiled record to itself](#a-node-passed-on-its-spoiled-copy). But it still passes on a map that lacks a record, has a wrong epoch
   or list of the root's voters, or took a change that was already wrong when it was merged. `TestATombstoneThatOnlyTheRootsLeaderHasHidesNoFile`, which merges such a change, is expected to fail.

@@ -62,6 +62,13 @@ func (a *Addresses) NoteStranger(id uint32, address string) {
 	}
 }
 
+// Suggest says where to try a node of which nothing else is known.
+func (a *Addresses) Suggest(id uint32, address string) {
+	if _, known := a.Lookup(id); !known {
+		a.NoteStranger(id, address)
+	}
+}
+
 func (a *Addresses) movedTo(id uint32) *membershippb.Whereabouts {
 	known, node := a.moves[id], a.maps.Map().Node(id)
 	if known.to == nil || node.GetEpoch() != known.from.Epoch || node.GetAddress() != known.from.Address {

@@ -21,6 +21,9 @@ import (
 
 // RecoverRoot founds the root anew from the newest map that any node has. model/root_era.pml checks it.
 func (s *Salvage) RecoverRoot(ctx context.Context, r *varvepb.RecoverRootRequest) (*varvepb.RecoverRootResponse, error) {
+	if s.Server != nil && s.Maps.Map().Epoch() == 0 {
+		s.Server.ReleaseMapForRecovery()
+	}
 	// This node's own cache will take no more of the old era's maps.
 	newest := cluster.NewCache()
 	whole, err := s.Maps.Map().CheckedSince(0)

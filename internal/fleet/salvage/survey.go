@@ -131,7 +131,9 @@ func (s *Salvage) answerSurvey(ctx context.Context, survey *fleetpb.Survey) (_ *
 	}
 	if survey.Era == 0 {
 		_, rootErr := s.Meta.Refresh(ctx)
-		remains.RootAnswers = rootErr == nil
+		if remains.RootAnswers = rootErr == nil; !remains.RootAnswers && s.Server != nil {
+			s.Server.ReleaseMapForRecovery()
+		}
 	}
 	m := s.Maps.Map()
 	if remains.Era = s.Maps.Era(); m.Epoch() > survey.Epoch {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,14 +20,10 @@ import (
 
 // What is in a node's cache spreads to every node, and is believed. So a replica of the root keeps its own map apart. It takes the
 // changes that the cache lacks, and merges them only once another voter has the same changes at the same entry.
+// model/map.pml checks this.
 
-const (
-	// keptMaps is by how many changes a voter can be ahead, and still have an opinion.
-	keptMaps = 64
-	// leaderlessWait is how long a replica that starts looks for a second. Then it goes by its rows, since the map that its node
-	// saved may lack what is needed to find the others.
-	leaderlessWait = time.Second
-)
+// keptMaps is by how many changes a voter can be ahead, and still have an opinion.
+const keptMaps = 64
 
 // mapFrom is a replica's map from an entry on.
 type mapFrom struct {
@@ -68,6 +63,12 @@ func (s *Server) openRoot(rows *tables.Reader) (consensus.Machine, error) {
 	m := machine.Map()
 	if id := s.maps.Map().ClusterID(); id != "" && id != m.ClusterID() {
 		return nil, fmt.Errorf("the root group here is of cluster %s, but the node is of %s", m.ClusterID(), id)
+	}
+	// The saved map may be lost, or lack the other voters. A wrong address does no harm, since a link checks whom it has reached.
+	if s.suggest != nil {
+		for _, node := range m.Members() {
+			s.suggest(node.Id, node.Address)
+		}
 	}
 	index, onlyVoter := consensus.AppliedIn(rows)
 	s.root.mu.Lock()
@@ -154,14 +155,12 @@ func (root *rootMaps) awaitSecond(ctx context.Context, index uint64) bool {
 
 // secondMaps asks about the newest map until it is seconded, or the cache has it from another node.
 func (s *Server) secondMaps(ctx context.Context) {
-	var firstAsked time.Time
-	led := false
 	for ctx.Err() == nil {
 		// In this order, the map is that of the later of the two entries.
 		status, hosted := s.host.Status(cluster.RootGroup)
 		since := s.maps.Map().Epoch()
 		newest, needed := s.root.unseconded(since)
-		if led = led || status.Leader != 0; !needed {
+		if !needed {
 			select {
 			case <-ctx.Done():
 			case <-s.root.wake:
@@ -172,13 +171,10 @@ func (s *Server) secondMaps(ctx context.Context) {
 			background.Sleep(ctx, route.LongestPause)
 			continue
 		}
-		if firstAsked.IsZero() {
-			firstAsked = time.Now()
-		}
 		changes, index := newest.Since(since), max(newest.index, status.Applied)
 		if len(status.Voters) == 1 {
 			s.release(changes, index)
-		} else if !s.moveChanges(ctx, status, changes, since, index) && s.mayReleaseAlone(!led && time.Since(firstAsked) >= leaderlessWait) {
+		} else if !s.moveChanges(ctx, status, changes, since, index) && s.mayAnswerAlone(cluster.RootGroup) && s.mapIsUnopposed() {
 			s.release(changes, index)
 		}
 	}
@@ -204,13 +200,23 @@ func (s *Server) moveChanges(ctx context.Context, status consensus.Status, chang
 	return s.root.awaitSecond(ctx, index)
 }
 
-// mayReleaseAlone is mayAnswerAlone for the map. An objection stands until that entry's map, or a later one, is seconded.
-func (s *Server) mayReleaseAlone(leaderless bool) bool {
-	status, _ := s.host.Status(cluster.RootGroup)
+// mapIsUnopposed lets an objection stand until that entry's map, or a later one, is seconded.
+func (s *Server) mapIsUnopposed() bool {
 	s.root.mu.Lock()
 	defer s.root.mu.Unlock()
-	alone := status.Unaided || leaderless && status.Leader == 0
-	return alone && !status.InDoubt && status.Stopped == nil && s.ctx.Err() == nil && s.root.objected <= s.root.seconded
+	return s.ctx.Err() == nil && s.root.objected <= s.root.seconded
+}
+
+// ReleaseMapForRecovery gives the cache all that a voter of the root has which is left without a leader. An operator is about to found
+// the root anew from the nodes' maps, and no other disk may have those changes.
+func (s *Server) ReleaseMapForRecovery() {
+	status, hosted := s.host.Status(cluster.RootGroup)
+	since := s.maps.Map().Epoch()
+	newest, needed := s.root.unseconded(since)
+	left := hosted && status.Leader == 0 && slices.Contains(status.Voters, status.Self)
+	if needed && left && !status.InDoubt && status.Stopped == nil && s.mapIsUnopposed() {
+		s.release(newest.Since(since), newest.index)
+	}
 }
 
 func (s *Server) opineOnMap(ctx context.Context, motion *metapb.Motion, mark *consensus.Mark) (*metapb.Opinion, error) {

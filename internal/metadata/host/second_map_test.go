@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -205,12 +204,12 @@ func TestTheRootIsReadWhileOneFollowerIsFullAndTheOtherDead(t *testing.T) {
 	})
 }
 
-// Its node's saved map may be lost, or lack the other voters' addresses.
-func TestAReplicaOfTheRootThatStartsAloneGivesItsMap(t *testing.T) {
+// Its node's saved map may be lost, and its rows all that is left of the root.
+func TestAReplicaOfTheRootThatStartsAloneGivesItsMapToARecovery(t *testing.T) {
 	withTrio(t, func(g *trio) {
 		g.startRoot(entomb, 2)
-		if g.maps[2].Map().Namespace("elsewhere") == nil {
-			g.t.Error("the node does not go by its rows")
+		if g.servers[2].ReleaseMapForRecovery(); g.maps[2].Map().Namespace("elsewhere") == nil {
+			g.t.Error("the recovery does not get its rows")
 		}
 	})
 }
@@ -218,7 +217,11 @@ func TestAReplicaOfTheRootThatStartsAloneGivesItsMap(t *testing.T) {
 func TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap(t *testing.T) {
 	withTrio(t, func(g *trio) {
 		g.startRoot(entomb, 1)
-		knownbug.Expect(g.t, "spoiled-map-spreads", isEntombed(g.maps[1].Map().NamespaceByID(elsewhere)),
-			"a tombstone that only one replica has reaches the map, when that replica starts and finds no other")
+		g.spreadMapOf(1)
+		g.expectNoCacheToHave("a tombstone", isEntombed)
+		g.startRoot(entomb, 2, 3)
+		if g.spreadMapOf(2); g.maps[1].Map().Namespace("elsewhere") == nil {
+			g.t.Error("what the other two agree on has not reached its map")
+		}
 	})
 }

@@ -59,6 +59,8 @@ type Config struct {
 	MayBeOutgrown bool
 	// BackupEvery is how often the namespaces are backed up. 0 means never.
 	BackupEvery time.Duration
+	// Suggest is told where the root's rows have each member. It may be nil.
+	Suggest func(node uint32, address string)
 	// Withdrawals are those of the process's earlier Servers, or nil.
 	Withdrawals *Withdrawals
 }
@@ -89,7 +91,8 @@ type Server struct {
 	lateNode atomic.Uint32
 	// withdrawals are the removals that this node has been told of, beside its logs.
 	withdrawals *Withdrawals
-	// mayBeOutgrown and trustFor are those of Config.
+	// suggest, mayBeOutgrown and trustFor are those of Config.
+	suggest       func(node uint32, address string)
 	mayBeOutgrown bool
 	trustFor      time.Duration
 	// refounded has the groups whose new eras this Server has begun.
@@ -111,7 +114,7 @@ type Server struct {
 // Open brings back the node's replicas and serves them.
 func Open(c Config) (*Server, error) {
 	s := &Server{
-		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown, trustFor: c.TrustFor,
+		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown, trustFor: c.TrustFor, suggest: c.Suggest,
 		shares:  newWorkerShares(newWorkers()),
 		asked:   make(chan struct{}, 1),
 		looks:   make(chan struct{}, maxLooks),
