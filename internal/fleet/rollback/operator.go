@@ -140,12 +140,17 @@ func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.
 	for _, node := range absent.Nodes {
 		away[node] = true
 	}
+	go func() { reply(w.waits(away), nil) }()
+}
+
+func (w *Witness) waits(away map[uint32]bool) *pb.Waits {
 	waits := &pb.Waits{}
 	if host := w.hostIfAny(); host != nil {
+		jammed := w.jammedNotaries(host, away)
 		for _, group := range host.Groups() {
 			missing, early := waitsOf(host, group)
 			if len(missing) == 0 {
-				missing = wouldWaitFor(host, group, away)
+				missing = wouldWaitFor(host, group, away, jammed)
 			}
 			if status, _ := host.Status(group); status.LacksCommits && status.Stopped == nil {
 				waits.Waits = append(waits.Waits, &pb.Wait{Group: group, LacksCommits: true})
@@ -154,26 +159,7 @@ func (w *Witness) handleWaits(_ transport.Peer, request []byte, reply transport.
 			}
 		}
 	}
-	reply(waits, nil)
-}
-
-// wouldWaitFor returns those that a group with a majority lacks, if too few are left to decide. One that is idle has not noticed.
-func wouldWaitFor(host *consensus.Host, group uint64, away map[uint32]bool) []transport.Peer {
-	absent := func(ids []consensus.ReplicaID) []transport.Peer {
-		return slices.DeleteFunc(convert(ids, consensus.ReplicaID.Peer), func(peer transport.Peer) bool { return !away[peer.Node] })
-	}
-	status, _ := host.Status(group)
-	if status.Stopped != nil || status.Recovering || away[status.Self.Peer().Node] {
-		return nil
-	}
-	voters, present := absent(status.Voters), func(peer transport.Peer) bool { return !away[peer.Node] }
-	if 2*len(voters) >= len(status.Voters) || consensus.Notaries(status.Notaries).CanNote(present) {
-		return nil
-	}
-	if consensus.Notaries(status.Notaries).Strict() {
-		return absent(status.Notaries)
-	}
-	return voters
+	return waits
 }
 
 // AskWaits asks nodes what they wait for, or would with those that are away, and needs no group to work. It takes at most
