@@ -12,8 +12,7 @@ That left a disk and a map from before the second key. Behind a cut they look ex
 So if any node has been removed or replaced, the first key's revocation is pending until the gateway that is asked has known another admin key for that long. It is applied, and told to all, at once. A gateway that knows such a key saves no more word, since its saved map may lag.
 The wait covers gateways that were never told, and replaces nothing. It goes by one process's clock, so no field is replicated.
 
-**Open,** as `two-old-gateways-take-the-first-key`: where no node was ever removed or replaced, two gateways that are both on old disks vouch for each other.
-`TestTwoGatewaysOnDisksFromBeforeThereWasASecondAdminTakeNoRevokedFirstKey` expects that.
+Two gateways that are both on old disks have [an entry of their own](bug-two-old-gateways-take-the-first-key.md).
 
 **Other ways.**
 

@@ -3,12 +3,17 @@ package node_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
@@ -112,7 +117,63 @@ func TestTwoGatewaysOnDisksFromBeforeThereWasASecondAdminTakeNoRevokedFirstKey(t
 	for began := time.Now(); !works && time.Since(began) < 5*time.Second; time.Sleep(50 * time.Millisecond) {
 		works = !strings.Contains(l.send(l.first, gateway, request, nil).body, "has restarted")
 	}
-	knownbug.ExpectSometimes(t, "two-old-gateways-take-the-first-key", works, "each takes the revoked key on the other's word")
+	if works {
+		t.Error("each takes the revoked key on the other's word")
+	}
+}
+
+// A large cluster deposits a change on a few nodes only, and a gateway saves its map when it likes.
+func TestTheFirstKeysRevocationIsPendingUntilEveryGatewayHasSavedIt(t *testing.T) {
+	l := newLocked(t)
+	config := l.newcomer("gateway", "gateway")
+	var failing atomic.Bool
+	config.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && strings.HasPrefix(op.Path, "/node/map") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	gateway := l.start(config)
+	l.await("it takes the key", func() bool { return l.send(l.first, gateway, "GET /tiles?location", nil).status == http.StatusOK })
+	failing.Store(true)
+	successor := l.clientWith(l.newKey("successor", client.KeyOptions{Admin: true}), l.nodes[0])
+	l.await("the revocation is pending for it", func() bool {
+		err := successor.RevokeKey(t.Context(), "admin")
+		if err == nil {
+			t.Fatal("the revocation has succeeded, and a restart would make the gateway forget it")
+		}
+		return slices.Equal(client.UnheardBy(err), []string{"gateway"})
+	})
+	failing.Store(false)
+	l.await("it succeeds", func() bool { return successor.RevokeKey(t.Context(), "admin") == nil })
+}
+
+func TestThreeGatewaysThatRestartWithoutTheRootTakeTheOnlyAdminKey(t *testing.T) {
+	l := newLocked(t)
+	var gateways []*process
+	var addresses []string
+	for i := range 3 {
+		gateways = append(gateways, l.start(l.newcomer(fmt.Sprint("g", i), "gateway")))
+		addresses = append(addresses, gateways[i].Advertise)
+	}
+	for _, p := range gateways {
+		l.await("it has saved its map and its word", func() bool {
+			return len(membership.LoadMap(p.FS, p.Dir, l.id, p.Log).Map().Members()) == 6 && !membership.LoadWord(membership.Config{FS: p.FS, Dir: p.Dir}).IsZero()
+		})
+	}
+	for _, p := range gateways {
+		must(t, p.stop())
+	}
+	l.cutOffTogether(addresses...)
+	for i, p := range gateways {
+		gateways[i] = l.start(p.Config)
+	}
+	l.await("it serves", func() bool {
+		return l.send(l.first, gateways[0], "POST /v1/Status", strings.NewReader("{}")).status == http.StatusOK
+	})
+	l.await("the guard lets the key pass", func() bool {
+		return !strings.Contains(l.send(l.first, gateways[0], "GET /tiles?location", nil).body, "has restarted")
+	})
 }
 
 func TestAGatewayThatRestartsWhileTheRootIsDownTakesTheKeysThatTheOtherNodesVouchFor(t *testing.T) {

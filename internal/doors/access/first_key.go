@@ -44,11 +44,16 @@ func (g *Guard) sightOtherAdmin() *sighting {
 	return seen
 }
 
+// IsFirstKey reports whether a key is the one that the cluster was founded with.
+func (g *Guard) IsFirstKey(key *varvepb.Key) bool {
+	return keyIn(g.maps.Map(), key.AccessKey).GetAccessKey() == trust.FirstAccessKey
+}
+
 // CheckEnded fails while a revoked key, of which every gateway has heard, could still work at one that comes back on an old disk.
 func (g *Guard) CheckEnded(revoked *varvepb.Key) error {
 	// A node that is removed has lost its roles, and its name may come back with others.
 	m, mayRunUntold := g.maps.Map(), func(node *clusterpb.Node) bool { return node.Removed || node.Incarnation > 1 }
-	if keyIn(m, revoked.AccessKey).GetAccessKey() != trust.FirstAccessKey || !slices.ContainsFunc(m.Nodes(), mayRunUntold) {
+	if !g.IsFirstKey(revoked) || !slices.ContainsFunc(m.Nodes(), mayRunUntold) {
 		return nil
 	}
 	left := g.news.trustFor

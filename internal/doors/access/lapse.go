@@ -58,7 +58,7 @@ func (g *Guard) askGateways(ctx context.Context) {
 			return
 		}
 		said := g.gateways.Ask(ctx)
-		g.news.compared.CompareAndSwap(false, said.Answered)
+		g.news.compared.CompareAndSwap(false, said.Compared)
 		if g.news.whole.CompareAndSwap(false, said.Whole); !said.LastWord.IsZero() {
 			g.news.relayedAt.CompareAndSwap(nil, &said.LastWord)
 		}
@@ -72,14 +72,15 @@ func (g *Guard) LastWord() time.Time {
 
 // trustsHearsay lets a key work after a restart while the root is down, for the rest of another gateway's time, if the map is known to
 // have every revocation. Else only the first key does, and only if the map shows no other admin, without whom that cannot be revoked.
-// If all gateways have restarted, that is for the rest of the time that this node had.
+// A gateway that has run since it had word was told of any revocation. If all have restarted, only their disks can tell, and two of those
+// may be old. With enough of them it is for the rest of the time that this node had.
 func (g *Guard) trustsHearsay(accessKey string) bool {
 	since := g.LastWord()
 	switch {
 	case g.news.whole.Load() && !since.IsZero():
-	case accessKey != trust.FirstAccessKey || !g.news.compared.Load() || otherAdmin(g.maps.Map()) != nil:
+	case accessKey != trust.FirstAccessKey || otherAdmin(g.maps.Map()) != nil:
 		return false
-	case since.IsZero():
+	case since.IsZero() && g.news.compared.Load():
 		since = g.gateways.SavedWord
 	}
 	return !since.IsZero() && !since.After(time.Now()) && !trust.HasLapsed(since, g.news.trustFor)

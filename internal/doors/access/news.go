@@ -30,7 +30,7 @@ type news struct {
 	// heardAt is the same for the last that was answered. It lapses after trustFor, unless that is 0.
 	heardAt  atomic.Pointer[time.Time]
 	trustFor time.Duration
-	// Until there is one, relayedAt is that of another gateway, whose map this node has taken, or nil. compared says that any has answered.
+	// Until there is one, relayedAt is that of another gateway, whose map this node has taken, or nil. compared is that of membership.Hearsay.
 	relayedAt atomic.Pointer[time.Time]
 	compared  atomic.Bool
 	// whole says that the map has had every deposited change at some time since the start.

@@ -46,12 +46,12 @@ func (goneRoot) Refresh(ctx context.Context) (uint32, error) {
 
 func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatewaysWord(t *testing.T) {
 	for name, c := range map[string]struct {
-		answers, otherAdmin bool
-		wordAge             time.Duration
-		opensFor            time.Duration
+		compared, otherAdmin bool
+		wordAge              time.Duration
+		opensFor             time.Duration
 	}{
-		"no gateway answers":                          {},
-		"one has had word lately":                     {true, false, 20 * time.Minute, 40 * time.Minute},
+		"too few gateways answer":                     {},
+		"one has had word lately":                     {false, false, 20 * time.Minute, 40 * time.Minute},
 		"one has had word, but may have been removed": {true, true, 20 * time.Minute, 0},
 		"one has had word too long ago":               {true, false, 2 * time.Hour, 0},
 		"all have restarted, and it may be revoked":   {true, true, 0, 0},
@@ -71,7 +71,7 @@ func TestAfterARestartWithoutTheRootTheFirstKeyOpensANamespaceOnlyOnAnotherGatew
 				guard := New(authority, root.gateway, goneRoot{root})
 				guard.TrustFor(time.Hour)
 				guard.Among(Gateways{SavedWord: time.Now().Add(-50 * time.Minute), Ask: func(context.Context) membership.Hearsay {
-					said := membership.Hearsay{Answered: c.answers}
+					said := membership.Hearsay{Compared: c.compared}
 					if c.wordAge > 0 {
 						said.LastWord = time.Now().Add(-c.wordAge)
 					}

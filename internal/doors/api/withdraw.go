@@ -22,7 +22,12 @@ func (w withdrawals) revokeKey(ctx context.Context, r *varvepb.RevokeKeyRequest)
 	if err != nil {
 		return nil, err
 	}
-	return key, errs.Pending(w.fleet.TellGateways(ctx), "key %q is revoked", key.Name)
+	unheard := w.fleet.TellGateways(ctx)
+	if len(unheard) == 0 && w.guard.IsFirstKey(key) {
+		// Gateways that all restart without the root take this key on the word of their disks.
+		unheard = w.fleet.SaveAtGateways(ctx)
+	}
+	return key, errs.Pending(unheard, "key %q is revoked", key.Name)
 }
 
 type revocation = func(context.Context, *varvepb.RevokeKeyRequest) (*varvepb.Key, error)

@@ -25,7 +25,16 @@ type nodeReports []nodeReport
 
 // TellGateways sends this node's map to every gateway, even one that is marked down, and names those that have not taken it.
 func (f *Fleet) TellGateways(ctx context.Context) (unheard []string) {
-	ctx, cancel := context.WithTimeout(ctx, answerPatience)
+	return f.tellGateways(ctx, answerPatience, membership.TellNode)
+}
+
+// SaveAtGateways is TellGateways, but each must sync the map too, unless it has no room.
+func (f *Fleet) SaveAtGateways(ctx context.Context) (unsaved []string) {
+	return f.tellGateways(ctx, syncPatience, membership.Offer)
+}
+
+func (f *Fleet) tellGateways(ctx context.Context, patience time.Duration, tell func(context.Context, *transport.Net, *cluster.Map, transport.Peer) bool) (unheard []string) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	m := f.maps.Map()
 	gateways := filter(m.Members(), (*clusterpb.Node).GetGateway)
@@ -33,7 +42,7 @@ func (f *Fleet) TellGateways(ctx context.Context) (unheard []string) {
 	var calls sync.WaitGroup
 	for i, node := range gateways {
 		calls.Go(func() {
-			if !membership.TellNode(ctx, f.net, m, cluster.Peer(node)) {
+			if !tell(ctx, f.net, m, cluster.Peer(node)) {
 				unheard[i] = node.Name
 			}
 		})
@@ -73,20 +82,21 @@ func (reports nodeReports) lackingNotaries() map[uint64]bool {
 	return lacking
 }
 
-// lackingRoom returns the namespaces that add no files, since their leader is short of room, or voters that it cannot do without.
+// lackingRoom returns the namespaces that add no files, since their leader's disk is full, or voters that they cannot do without are short of room.
 func (reports nodeReports) lackingRoom(m *cluster.Map) map[uint64]bool {
-	short, roomy, lacking := map[transport.Peer]bool{}, map[transport.Peer]bool{}, map[uint64]bool{}
+	full, short, roomy, lacking := map[transport.Peer]bool{}, map[transport.Peer]bool{}, map[transport.Peer]bool{}, map[uint64]bool{}
 	for _, said := range reports {
 		// One that is slow to report is not down yet.
 		is := said.GetMetaLow() || said.GetMetaFull()
-		short[cluster.Peer(said.node)], roomy[cluster.Peer(said.node)] = is, !is
+		peer := cluster.Peer(said.node)
+		full[peer], short[peer], roomy[peer] = said.GetMetaFull(), is, !is
 	}
 	leaders := reports.leaders()
 	for _, ns := range liveNamespaces(m) {
 		count := func(such map[transport.Peer]bool) int {
 			return countFunc(ns.Replicas, func(replica uint64) bool { return such[peerOf(replica)] })
 		}
-		lacking[ns.Id] = short[peerOf(leaders[ns.Id].GetId())] || count(short) > 0 && count(roomy) <= len(ns.Replicas)/2
+		lacking[ns.Id] = full[peerOf(leaders[ns.Id].GetId())] || count(short) > 0 && count(roomy) <= len(ns.Replicas)/2
 	}
 	return lacking
 }

@@ -135,13 +135,21 @@ func needsThirdDisk(m *cluster.Map) bool {
 	})
 }
 
-// offer reports whether a node has saved the map, or has no room for it.
+// offer is Offer, but soon gives up on a node that does not answer.
 func offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	greeting, cancelGreeting := context.WithTimeout(ctx, 2*depositHedge)
 	defer cancelGreeting()
-	if _, err := net.Call(greeting, peer, transport.Control, kindPing, newPush(m, m.Epoch())); err != nil || !TellNode(ctx, net, m, peer) {
+	if _, err := net.Call(greeting, peer, transport.Control, kindPing, newPush(m, m.Epoch())); err != nil {
+		return false
+	}
+	return Offer(ctx, net, m, peer)
+}
+
+// Offer reports whether a node has saved the map, or has no room for it.
+func Offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {
+	if !TellNode(ctx, net, m, peer) {
 		return false
 	}
 	_, err := net.Call(ctx, peer, transport.Control, kindSave, &membershippb.Ping{Epoch: m.Epoch()})

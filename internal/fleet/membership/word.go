@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -50,9 +51,10 @@ func ServeWord(net *transport.Net, maps *cluster.Cache, last func() time.Time) {
 
 // Hearsay is what other nodes have told a gateway in the root's place.
 type Hearsay struct {
-	// LastWord is the latest time at which another gateway had word from the root, or zero. Answered says that any gateway has answered.
+	// LastWord is the latest time at which another gateway had word from the root, or zero.
 	LastWord time.Time
-	Answered bool
+	// Compared says that the map has been compared with those of gateways on so many machines that one of the disks is sound.
+	Compared bool
 	// Whole says that so many nodes have given their maps that one of them had each deposit.
 	Whole bool
 }
@@ -63,7 +65,7 @@ func AskAround(ctx context.Context, net *transport.Net, maps *cluster.Cache) (sa
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	heard := map[transport.Peer]bool{}
+	heard, gateways := map[transport.Peer]bool{}, []*clusterpb.Node{maps.Map().Node(net.Self().Node)}
 	for _, node := range slices.DeleteFunc(maps.Map().Members(), func(node *clusterpb.Node) bool { return node.Id == net.Self().Node }) {
 		calls.Go(func() {
 			asked, word := time.Now(), &membershippb.Word{}
@@ -77,7 +79,10 @@ func AskAround(ctx context.Context, net *transport.Net, maps *cluster.Cache) (sa
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			heard[cluster.Peer(node)], said.Answered = true, said.Answered || node.Gateway
+			sameMachine := func(other *clusterpb.Node) bool { return other == nil || cluster.SameMachine(node, other) }
+			if heard[cluster.Peer(node)] = true; node.Gateway && !slices.ContainsFunc(gateways, sameMachine) {
+				gateways = append(gateways, node)
+			}
 			at := asked.Add(-time.Duration(max(word.AgeMs, 0)) * time.Millisecond)
 			if word.Epoch != 0 && maps.Map().Epoch() >= word.Epoch && at.After(said.LastWord) {
 				said.LastWord = at
@@ -85,6 +90,7 @@ func AskAround(ctx context.Context, net *transport.Net, maps *cluster.Cache) (sa
 		})
 	}
 	calls.Wait()
+	said.Compared = len(gateways) > consensus.FaultyDisks
 	outside := depositaries(maps.Map(), net.Suspect)
 	needed := depositsNeeded(len(outside))
 	said.Whole = len(slices.DeleteFunc(outside, func(node *clusterpb.Node) bool { return heard[cluster.Peer(node)] })) < needed
