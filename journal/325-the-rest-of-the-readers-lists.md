@@ -35,6 +35,8 @@ They were judged by reading the code and the journal at daffa6cd. None was run f
 
 | item | outcome |
 | --- | --- |
+| An idle group with a dead follower and notaries that cannot write | [Fixed](bug-status-misses-an-idle-groups-wait.md). |
+| node-rm-needs-force; `ns create` on three nodes with one down | Both are true refusals that change nothing, and are in limits.md. P47 asks for the first while the other shards are unread, and no promise has a namespace made with fewer replicas than it is to have. |
 | keeper-excuse | The drill no longer excuses what came after that recovery. |
 | checker-false-alarms | The two fields of one name are [mended](bug-checker-false-alarms.md). |
 | large-from-a-moving-ref | Its stale marks have gone. |
@@ -54,10 +56,8 @@ A gateway could hold the listing's version. But S3's clients never say that they
 
 | item | what is left |
 | --- | --- |
-| An idle group with a dead follower and notaries that cannot write | `status` says that nothing need be done, since `wouldWaitFor` counts only those that are away. |
 | full-beside-down | Writes end `unknown`, and not `full`. |
 | paused-job-looks-dead | The libraries renew less often than every 15 s, and no reply says when they should not. |
-| node-rm-needs-force; `ns create` on three nodes with one down | Both are refused. |
 | held-writers-unordered, slow-judge-garbage, fixed-rate-backlog, four-voters-four-machines, two-old-disks-of-the-root | Work waits, as the lists say. |
 | mirror-rm-keeps-name | It was not checked again. |
 | slow-followers-unavailable, election-storm-309, seed 7322363 | Each was seen once, and never explained. |

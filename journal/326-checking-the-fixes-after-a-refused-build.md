@@ -44,9 +44,7 @@ At daffa6cd, 157 of 160 mutants were caught. At 96eb50e9 the other three were, a
 - A mirror of a mirror that lacks keys says nothing of that.
 - Over s3fs, `exists` of an all-digit name in an absent bucket raises `HTTPClientError`.
 - Past retention, the repeat of a keyed `mv -r` or `fs.mv` is `not_found`.
-- `status` never says that an old disk went on, and for a moment said `ok` while the audit found its shards absent. It still counts a leader that is low on room as refusing writes.
-- Three removed machines of six that run on behind a cut might confirm each other's snapshots with no limit of time.
-- A second admin key that is demoted and promoted again may shorten the first key's wait.
+- `status` never says that an old disk went on, and for a moment said `ok` while the audit found its shards absent. Only the node's log says the first. The second lasts until the namespaces have checked that store, as after any crash.
 - After a restart of every node, a store that is back empty at a new address left the root waiting, once.
 - A key with over 16 namespaces on a node may take every read worker. `longestHoldMs` may starve a large commit behind busy stores.
 
