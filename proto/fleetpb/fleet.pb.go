@@ -30,9 +30,11 @@ type Replicas struct {
 	// Its store may lack shards, and the root or the namespaces have not been told yet.
 	StoreInDoubt bool `protobuf:"varint,85,opt,name=store_in_doubt,json=storeInDoubt,proto3" json:"store_in_doubt,omitempty"`
 	// As in Report.
-	MetaFull      bool `protobuf:"varint,570,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
-	MetaLow       bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
-	StoreDead     bool `protobuf:"varint,160,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
+	MetaFull  bool `protobuf:"varint,570,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
+	MetaLow   bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`
+	StoreDead bool `protobuf:"varint,160,opt,name=store_dead,json=storeDead,proto3" json:"store_dead,omitempty"`
+	// Its disk has failed, so it runs no replica.
+	MetaStopped   bool `protobuf:"varint,572,opt,name=meta_stopped,json=metaStopped,proto3" json:"meta_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Replicas) GetMetaLow() bool {
 func (x *Replicas) GetStoreDead() bool {
 	if x != nil {
 		return x.StoreDead
+	}
+	return false
+}
+
+func (x *Replicas) GetMetaStopped() bool {
+	if x != nil {
+		return x.MetaStopped
 	}
 	return false
 }
@@ -1031,14 +1040,15 @@ var File_fleetpb_fleet_proto protoreflect.FileDescriptor
 
 const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\x1a\x17clusterpb/cluster.proto\"\xbc\x01\n" +
+	"\x13fleetpb/fleet.proto\x12\vvarve.fleet\x1a\x17clusterpb/cluster.proto\"\xe0\x01\n" +
 	"\bReplicas\x120\n" +
 	"\breplicas\x18\x01 \x03(\v2\x14.varve.fleet.ReplicaR\breplicas\x12$\n" +
 	"\x0estore_in_doubt\x18U \x01(\bR\fstoreInDoubt\x12\x1c\n" +
 	"\tmeta_full\x18\xba\x04 \x01(\bR\bmetaFull\x12\x1a\n" +
 	"\bmeta_low\x18\xbb\x04 \x01(\bR\ametaLow\x12\x1e\n" +
 	"\n" +
-	"store_dead\x18\xa0\x01 \x01(\bR\tstoreDead\"\x94\x01\n" +
+	"store_dead\x18\xa0\x01 \x01(\bR\tstoreDead\x12\"\n" +
+	"\fmeta_stopped\x18\xbc\x04 \x01(\bR\vmetaStopped\"\x94\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +

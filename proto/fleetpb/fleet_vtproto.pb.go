@@ -31,6 +31,7 @@ func (m *Replicas) CloneVT() *Replicas {
 	r.MetaFull = m.MetaFull
 	r.MetaLow = m.MetaLow
 	r.StoreDead = m.StoreDead
+	r.MetaStopped = m.MetaStopped
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
@@ -390,6 +391,18 @@ func (m *Replicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MetaStopped {
+		i--
+		if m.MetaStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x23
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MetaLow {
 		i--
@@ -1400,6 +1413,9 @@ func (m *Replicas) SizeVT() (n int) {
 	if m.MetaLow {
 		n += 3
 	}
+	if m.MetaStopped {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1886,6 +1902,26 @@ func (m *Replicas) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MetaLow = bool(v != 0)
+		case 572:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetaStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MetaStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -231,14 +231,8 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 // knownNeeds says what may need some nodes that are down, without reading a shard. It also names the namespaces that wait for them,
 // and those whose backups may need them.
 func (f *Fleet) knownNeeds(ctx context.Context, m *cluster.Map, nodes leavers, t turnout, waiting []uint64) (why reasons, unchecked, behind []string) {
-	var stalled, lost, uncounted []string
-	for _, g := range groups(m) {
-		others := countFunc(g.replicas, func(replica uint64) bool {
-			return t.answered[peerOf(replica).Node] && !m.Lost(g.id, consensus.ReplicaID(replica))
-		})
-		stalled = appendIf(holdsOneOf(g.replicas, nodes) && 2*others <= len(g.replicas), stalled, g.name)
-	}
-	why.addIfAny("these groups have no majority on the nodes that answer, and may never have one again", stalled)
+	var lost, uncounted []string
+	why.addIfAny("these groups have no majority on the nodes that answer, and may never have one again", t.stalledWithout(m, nodes))
 	counts := f.countHeldLost(ctx, t.failed.markIn(m), nodes.stores(), t)
 	for _, c := range counts {
 		lost = appendIf(c.answer.HeldLost > 0, lost, fmt.Sprintf("up to %d of %s", c.answer.HeldLost, c.ns.Name))
@@ -258,6 +252,17 @@ func (f *Fleet) knownNeeds(ctx context.Context, m *cluster.Map, nodes leavers, t
 		behind = f.backupsNeeding(ctx, m, nodes, counts)
 	}
 	return why, unchecked, behind
+}
+
+// stalledWithout names the groups of some nodes that have no majority on sound disks that answer.
+func (t turnout) stalledWithout(m *cluster.Map, nodes leavers) (stalled []string) {
+	for _, g := range groups(m) {
+		others := countFunc(g.replicas, func(replica uint64) bool {
+			return t.answered[peerOf(replica).Node] && !t.stopped[peerOf(replica).Node] && !m.Lost(g.id, consensus.ReplicaID(replica))
+		})
+		stalled = appendIf(holdsOneOf(g.replicas, nodes) && 2*others <= len(g.replicas), stalled, g.name)
+	}
+	return stalled
 }
 
 // countHeldLost sums, for each namespace, the packs on each of some stores that cannot be read from the stores that answer.

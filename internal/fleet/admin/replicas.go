@@ -55,7 +55,7 @@ func replicasOf(groups *consensus.Host) *fleetpb.Replicas {
 	if groups == nil {
 		return replicas
 	}
-	replicas.MetaFull = groups.DiskFull()
+	replicas.MetaFull, replicas.MetaStopped = groups.DiskFull(), groups.Soundness().Failure != nil
 	for _, group := range groups.Groups() {
 		status, held := groups.Status(group)
 		if !held || status.Stopped != nil || status.Recovering {
@@ -84,9 +84,9 @@ type turnout struct {
 	answered map[uint32]bool
 	inDoubt  map[uint32]bool               // of stores
 	replicas map[uint64][]*fleetpb.Replica // by group
-	// Replicas on full disks take no commit, and those on low ones none that adds files.
-	full, low map[uint32]bool
-	failed    failedStores
+	// Replicas on full disks take no commit, and those on low ones none that adds files. Those on failed ones have stopped.
+	full, low, stopped map[uint32]bool
+	failed             failedStores
 }
 
 func (f *Fleet) callOut(m *cluster.Map) turnout { return f.callOutWithin(m, answerPatience) }
@@ -94,7 +94,7 @@ func (f *Fleet) callOut(m *cluster.Map) turnout { return f.callOutWithin(m, answ
 // callOutWithin gives the nodes that are marked down a time of their own.
 func (f *Fleet) callOutWithin(m *cluster.Map, markedDown time.Duration) turnout {
 	t := turnout{answered: map[uint32]bool{}, inDoubt: map[uint32]bool{}, replicas: map[uint64][]*fleetpb.Replica{}}
-	t.full, t.low, t.failed = map[uint32]bool{}, map[uint32]bool{}, failedStores{}
+	t.full, t.low, t.stopped, t.failed = map[uint32]bool{}, map[uint32]bool{}, map[uint32]bool{}, failedStores{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, node := range m.Members() {
@@ -112,7 +112,7 @@ func (f *Fleet) callOutWithin(m *cluster.Map, markedDown time.Duration) turnout 
 			mu.Lock()
 			defer mu.Unlock()
 			t.answered[node.Id], t.inDoubt[node.Id] = true, answer.StoreInDoubt
-			t.full[node.Id], t.low[node.Id] = answer.MetaFull, answer.MetaLow
+			t.full[node.Id], t.low[node.Id], t.stopped[node.Id] = answer.MetaFull, answer.MetaLow, answer.MetaStopped
 			t.failed[cluster.Peer(node)] = answer.StoreDead
 			for _, replica := range answer.Replicas {
 				t.replicas[replica.Group] = append(t.replicas[replica.Group], replica)

@@ -73,7 +73,7 @@ func (f *Fleet) Status(ctx context.Context, _ *varvepb.StatusRequest) (*varvepb.
 	}
 	r.addGroups(reports())
 	r.addHomes()
-	r.addWaits(waits(), reports().silent())
+	r.addWaits(waits(), reports())
 	r.addReports(reports())
 	r.addSlow(reports())
 	r.addProtection(counts, reports().lackingRoom(m))
@@ -229,10 +229,10 @@ func (r report) addGroups(reports nodeReports) {
 }
 
 // addWaits names who is waited for under rule 8, which is the one wait that may need an operator.
-func (r report) addWaits(waits []rollback.Wait, silent map[uint32]bool) {
+func (r report) addWaits(waits []rollback.Wait, reports nodeReports) {
 	var culprits, commands, lacking []string
 	waits = filter(waits, func(wait rollback.Wait) bool { return !wait.Early })
-	needed := r.awaitedMajorities(waits, silent)
+	needed := r.awaitedMajorities(waits, reports)
 	for _, wait := range waits {
 		waiter := "node " + nodeName(r.m, wait.Node)
 		if wait.Group == cluster.RootGroup {
@@ -260,9 +260,12 @@ func (r report) addWaits(waits []rollback.Wait, silent map[uint32]bool) {
 }
 
 // awaitedMajorities returns the nodes that are waited for, and leave some group no majority. To wipe or remove one could end its last chance.
-// A notary that answers, and only cannot save its notes, is missing from no majority.
-func (r report) awaitedMajorities(waits []rollback.Wait, silent map[uint32]bool) map[transport.Peer]bool {
-	awaited, needed := map[transport.Peer]bool{}, map[transport.Peer]bool{}
+// A notary that answers, and only cannot save its notes, is missing from no majority. One whose disk has failed is missing from all.
+func (r report) awaitedMajorities(waits []rollback.Wait, reports nodeReports) map[transport.Peer]bool {
+	awaited, needed, silent := map[transport.Peer]bool{}, map[transport.Peer]bool{}, reports.silent()
+	for _, said := range reports {
+		awaited[cluster.Peer(said.node)] = said.GetMetaFailed() || said.GetMetaDamaged()
+	}
 	for _, wait := range waits {
 		for _, peer := range wait.For {
 			isSilent, asked := silent[peer.Node]
