@@ -2,6 +2,7 @@
  * Raft among three voters, when one that restarts passes over a silent voter on the word of notaries (rule 8).
  *
  * An election or a commit is decided on the promises of all three voters, or of two once the notaries have noted it.
+ * Notes of two entries may overlap. A notary that answers after one write, and loses that one, is an old one.
  * A promise waits at its leader or candidate for as long as it likes, which stands for every delay on its way too.
  * Those of a set of notaries that note, and those that are asked, always meet, so each set is one notary here. With RENAME one entry names a new set,
  * and with UPGRADE there was none before it. With REMOVE that entry removes voter 2 instead.
@@ -16,8 +17,10 @@
  * holders, be they voters that have promised or notaries that have noted, and a restart does without any k. Then two faults lose nothing,
  * whoever is silent. With ALWAYS_NOTED each set is again one notary, which stands for a sound holder that a restart meets (quorum.pml).
  * A search of either with SECOND_LOSER takes minutes, so journal/bug-old-voter-old-notary.md has those.
- * Two old disks from before a naming hear of it only from the former set. So a group is founded with one, and one of level 1 notes its
- * successor even if every voter has that, which FORMER_SPARED takes away.
+ * Two old disks from before a naming hear of it only from the former set, so a group is founded with one. With FINISH the former is of
+ * level 1, and notes nothing that every voter has. But every disk has recorded the new level by then, so no voter is passed over on its word.
+ * With UNNAMED there is no former set, and two are presumed: a restart asks both, since it cannot know which its group went by.
+ * Both hold with the flags of their checks below, less the last. Those searches take minutes too.
  * The search starts with voter 1 leading term 1, and its first entry on no other disk.
  *
  * check: holds -DLOSER=0
@@ -42,7 +45,8 @@
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2 -DFAULTY=1
  * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DRENAME -DUPGRADE
- * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DRENAME -DFORMER_SPARED
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DRENAME -DFINISH -DNO_LEVEL_TOLD
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DUNNAMED -DONLY_PRESUMED
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
  * check: nothingLost -DLOSER=0 -DOTHER_LOSER=1 -DTERMS=2 -DNO_SILENCE -DNO_FLOOR_REACHED
  * check: nothingLost -DLOSER=0 -DEMPTIED=1 -DTERMS=2 -DNO_SILENCE -DNO_ASKING
@@ -145,6 +149,8 @@ hidden byte i, t;
 #endif
 #if defined(SILENT)
 #define inForce 3
+#elif defined(UNNAMED)
+#define inForce (start[self] == 0 -> 1 : 2)
 #elif defined(REMOVE)
 #define inForce 1
 #elif defined(NO_FORMER_SET)
@@ -153,7 +159,9 @@ hidden byte i, t;
 #define inForce (me.applied -> 2 : (holdsNaming(self) -> 2 | FORMER : FORMER))
 #endif
 #define knowsApplied (me.applied || me.toldApplied)
-#if defined(SILENT)
+#if defined(ONLY_PRESUMED)
+#define toAsk 2
+#elif defined(SILENT) || defined(UNNAMED)
 #define toAsk 3
 #elif defined(REMOVE)
 #define toAsk 1
@@ -164,6 +172,8 @@ hidden byte i, t;
 #endif
 #ifdef NO_FIRST_NAMING
 #define hasNotaries true
+#elif defined(FINISH) && !defined(NO_LEVEL_TOLD)
+#define hasNotaries knowsApplied
 #else
 #define hasNotaries (FORMER || knowsApplied)
 #endif
@@ -194,8 +204,8 @@ hidden byte i, t;
 #define held(s) (holders(s) > SILENT + FAULTY)
 #define askedEnough (VOTERS - 1 - count(me.heard) + 2 - count(me.asked) <= SILENT)
 #else
-#ifdef FORMER_SPARED
-#define held(s) within(inForce, me.noted[s] | (within(voters, me.backers[s]) && holdsNaming(self)))
+#ifdef FINISH
+#define held(s) within(inForce, me.noted[s] | within(voters, me.backers[s]))
 #else
 #define held(s) within(inForce, me.noted[s])
 #endif
