@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
@@ -15,7 +16,7 @@ import (
 // levelRecord writes into a node's directory which level it needs, for checkFormats.
 type levelRecord struct {
 	mu       sync.Mutex
-	required uint32
+	required atomic.Uint32
 	closed   bool
 }
 
@@ -24,7 +25,7 @@ func (n *node) requireLevel(needed uint32) error {
 	r := &n.levels
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := level.Check(needed); err != nil || needed <= max(r.required, level.One) {
+	if err := level.Check(needed); err != nil || needed <= max(r.required.Load(), level.One) {
 		return err
 	} else if r.closed {
 		return errors.New("the node is stopping")
@@ -40,7 +41,7 @@ func (n *node) requireLevel(needed uint32) error {
 	if err := n.changeIdentity(func(next *membershippb.Identity) { next.Level = record.Level }); err != nil {
 		return err
 	}
-	r.required = record.Level
+	r.required.Store(record.Level)
 	return nil
 }
 

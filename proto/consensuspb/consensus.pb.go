@@ -632,7 +632,9 @@ type Answer struct {
 	// The sender is neither in recovery nor below its floor, so its log lacks nothing that was decided on its word.
 	Settled bool `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The asker has said that a majority outvoted its rows, and may have crashed before that was on its disk.
-	Outvoted      bool `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	Outvoted bool `protobuf:"varint,14,opt,name=outvoted,proto3" json:"outvoted,omitempty"`
+	// As in Note.
+	Upgraded      bool `protobuf:"varint,15,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +767,13 @@ func (x *Answer) GetOutvoted() bool {
 	return false
 }
 
+func (x *Answer) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
+}
+
 // Naming is the entry by which a group takes other notaries, or none.
 type Naming struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -837,7 +846,9 @@ type Note struct {
 	Sets     []byte `protobuf:"bytes,8,opt,name=sets,proto3" json:"sets,omitempty"`
 	AsksSets bool   `protobuf:"varint,9,opt,name=asks_sets,json=asksSets,proto3" json:"asks_sets,omitempty"`
 	// Only in the file, in place of `sets`: an earlier note's group, which has the same.
-	SetsOf        uint64 `protobuf:"fixed64,10,opt,name=sets_of,json=setsOf,proto3" json:"sets_of,omitempty"`
+	SetsOf uint64 `protobuf:"fixed64,10,opt,name=sets_of,json=setsOf,proto3" json:"sets_of,omitempty"`
+	// From a notary to a restarted voter: its disk has recorded level 2, so a set of level 1 may have been replaced without a note.
+	Upgraded      bool `protobuf:"varint,11,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +951,13 @@ func (x *Note) GetSetsOf() uint64 {
 		return x.SetsOf
 	}
 	return 0
+}
+
+func (x *Note) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
 }
 
 // Sets are those of which a group's next decision needs one at least.
@@ -1987,7 +2005,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05Probe\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04plea\x18\x02 \x01(\bR\x04plea\x122\n" +
-	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xdb\x05\n" +
+	"\amembers\x18\x03 \x01(\v2\x18.varve.consensus.MembersR\amembers\"\xf7\x05\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2006,7 +2024,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\bremovals\x18\v \x03(\v2%.varve.consensus.Answer.RemovalsEntryR\bremovals\x12>\n" +
 	"\anamings\x18\f \x03(\v2$.varve.consensus.Answer.NamingsEntryR\anamings\x12\x18\n" +
 	"\asettled\x18\r \x01(\bR\asettled\x12\x1a\n" +
-	"\boutvoted\x18\x0e \x01(\bR\boutvoted\x1a=\n" +
+	"\boutvoted\x18\x0e \x01(\bR\boutvoted\x12\x1a\n" +
+	"\bupgraded\x18\x0f \x01(\bR\bupgraded\x1a=\n" +
 	"\x0fPromotionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a;\n" +
@@ -2018,7 +2037,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.varve.consensus.NamingR\x05value:\x028\x01\"<\n" +
 	"\x06Naming\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
-	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\x9a\x02\n" +
+	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\xb6\x02\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2031,7 +2050,8 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04sets\x18\b \x01(\fR\x04sets\x12\x1b\n" +
 	"\tasks_sets\x18\t \x01(\bR\basksSets\x12\x17\n" +
 	"\asets_of\x18\n" +
-	" \x01(\x06R\x06setsOf\"3\n" +
+	" \x01(\x06R\x06setsOf\x12\x1a\n" +
+	"\bupgraded\x18\v \x01(\bR\bupgraded\"3\n" +
 	"\x04Sets\x12+\n" +
 	"\x04sets\x18\x01 \x03(\v2\x17.varve.consensus.NamingR\x04sets\"\xb6\x01\n" +
 	"\x05Notes\x12+\n" +

@@ -208,6 +208,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.NoLog = m.NoLog
 	r.Settled = m.Settled
 	r.Outvoted = m.Outvoted
+	r.Upgraded = m.Upgraded
 	if rhs := m.Promotions; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -275,6 +276,7 @@ func (m *Note) CloneVT() *Note {
 	r.Removed = m.Removed
 	r.AsksSets = m.AsksSets
 	r.SetsOf = m.SetsOf
+	r.Upgraded = m.Upgraded
 	if rhs := m.Starts; rhs != nil {
 		tmpContainer := make([]*Start, len(rhs))
 		for k, v := range rhs {
@@ -1227,6 +1229,16 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Upgraded {
+		i--
+		if m.Upgraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Outvoted {
 		i--
 		if m.Outvoted {
@@ -1449,6 +1461,16 @@ func (m *Note) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Upgraded {
+		i--
+		if m.Upgraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.SetsOf != 0 {
 		i -= 8
@@ -2760,6 +2782,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Outvoted {
 		n += 2
 	}
+	if m.Upgraded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2819,6 +2844,9 @@ func (m *Note) SizeVT() (n int) {
 	}
 	if m.SetsOf != 0 {
 		n += 9
+	}
+	if m.Upgraded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4960,6 +4988,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Outvoted = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Upgraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5337,6 +5385,26 @@ func (m *Note) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SetsOf = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Upgraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

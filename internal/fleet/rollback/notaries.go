@@ -46,6 +46,7 @@ func (w *Witness) serveAsNotary(ctx context.Context) {
 		MustExist:      w.HasRun && w.Maps.Map().Level() >= level.One, // Level 0 had no notaries.
 		MustHaveRecord: w.HasRun && w.Maps.Map().Level() >= level.Two,
 		Deleted:        func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
+		Upgraded:       w.Upgraded,
 	})
 }
 
@@ -126,6 +127,15 @@ func (w *Witness) PresumedNotaries(group uint64, voters []consensus.ReplicaID) (
 	}
 	return set
 }
+
+// PossibleNotaries is that of consensus.Directory.
+func (w *Witness) PossibleNotaries() (peers []transport.Peer) {
+	w.withPool(func(p *notaryPool) { peers = p.all })
+	return peers
+}
+
+// Upgraded is that of consensus.Directory.
+func (w *Witness) Upgraded() bool { return w.RecordedLevel != nil && w.RecordedLevel() >= level.Two }
 
 // StillANotary reports whether a learner must not vote yet, since its group is about to name notaries that suit it better then.
 func (w *Witness) StillANotary(status consensus.Status, learner consensus.ReplicaID) (due bool) {

@@ -74,6 +74,8 @@ type testNode struct {
 // directory is what a test lets a node know from outside its groups.
 type directory struct {
 	presumed   atomic.Pointer[Notaries]
+	nodes      int
+	upgraded   atomic.Bool
 	unsure     atomic.Bool
 	unchecked  atomic.Bool
 	voters     atomic.Pointer[[]ReplicaID]
@@ -92,8 +94,10 @@ func (d *directory) PresumedNotaries(uint64, []ReplicaID) Notaries {
 	return nil
 }
 
-func (d *directory) DoneWithout(transport.Peer) {}
-func (d *directory) Leads(uint64)               {}
+func (d *directory) PossibleNotaries() []transport.Peer { return peersOf(upTo(d.nodes)) }
+func (d *directory) Upgraded() bool                     { return d.upgraded.Load() }
+func (d *directory) DoneWithout(transport.Peer)         {}
+func (d *directory) Leads(uint64)                       {}
 
 func (d *directory) Voters(uint64) []ReplicaID {
 	if voters := d.voters.Load(); voters != nil {
@@ -144,7 +148,7 @@ func newClusterOn(t testing.TB, mesh *transporttest.Mesh, nodes int, config Conf
 		c.config.MaxLogBytes = 2 << 20
 	}
 	for n := 1; n <= nodes; n++ {
-		c.nodes = append(c.nodes, &testNode{fs: disktest.New()})
+		c.nodes = append(c.nodes, &testNode{fs: disktest.New(), knows: directory{nodes: nodes}})
 		c.start(n)
 		t.Cleanup(func() { c.stop(n) })
 	}

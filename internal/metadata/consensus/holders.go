@@ -8,7 +8,6 @@ import (
 
 // A member of a strict set holds a decision if it has noted it, or has promised it as a voter. So a restart must hear both
 // the replica and the notary of a voter's node. A set of level 1 counts only notes, and asks for none if every voter has promised.
-// But it must note the naming of a strict one, since two old voters would else go by its rules, and pass over the third.
 
 func nobody[T any](T) bool { return false }
 
@@ -23,10 +22,7 @@ func (r *replica) isHeld(wanted extent, sets [][]uint64, noted func(transport.Pe
 		if set.Strict() {
 			return !set.CanNote(holds)
 		}
-		if slices.ContainsFunc(r.seen.Voters, lacks) {
-			return !set.CanNote(noted)
-		}
-		return slices.ContainsFunc(sets, isStrict) && !set.CanNote(func(peer transport.Peer) bool { return noted(peer) || excused(NewReplicaID(peer, 0)) })
+		return slices.ContainsFunc(r.seen.Voters, lacks) && !set.CanNote(noted)
 	})
 }
 
@@ -80,18 +76,17 @@ func (r *replica) isNoted(excused func(ReplicaID) bool) bool {
 
 // votersAreTooFew reports whether a note is needed even if every voter answers.
 func (r *replica) votersAreTooFew() bool {
-	sets := r.notarySets()
-	return slices.ContainsFunc(sets, isStrict) && slices.ContainsFunc(sets, func(ids []uint64) bool {
+	return slices.ContainsFunc(r.notarySets(), func(ids []uint64) bool {
 		set := NotariesFromWire(ids)
-		return !set.CanNote(func(peer transport.Peer) bool { return set.Strict() && r.voterOn(peer) != 0 })
+		return set.Strict() && !set.CanNote(func(peer transport.Peer) bool { return r.voterOn(peer) != 0 })
 	})
 }
 
 // countsOn reports whether a peer could be excused as a holder.
 func (r *replica) countsOn(peer transport.Peer) bool {
-	sets := r.notarySets()
-	return r.voterOn(peer) != 0 ||
-		slices.ContainsFunc(sets, isStrict) && slices.ContainsFunc(slices.Concat(sets...), func(id uint64) bool { return ReplicaID(id).Peer() == peer })
+	return r.voterOn(peer) != 0 || slices.ContainsFunc(slices.Concat(r.notarySets()...), func(id uint64) bool {
+		return ReplicaID(id).Peer() == peer && Notaries{ReplicaID(id)}.Strict()
+	})
 }
 
 // awaitedHolders returns the voters that lack what the note is about, and the members of strict sets that have failed to take it.

@@ -17,7 +17,7 @@ import (
 // A group names its notaries in its own log. A set is in force from when its entry is appended until the next such entry
 // is applied, so the former set holds the change too. An old image that asks that one then finds that it is behind.
 // A namespace is founded with a set. A group that has none, as one from a smaller cluster, goes by the one that it would name.
-// It passes over no voter, since another replica may presume another.
+// Another replica, or this one before its disk went back, may have presumed another. So it passes over no voter, and asks every node.
 
 const (
 	// entryNaming holds a Naming. Like entryCheckpoint, it is no type of Raft's.
@@ -48,9 +48,6 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) err
 	if !h.notariesAnswer(ctx, set) {
 		return errs.New(errs.Unavailable, "too few of the nodes %v answer", set)
 	}
-	if status, _ := h.Status(group); set.Strict() && !h.canHandOn(ctx, group, status.Notaries) {
-		return errs.New(errs.Unavailable, "too few of the notaries %v can note their successors", status.Notaries)
-	}
 	done := make(chan error, 1)
 	h.submit(group, &proposal{kind: entryNaming, data: data, done: func(_ any, err error) { done <- err }})
 	select {
@@ -59,19 +56,6 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) err
 	case <-ctx.Done():
 		return errs.New(errs.Unknown, "the notaries were proposed, but %v", ctx.Err())
 	}
-}
-
-// canHandOn tries a set of level 1, which a sound group does not need until it names a strict one (holders.go).
-func (h *Host) canHandOn(ctx context.Context, group uint64, former Notaries) bool {
-	if former.Strict() {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	failures := TryNotaries(ctx, h.config.Net, former.peers())
-	return former.CanNote(func(peer transport.Peer) bool {
-		return failures[peer] == nil || h.config.Directory.LostDisk(group, NewReplicaID(peer, 0))
-	})
 }
 
 func (h *Host) notariesAnswer(ctx context.Context, set Notaries) bool {

@@ -37,6 +37,8 @@ type NotaryConfig struct {
 	MustHaveRecord bool
 	// Deleted reports whether a group is known to have ended for good.
 	Deleted func(group uint64) bool
+	// Upgraded, if not nil, is that of Directory.
+	Upgraded func() bool
 }
 
 // notary is a node's part in groups that it has no replica of (backing.go). For each it keeps a term and the position
@@ -217,10 +219,15 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 	}
 	// A voter of the last release, which never sets EvenUnsaved, would take cannotTell for an entry, whatever other notaries say.
 	asksForLost := func(note *consensuspb.Note) bool {
-		return note.Term == 0 && len(note.Starts) > 0 && n.mayHaveLost(note.Group) && !n.config.Deleted(note.Group)
+		return isOfARestart(note) && n.mayHaveLost(note.Group) && !n.config.Deleted(note.Group)
 	}
 	if !notes.EvenUnsaved && slices.ContainsFunc(notes.Notes, asksForLost) {
 		return true, errs.New(errs.Unavailable, "this notary has lost its notes")
+	}
+	// Nor would it heed Upgraded.
+	upgraded := n.config.Upgraded != nil && n.config.Upgraded()
+	if upgraded && !notes.EvenUnsaved && slices.ContainsFunc(notes.Notes, isOfARestart) {
+		return true, errs.New(errs.Unavailable, "this notary answers for no voter of an earlier release")
 	}
 	if notes.Trial {
 		n.changes++
@@ -232,6 +239,7 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 			n.changes++
 		}
 		notes.Notes[i] = n.noted[note.Group].into(&consensuspb.Note{}, note.Group)
+		notes.Notes[i].Upgraded = upgraded && isOfARestart(note)
 		if notes.Notes[i].Starts = later; note.AsksSets {
 			notes.Notes[i].Sets = []byte(n.noted[note.Group].sets)
 		}
@@ -248,6 +256,8 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 	signal(n.wake)
 	return false, nil
 }
+
+func isOfARestart(note *consensuspb.Note) bool { return note.Term == 0 && len(note.Starts) > 0 }
 
 // learn returns the starts that it knows to have overtaken any of these.
 func (n *notary) learn(starts []*consensuspb.Start) (later []*consensuspb.Start) {

@@ -54,7 +54,10 @@ func (s *stage) openOffice(n int) *office {
 
 func (o *office) open() {
 	net := o.s.mesh.Net(uint32(o.node))
-	n := openNotary(NotaryConfig{FS: o.fs, Dir: "/", MustExist: o.stop != nil, Net: net, Log: slog.New(slog.DiscardHandler), Deleted: func(group uint64) bool { return group == deletedGroup }})
+	n := openNotary(NotaryConfig{
+		FS: o.fs, Dir: "/", MustExist: o.stop != nil, Net: net, Log: slog.New(slog.DiscardHandler),
+		Deleted: func(group uint64) bool { return group == deletedGroup }, Upgraded: o.s.nodes[o.node].knows.Upgraded,
+	})
 	o.mu.Lock()
 	o.notary = n
 	o.mu.Unlock()

@@ -15,6 +15,9 @@ import (
 //
 // That all have answered is not enough either, if one of them may have forgotten the same promise, or has lost its disk. So the
 // notaries are spared only if every other voter is settled. They are also the ones who know that the group's era has ended.
+//
+// A set of level 1 notes nothing that every voter has, not even the naming of its successor. Two old voters could so take it for
+// the group's. Therefore nobody is passed over on its word once any disk that is heard has recorded level 2.
 
 // silenceTicks spare the notaries a question when a voter is only slow. Only time depends on it.
 const silenceTicks = 2 * maxProbeTicks
@@ -26,6 +29,8 @@ type passing struct {
 	errand  *errand
 	askedAt uint64
 	noted   noted
+	// upgraded says that a voter or notary has answered from a disk of level 2.
+	upgraded bool
 	// The notes have been ahead of every voter since this tick, and for so long. Else both are 0.
 	aheadSince, aheadTicks uint64
 }
@@ -40,8 +45,8 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 	if slices.ContainsFunc(missing, r.speaks) || !r.host.config.Directory.Checked() || !r.majorityAnswers() {
 		return false
 	}
-	sets := r.setsToAsk()
-	if slices.ContainsFunc(sets, func(set []uint64) bool { return len(set) == 0 }) {
+	sets, upgraded := r.setsToAsk(), q.upgraded || r.host.config.Directory.Upgraded()
+	if slices.ContainsFunc(sets, func(set []uint64) bool { return len(set) == 0 || upgraded && !isStrict(set) }) {
 		return false
 	}
 	return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
@@ -57,13 +62,14 @@ func (p *passing) soundlyAnswers(notary transport.Peer) bool {
 func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaited []ReplicaID) {
 	q, now := r.inquiry, r.host.loop.ticks
 	sets := slices.DeleteFunc(r.setsToAsk(), func(set []uint64) bool { return len(set) == 0 })
-	if len(sets) == 0 {
-		if presumed := r.presumedFor(r.members().Voters); len(presumed) > 0 {
-			sets = append(sets, presumed)
-		}
-	}
-	if len(sets) == 0 || r.othersAreSettled() {
+	if r.othersAreSettled() {
 		return true, nil
+	}
+	if len(sets) == 0 {
+		if len(r.presumedFor(r.members().Voters)) == 0 {
+			return true, nil
+		}
+		sets = append(sets, StrictNotaries(r.host.config.Directory.PossibleNotaries(), Silence{}, func(transport.Peer) string { return "" }).ToWire())
 	}
 	hasNoMoreToTell := func(notary transport.Peer) bool {
 		return q.errand.hasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))
@@ -165,6 +171,7 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(n
 			if answer.LastTerm == cannotTell {
 				answer.LastTerm, answer.LastIndex = 0, 0
 			}
+			q.upgraded = q.upgraded || answer.Upgraded
 			if q.noted = q.noted.with(answer); r.inquiry == q && len(answer.Starts) == 0 && !r.overtaken() {
 				r.review()
 			}

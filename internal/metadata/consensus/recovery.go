@@ -45,19 +45,25 @@ type Directory interface {
 	Leads(group uint64)
 	// PresumedNotaries returns the strict set that a group with these voters would name, if any.
 	PresumedNotaries(group uint64, voters []ReplicaID) Notaries
+	// PossibleNotaries returns every node that a presumed set may ever have had, and that has not been removed.
+	PossibleNotaries() []transport.Peer
+	// Upgraded reports whether this disk has recorded level 2, as every disk does before any group names a strict set.
+	Upgraded() bool
 }
 
 // noDirectory is that of a host whose owner knows nothing.
 type noDirectory struct{}
 
-func (noDirectory) MayHaveHad(uint64, ReplicaID) bool { return false }
-func (noDirectory) Voters(uint64) []ReplicaID         { return nil }
-func (noDirectory) Left(uint64, ReplicaID) bool       { return false }
-func (noDirectory) LostDisk(uint64, ReplicaID) bool   { return false }
-func (noDirectory) Checked() bool                     { return true }
-func (noDirectory) Current() (bool, []transport.Peer) { return true, nil }
-func (noDirectory) DoneWithout(transport.Peer)        {}
-func (noDirectory) Leads(uint64)                      {}
+func (noDirectory) MayHaveHad(uint64, ReplicaID) bool  { return false }
+func (noDirectory) Voters(uint64) []ReplicaID          { return nil }
+func (noDirectory) Left(uint64, ReplicaID) bool        { return false }
+func (noDirectory) LostDisk(uint64, ReplicaID) bool    { return false }
+func (noDirectory) Checked() bool                      { return true }
+func (noDirectory) Current() (bool, []transport.Peer)  { return true, nil }
+func (noDirectory) DoneWithout(transport.Peer)         {}
+func (noDirectory) Leads(uint64)                       {}
+func (noDirectory) PossibleNotaries() []transport.Peer { return nil }
+func (noDirectory) Upgraded() bool                     { return false }
 
 func (noDirectory) PresumedNotaries(uint64, []ReplicaID) Notaries { return nil }
 
