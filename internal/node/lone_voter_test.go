@@ -261,6 +261,49 @@ func TestASingleVoterThatRestartsWhileTheOtherNodeIsAwayGoesOnWhateverBecomesOfT
 	}
 }
 
+// Without its ledger, no watcher can tell that the original is behind.
+func TestOnThreeMachinesASingleVoterGivesNoAnswerWithoutTheCommitsOfItsCopy(t *testing.T) {
+	o := newSingleVoter(t, downAfter)
+	o.joinUpTo(3)
+	o.awaitSettled(slices.Collect(maps.Values(o.nodes)))
+	o.awaitNamings(slices.Collect(maps.Values(o.nodes)))
+	original := o.stopSeen("n1")
+	o.run(copyOf(original))
+	o.commit("n1")
+	o.end(true, "n1")
+	must(t, original.FS.Remove("/node/ledger"))
+	o.run(original)
+	o.expectNoAnswer("n1")
+}
+
+func TestOnThreeMachinesASingleVoterRunsWithoutOneAndRestartsOnceThatIsBackOrRemoved(t *testing.T) {
+	t.Parallel()
+	for _, fate := range []string{"back", "back empty", "removed"} {
+		t.Run(fate, func(t *testing.T) {
+			o := newSingleVoter(t, downAfter)
+			o.joinUpTo(3)
+			o.awaitSettled(slices.Collect(maps.Values(o.nodes)))
+			o.awaitNamings(slices.Collect(maps.Values(o.nodes)))
+			away := o.stopSeen("n3")
+			o.commit("n1")
+			o.run(o.end(true, "n1")...)
+			switch fate {
+			case "back empty":
+				away.FS = disktest.New()
+				fallthrough
+			case "back":
+				o.run(away)
+			case "removed":
+				o.await("it is removed", func() bool {
+					_, err := o.client(o.nodes["n1"]).RemoveNode(t.Context(), "n3", client.RemoveOptions{Force: true})
+					return err == nil
+				})
+			}
+			o.commit("n1")
+		})
+	}
+}
+
 // The node's counter lies beside that folder, and stays new.
 func TestALoneVoterWhoseMetaFolderHasGoneBackGivesNoAnswer(t *testing.T) {
 	o := newSingleVoter(t, downAfter)

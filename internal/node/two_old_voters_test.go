@@ -1,13 +1,10 @@
 package node_test
 
 import (
-	"context"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
@@ -97,10 +94,14 @@ func TestARootOfThreeGoesOnThoughTwoOfItsDisksSeemOld(t *testing.T) {
 	voters, _ := s.byRoot(s.nodes)
 	s.lose(voters[:2]...)
 	for _, p := range voters[:2] {
-		s.restartSeemingOld(p, "cannot join")
+		must(t, membership.SaveRecord(p.FS, p.Dir, "ledger", &witnesspb.Ledger{Behind: "an image has counted further"}))
+		s.start(p.Config)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	_, err := s.client(voters[2]).CreateNamespace(ctx, "later", copiesOn(2))
-	knownbug.Expect(t, "newer-disks-back-and-no-service", err != nil, "the root stays stopped, though its third voter and its notary answer")
+	s.await("the root serves what it had", func() bool {
+		_, err := s.client(voters[2]).CreateNamespace(t.Context(), "tiles", copiesOn(2))
+		if err == nil {
+			t.Fatal("the root has forgotten a namespace")
+		}
+		return client.Code(err) == client.Conflict
+	})
 }

@@ -288,6 +288,8 @@ type Standing struct {
 	NodesUp uint32           `protobuf:"varint,8,opt,name=nodes_up,json=nodesUp,proto3" json:"nodes_up,omitempty"`
 	// The node leads the root group, and wants no change to its voters.
 	LeadsSettledRoot bool `protobuf:"varint,9,opt,name=leads_settled_root,json=leadsSettledRoot,proto3" json:"leads_settled_root,omitempty"`
+	// Its replica of the root runs, and has a strict set of notaries.
+	RootIsStrict bool `protobuf:"varint,10,opt,name=root_is_strict,json=rootIsStrict,proto3" json:"root_is_strict,omitempty"`
 	// From a blank node: the name that it wants.
 	Name string `protobuf:"bytes,20,opt,name=name,proto3" json:"name,omitempty"`
 	// It has the disk that was recalled.
@@ -389,6 +391,13 @@ func (x *Standing) GetNodesUp() uint32 {
 func (x *Standing) GetLeadsSettledRoot() bool {
 	if x != nil {
 		return x.LeadsSettledRoot
+	}
+	return false
+}
+
+func (x *Standing) GetRootIsStrict() bool {
+	if x != nil {
+		return x.RootIsStrict
 	}
 	return false
 }
@@ -869,7 +878,7 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x125\n" +
 	"\x06caller\x18\x04 \x01(\v2\x1d.varve.membership.WhereaboutsR\x06caller\x121\n" +
-	"\x14recalled_incarnation\x18\x05 \x01(\rR\x13recalledIncarnation\"\xb6\x03\n" +
+	"\x14recalled_incarnation\x18\x05 \x01(\rR\x13recalledIncarnation\"\xdc\x03\n" +
 	"\bStanding\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -881,7 +890,9 @@ const file_membershippb_membership_proto_rawDesc = "" +
 	"\x05moved\x18\x06 \x03(\v2\x1d.varve.membership.WhereaboutsR\x05moved\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnodes_up\x18\b \x01(\rR\anodesUp\x12,\n" +
-	"\x12leads_settled_root\x18\t \x01(\bR\x10leadsSettledRoot\x12\x12\n" +
+	"\x12leads_settled_root\x18\t \x01(\bR\x10leadsSettledRoot\x12$\n" +
+	"\x0eroot_is_strict\x18\n" +
+	" \x01(\bR\frootIsStrict\x12\x12\n" +
 	"\x04name\x18\x14 \x01(\tR\x04name\x12\x1a\n" +
 	"\brecalled\x18\x15 \x01(\bR\brecalled\x12-\n" +
 	"\x12former_incarnation\x18\x16 \x01(\rR\x11formerIncarnation\x12\x18\n" +

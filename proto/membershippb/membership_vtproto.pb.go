@@ -87,6 +87,7 @@ func (m *Standing) CloneVT() *Standing {
 	r.Epoch = m.Epoch
 	r.NodesUp = m.NodesUp
 	r.LeadsSettledRoot = m.LeadsSettledRoot
+	r.RootIsStrict = m.RootIsStrict
 	r.Name = m.Name
 	r.Recalled = m.Recalled
 	r.FormerIncarnation = m.FormerIncarnation
@@ -518,6 +519,16 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.RootIsStrict {
+		i--
+		if m.RootIsStrict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.LeadsSettledRoot {
 		i--
@@ -1143,6 +1154,9 @@ func (m *Standing) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodesUp))
 	}
 	if m.LeadsSettledRoot {
+		n += 2
+	}
+	if m.RootIsStrict {
 		n += 2
 	}
 	l = len(m.Name)
@@ -2067,6 +2081,26 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LeadsSettledRoot = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RootIsStrict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RootIsStrict = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Name", wireType)

@@ -17,13 +17,19 @@ import (
 
 // CheckOutdated fails while a disk that seems old may have the commits that one of its node's groups lacks. If an older
 // image has run in its place meanwhile, the counter cannot tell which of the two is the newer.
-func (f *Fleet) CheckOutdated(ctx context.Context, greeter *membership.Greeter, node *clusterpb.Node) error {
+func (f *Fleet) CheckOutdated(ctx context.Context, greeter *membership.Greeter, node *clusterpb.Node, rootIsDown bool) error {
 	m := f.maps.Map()
+	if rootIsDown && !hasStrictSets(m) {
+		return nil
+	}
+	counts := func(group uint64) bool { return !rootIsDown || group == cluster.RootGroup }
 	var fellows []*clusterpb.Node
 	for _, peer := range route.Fellows(m, cluster.Peer(node)) {
 		fellows = append(fellows, m.Current(peer))
 	}
-	waits := filter(rollback.AskWaits(ctx, f.net, fellows), func(wait rollback.Wait) bool { return holdsOneOf(m.Leaders(wait.Group), leavers{node}) })
+	waits := filter(rollback.AskWaits(ctx, f.net, fellows), func(wait rollback.Wait) bool {
+		return counts(wait.Group) && holdsOneOf(m.Leaders(wait.Group), leavers{node})
+	})
 	// While a voter that is silent may have the commits, the disk may be just what it seems.
 	allLack := func(wait rollback.Wait) bool {
 		return wait.BehindNotes && !slices.ContainsFunc(m.Leaders(wait.Group), func(voter uint64) bool {
@@ -41,22 +47,26 @@ func (f *Fleet) CheckOutdated(ctx context.Context, greeter *membership.Greeter, 
 			"start that voter, or remove it if it is gone for good", node.Name)
 	case slices.ContainsFunc(waits, func(wait rollback.Wait) bool { return wait.Early }):
 		return errs.New(errs.Unavailable, "the disk of node %s seems old, but a group has yet to learn whether it needs it", node.Name)
-	case completesAMajority(ctx, greeter, m, node):
+	case completesAMajority(ctx, greeter, m, node, counts):
 		return errs.New(errs.Damaged, "the disk of node %s seems old, but a group has no majority without it", node.Name)
 	}
 	return nil
 }
 
+func hasStrictSets(m *cluster.Map) bool {
+	return m.ClusterLevel() >= level.Two && len(m.Machines()) >= consensus.LeastStrict
+}
+
 // completesAMajority reports whether a group of three has no other way to a majority, since a second voter's disk is lost or seems old too.
 // Those are the two faults that notaries bear, so the replica may recover like any other. The third voter must answer, or it might be one more.
-// A second that is only empty does not count, since its own disk may yet be mounted.
-func completesAMajority(ctx context.Context, greeter *membership.Greeter, m *cluster.Map, node *clusterpb.Node) bool {
-	if m.ClusterLevel() < level.Two || len(m.Machines()) < consensus.LeastStrict {
+// A second that is only empty does not count, since its own disk may yet be mounted. The root presumes no set, so its third voter must have one.
+func completesAMajority(ctx context.Context, greeter *membership.Greeter, m *cluster.Map, node *clusterpb.Node, counts func(group uint64) bool) bool {
+	if !hasStrictSets(m) {
 		return false
 	}
 	standingOf := map[uint32]*membershippb.Standing{}
 	its := filter(groups(m), func(g group) bool {
-		return len(g.replicas) == 3 && !m.BetweenEras(g.id) &&
+		return counts(g.id) && len(g.replicas) == 3 && !m.BetweenEras(g.id) &&
 			slices.ContainsFunc(g.replicas, func(id uint64) bool {
 				return peerOf(id) == cluster.Peer(node) && !m.Lost(g.id, consensus.ReplicaID(id))
 			})
@@ -81,7 +91,7 @@ func completesAMajority(ctx context.Context, greeter *membership.Greeter, m *clu
 			case said == nil:
 			case said.ClusterId == "" && said.Name == other.Name && said.FormerIncarnation == other.Incarnation:
 				gone++
-			case said.ClusterId == m.ClusterID() && said.DiskId == other.DiskId:
+			case said.ClusterId == m.ClusterID() && said.DiskId == other.DiskId && (g.id != cluster.RootGroup || said.RootIsStrict):
 				serving++
 			}
 		}

@@ -35,11 +35,12 @@ func (m *Member) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (m *Member) standing(greeting *membershippb.Greeting) *membershippb.Standing {
 	current := m.Maps.Map()
-	_, leads := m.rootStatus()
+	root, leads := m.rootStatus()
 	standing := &membershippb.Standing{
 		ClusterId: m.Identity.ClusterId, DiskId: m.Identity.DiskId, Epoch: current.Epoch(), Formats: m.Formats,
 		NameEpoch:        current.NodeNamed(greeting.Name).GetEpoch(),
 		LeadsSettledRoot: leads && m.RootSettled(),
+		RootIsStrict:     root.Stopped == nil && consensus.Notaries(root.Notaries).Strict(),
 	}
 	for _, node := range current.Nodes() {
 		if !node.Down {
@@ -105,6 +106,12 @@ func (m *Member) checkSuccession(ctx context.Context, join *clusterpb.Join) erro
 		return nil
 	}
 	if _, err := m.Meta.Refresh(ctx); err != nil {
+		// The root may lack this very disk. To let that go on as it was changes no map, so an old one will do.
+		if holder := m.Maps.Map().NodeNamed(node.GetName()); holder != nil && join.FormerIncarnation == holder.Incarnation && holder.Address == node.Address {
+			if needed := m.CheckOutdated(ctx, m.greeter, holder, true); errs.Is(needed, errs.Damaged) {
+				return needed
+			}
+		}
 		return err
 	}
 	current := m.Maps.Map()
@@ -113,7 +120,7 @@ func (m *Member) checkSuccession(ctx context.Context, join *clusterpb.Join) erro
 		return nil
 	}
 	if join.FormerIncarnation == holder.Incarnation {
-		if err := m.CheckOutdated(ctx, m.greeter, holder); err != nil {
+		if err := m.CheckOutdated(ctx, m.greeter, holder, false); err != nil {
 			return err
 		}
 	}

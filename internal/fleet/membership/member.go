@@ -90,7 +90,8 @@ type Parts struct {
 	CheckReplaceable func(context.Context, *clusterpb.Node) error
 	// CheckOutdated fails while a node's disk that seems old may have commits that its groups lack. If one is known to lack
 	// some, or has no majority without it, the code is errs.Damaged, by which the disk goes on as it was.
-	CheckOutdated func(context.Context, *Greeter, *clusterpb.Node) error
+	// With rootIsDown it goes by a map that may be old, and so looks at the root alone.
+	CheckOutdated func(ctx context.Context, greeter *Greeter, node *clusterpb.Node, rootIsDown bool) error
 	// RootSettled reports whether the root's replicas are where they should be. It comes with Host.
 	RootSettled func() bool
 	// MayBeOutgrown reports whether this node is the root's only voter, on a disk that may be an old image. It comes with Host too.

@@ -29,7 +29,10 @@ func (p *notaryPool) chooseStrict(voters []transport.Peer) consensus.Notaries {
 	machines := p.machinesAmong(p.able, voters)
 	if len(machines) < consensus.LeastStrict {
 		// Any that returns can then take the place of the next that fails.
-		if machines = p.oneOnEachMachine(machines, p.all, voters); len(machines) < consensus.LeastStrict {
+		switch machines = p.oneOnEachMachine(machines, p.all, voters); {
+		case len(machines) == consensus.LoneSet && len(voters) == 1 && p.singleVoter:
+			return consensus.LoneNotaries(machines)
+		case len(machines) < consensus.LeastStrict:
 			return nil
 		}
 		return consensus.StrictNotaries(machines[:min(len(machines), sizeFor(0))], consensus.Silence{}, p.zone)

@@ -14,8 +14,10 @@ const (
 	MaxNotaries = 15
 	// FaultyDisks of a strict set may be old, emptied or damaged, and hide nothing.
 	FaultyDisks = 2
-	// LeastStrict machines can lose one, and still hold a commit on more disks than that. Fewer have no notaries.
+	// LeastStrict machines can lose one, and still hold a commit on more disks than that. Fewer have no notaries, but for a lone voter.
 	LeastStrict = FaultyDisks + 2
+	// LoneSet machines can lose one, and still hold a commit beside the disk of a lone voter.
+	LoneSet = 3
 
 	// The generation of each ID in a set has these fields.
 	zoneField, oldDisksField, nodesField, zoneAndField, strictField = 0, 1, 2, 3, 4
@@ -56,6 +58,13 @@ func StrictNotaries(peers []transport.Peer, bears Silence, zoneOf func(transport
 	}
 	return ruledNotaries(peers, rule, zoneOf)
 }
+
+// LoneNotaries is a strict set that bears only one faulty disk, such as a copy of the voter's. It takes LoneSet peers.
+func LoneNotaries(peers []transport.Peer) Notaries {
+	return ruledNotaries(peers, 1<<(strictField*fieldBits)|1<<(oldDisksField*fieldBits), oneZone)
+}
+
+func oneZone(transport.Peer) string { return "" }
 
 // PlainNotaries is for a group of level 1 with too few nodes around it for a wide set.
 func PlainNotaries(peers []transport.Peer) (set Notaries) {
@@ -115,7 +124,7 @@ func (n Notaries) field(number int) int {
 	return n[0].field(number)
 }
 
-// Strict reports whether StrictNotaries made the set.
+// Strict reports whether StrictNotaries or LoneNotaries made the set.
 func (n Notaries) Strict() bool { return n.field(strictField) > 0 }
 
 // Wide reports whether the set is not a plain one.

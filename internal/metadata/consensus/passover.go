@@ -69,7 +69,7 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 		if len(r.presumedFor(r.members().Voters)) == 0 {
 			return true, nil
 		}
-		sets = append(sets, StrictNotaries(r.host.config.Directory.PossibleNotaries(), Silence{}, func(transport.Peer) string { return "" }).ToWire())
+		sets = append(sets, StrictNotaries(r.host.config.Directory.PossibleNotaries(), Silence{}, oneZone).ToWire())
 	}
 	hasNoMoreToTell := func(notary transport.Peer) bool {
 		return q.errand.hasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))

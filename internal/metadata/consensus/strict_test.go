@@ -224,6 +224,24 @@ func TestALoneVoterWithASetDecidesNothingOnceItsCopyHasRun(t *testing.T) {
 	})
 }
 
+func TestALoneVoterOnThreeMachinesBearsTheLossOfOneAndIsStoppedByItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStageOfOffices(t, 1, 3)
+		s.eventually("the notaries are named", func() bool { return s.host(1).NameNotaries(t.Context(), 1, LoneNotaries(peersOf(upTo(3)))) == nil })
+		s.offices[3].deafen(1)
+		s.commit(1, 1, 0)
+		s.offices[3].deafen(0)
+		wake := s.pauseAndCopy(1)
+		s.offices[2].jam()
+		s.commit(1, 3, 0)
+		wake()
+		if s.fresh(1, 1) == nil || <-s.begin(1, 1, 0) == nil {
+			t.Fatal("the paused process has answered without its copy's commits")
+		}
+		s.expectLackOfCommits(1)
+	})
+}
+
 func TestASoundGroupSendsEachNoteToFewOfItsSet(t *testing.T) {
 	for silent, most := range []uint64{0, 2, 3, 4} {
 		onStrictStage(t, 3, 12, silent, func(s strictStage) {
