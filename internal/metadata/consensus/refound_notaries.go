@@ -65,12 +65,12 @@ func (h *Host) Weigh(ctx context.Context, group uint64, next Refounding) (keep u
 // so for one whose disk may be old they vouch only for the entries that they have noted.
 func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb.Applied, next Refounding) (keep uint64, loss Loss) {
 	remains, _ := h.remains(group)
-	noted, known := h.fenceNotaries(ctx, group, applied, next.Era)
+	noted, known, proved := h.fenceNotaries(ctx, group, applied, next.Era)
 	keep = applied.Index
 	mayBeOld := next.OnlyCommitted || h.replica(group).unsettled.Load()
 	if known && !mayBeOld && noted.term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
 		keep = remains.LastIndex
-		loss.None = !position{remains.LastTerm, keep}.before(noted)
+		loss.None = proved && !position{remains.LastTerm, keep}.before(noted)
 	}
 	// An entry of the note's term, and all before it, are those that were noted. The log may go on in a later term.
 	for index := min(noted.index, remains.LastIndex); known && index > keep; index-- {
@@ -85,7 +85,8 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 }
 
 // fenceNotaries returns the last entry that any has noted, and whether so many have answered that no other can have been.
-func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (last position, known bool) {
+// That takes them at their word. For a proof, a strict set must have answered as it would a restart, which bears old disks among them.
+func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (last position, known, proved bool) {
 	set := NotariesFromWire(applied.Notaries)
 	notes := tellNotaries(ctx, h.config.Net, set.peers(), fenceFor(group, next))
 	var all noted
@@ -103,7 +104,8 @@ func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consens
 			silent[ReplicaID(voter).Peer()] = true
 		}
 	}
-	return all.last, !set.CanNote(func(notary transport.Peer) bool { return silent[notary] })
+	known = !set.CanNote(func(notary transport.Peer) bool { return silent[notary] })
+	return all.last, known, !set.Strict() || set.CanAnswer(transport.Peer{}, func(notary transport.Peer) bool { return !silent[notary] })
 }
 
 // onlyCommands reports whether some entries leave the voters and the notaries as they are.
