@@ -55,6 +55,9 @@ type pledges struct {
 	overdue bool
 	errand  *errand
 	noting  extent // of the last errand
+	// notedAt is the tick at which the newest note was sent.
+	notedAt uint64
+	later   []laterNote
 	look    look
 
 	// presumed are the notaries of a group that has named none.
@@ -69,7 +72,7 @@ type pledges struct {
 // forgetPledges is for a new role or term. A leader's entries follow the one at `last`.
 func (r *replica) forgetPledges(last uint64) {
 	b := &r.backing
-	b.errand.drop()
+	b.dropNotes()
 	b.dropLook()
 	if b.pledges = (pledges{}); r.leads() {
 		b.backed.index = last
@@ -130,7 +133,7 @@ func (r *replica) back() {
 	// Reads need backing too: a voter's paused process may echo for a leader that the voter's next start has passed over.
 	held := extent{r.last, most.read}
 	if r.notarised() {
-		held = r.heldWithoutNotes(most, nobody)
+		held = r.heldWithoutNotes(most, nobody).join(r.heldByLaterNotes())
 	}
 	if !held.covers(b.noting) && r.isNoted(nobody) {
 		held = held.join(b.noting)
@@ -154,13 +157,15 @@ func (r *replica) back() {
 		b.errand.drop()
 		b.errand = nil
 	}
-	if b.backed.covers(b.due) {
+	if b.takeUpLaterNote(most); b.backed.covers(b.due) {
 		b.due, b.overdue = most, false
 	}
 	switch {
-	case b.backed.covers(most) || b.errand != nil:
+	case b.backed.covers(most):
+	case b.errand != nil:
+		r.overlapSlowNote(most)
 	case b.overdue || all.index < b.noting.index || r.lacksSuspect(most) || r.votersAreTooFew():
-		r.sendNote(most)
+		b.errand, b.noting = r.sendNote(most), most
 	default:
 		r.host.loop.awaitLate(r)
 	}
@@ -251,21 +256,21 @@ func (r *replica) promisedStarts() (starts []*consensuspb.Start) {
 }
 
 // sendNote names only an entry that a majority holds, or a voter that passes over this one could never reach it.
-func (r *replica) sendNote(most extent) {
+func (r *replica) sendNote(most extent) *errand {
 	b := &r.backing
 	note := &consensuspb.Note{Term: r.term, Starts: r.promisedStarts()}
 	if r.leads() && most.index > b.backed.index {
 		note.LastTerm, note.LastIndex = r.term, most.index
 	}
-	b.noting = most
-	b.errand = r.newErrand(note, r.notarySets(), func(answer *consensuspb.Note) {
+	b.notedAt = r.host.loop.ticks
+	e := r.newErrand(note, r.notarySets(), func(answer *consensuspb.Note) {
 		if len(answer.Starts) > 0 {
-			b.errand.drop()
-			b.errand = nil
+			b.dropNotes()
 		}
 	})
-	b.errand.relays = slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return id == r.id || r.promised(id) == extent{} })
-	b.errand.sendToFew(func(noted func(transport.Peer) bool) bool { return r.isHeld(most, b.errand.sets, noted, nobody) })
+	e.relays = slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return id == r.id || r.promised(id) == extent{} })
+	e.sendToFew(func(noted func(transport.Peer) bool) bool { return r.isHeld(most, e.sets, noted, nobody) })
+	return e
 }
 
 // backWithoutTheGone is the way out for a group whose holders are too few since disks are gone for good. Such a disk is a faulty one,
@@ -313,6 +318,9 @@ func (r *replica) tickBacking() {
 	switch {
 	case b.errand != nil:
 		b.errand.send()
+		for _, n := range b.later {
+			n.send()
+		}
 		if b.waitedTicks++; b.waitedTicks >= unnotedTicks {
 			r.publishAwaited(r.awaitedHolders())
 			// Another may reach the voter that it lacks. But one that is only catching up needs this leader's snapshot to arrive.

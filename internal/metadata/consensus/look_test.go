@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -52,20 +51,5 @@ func TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken(t *testing.T) {
 		if s.fresh(1, 1) == nil {
 			s.t.Error("a read is confirmed on the echo of a start that the notaries know to be overtaken")
 		}
-	})
-}
-
-// The second waits for the first one's note, and then for its own, each of which takes two syncs or three.
-func TestCommandsAreAnsweredWhileTheNotariesSyncsTakeFourSeconds(t *testing.T) {
-	onStrictStage(t, 3, 8, 1, func(s strictStage) {
-		for _, o := range s.offices {
-			o.fs.SetHook(slowSyncs("/notes", 4*time.Second))
-			defer o.fs.SetHook(nil)
-		}
-		first := s.begin(1, 1, 0)
-		time.Sleep(time.Second)
-		second := s.begin(1, 1, 0)
-		must(s.t, <-first)
-		knownbug.Expect(s.t, "slow-notaries-leave-commits-unknown", <-second != nil, "a command is given up before its note is synced")
 	})
 }

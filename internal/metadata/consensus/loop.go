@@ -186,6 +186,7 @@ func (l *loop) tick() {
 	l.host.stretch.tickedAt.Store(&now)
 	l.tickPeers()
 	l.late.tick(l.ticks)
+	l.notesDue = l.notesDue || len(l.desks) > 0
 	l.saveCommits()
 	l.incoming = incoming{} // It keeps entries alive.
 }

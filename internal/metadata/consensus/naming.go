@@ -138,9 +138,9 @@ func (r *replica) presumeNotaries() {
 		presumed = r.presumedFor(r.seen.Voters)
 	}
 	if b := &r.backing; !slices.Equal(presumed, b.presumed) {
-		b.errand.drop()
+		b.dropNotes()
 		b.dropLook()
-		b.presumed, b.errand = presumed, nil
+		b.presumed = presumed
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,8 +57,10 @@ type notary struct {
 	starts map[transport.Peer]uint64
 	// changes counts those in memory, of which the newer file has the first `begun`, and both have the first `saved`.
 	changes, begun, saved uint64
-	held                  []heldAnswer
-	closed                bool
+	// firm are those that it may tell of. They are the saved ones, unless its disk is slow.
+	firm   uint64
+	held   []heldAnswer
+	closed bool
 }
 
 type noted struct {
@@ -225,7 +228,7 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 		return true, errs.New(errs.Unavailable, "this notary has lost its notes")
 	}
 	// Nor would it heed Upgraded.
-	upgraded := n.config.Upgraded != nil && n.config.Upgraded()
+	upgraded := n.upgraded()
 	if upgraded && !notes.EvenUnsaved && slices.ContainsFunc(notes.Notes, isOfARestart) {
 		return true, errs.New(errs.Unavailable, "this notary answers for no voter of an earlier release")
 	}
@@ -249,13 +252,15 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 			notes.Notes[i].LastTerm = cannotTell
 		}
 	}
-	if n.saved == n.changes {
+	if n.firm == n.changes {
 		return true, nil
 	}
 	n.held = append(n.held, heldAnswer{n.changes, notes, reply})
 	signal(n.wake)
 	return false, nil
 }
+
+func (n *notary) upgraded() bool { return n.config.Upgraded != nil && n.config.Upgraded() }
 
 func isOfARestart(note *consensuspb.Note) bool { return note.Term == 0 && len(note.Starts) > 0 }
 
@@ -301,6 +306,7 @@ func (n *notary) save() {
 	}
 	n.mu.Unlock()
 	body, err := all.MarshalVT()
+	began := time.Now()
 	if err == nil && due {
 		err = n.file.save(body)
 	}
@@ -312,6 +318,10 @@ func (n *notary) save() {
 	if n.saved, n.begun = n.begun, changes; n.saved < changes {
 		signal(n.wake)
 	}
+	// If the node stops before the second write, and the first file is harmed as well, that is one of the faulty disks that a strict set bears.
+	if n.firm = max(n.firm, n.saved); time.Since(began) >= slowSave && n.upgraded() {
+		n.firm = changes
+	}
 	n.mu.Unlock()
 	n.release(nil, false)
 }
@@ -320,7 +330,7 @@ func (n *notary) save() {
 func (n *notary) release(err error, last bool) {
 	n.mu.Lock()
 	count := 0
-	for count < len(n.held) && (err != nil || n.held[count].changes <= n.saved) {
+	for count < len(n.held) && (err != nil || n.held[count].changes <= n.firm) {
 		count++
 	}
 	due := n.held[:count]

@@ -59,11 +59,13 @@ func (e *errand) mayReach(notary transport.Peer) bool {
 	return e.agreed[notary] || e.failures[notary] <= len(e.relays)
 }
 
-// desk is what the loop keeps for one way. One call is out at a time, and all that has gathered meanwhile
+// desk is what the loop keeps for one way. Unless it is slow, one call is out at a time, and all that has gathered meanwhile
 // shares the next, so a note costs by the node and not by the entry.
 type desk struct {
 	queue []*errand
-	busy  bool
+	// calls are out, of which the last went at the tick sentAt.
+	calls  int
+	sentAt uint64
 }
 
 func (r *replica) newErrand(note *consensuspb.Note, sets [][]uint64, heard func(*consensuspb.Note)) *errand {
@@ -176,14 +178,17 @@ func (l *loop) flushNotes() {
 	}
 	l.notesDue = false
 	for w, d := range l.desks {
-		if d.busy {
+		if d.calls > 0 && l.ticks < d.sentAt+overlapTicks {
 			continue
 		}
 		errands, notes := slices.DeleteFunc(d.queue, (*errand).moot), &consensuspb.Notes{EvenUnsaved: true}
-		if d.queue, d.busy = nil, true; len(errands) == 0 {
-			delete(l.desks, w)
+		if d.queue = nil; len(errands) == 0 {
+			if d.calls == 0 {
+				delete(l.desks, w)
+			}
 			continue
 		}
+		d.calls, d.sentAt = d.calls+1, l.ticks
 		if len(errands) > maxNotesInACall {
 			errands, d.queue = errands[:maxNotesInACall], errands[maxNotesInACall:]
 		}
@@ -208,7 +213,8 @@ func (l *loop) flushNotes() {
 // hearNotary is given no answers if the call has failed. Each replica tries again at a tick.
 func (l *loop) hearNotary(w way, errands []*errand, answers []*consensuspb.Note) {
 	h, id := l.host, w.notary.Peer()
-	l.desks[w].busy, l.notesDue = false, true
+	l.desks[w].calls--
+	l.notesDue = true
 	for i, e := range errands {
 		if delete(e.out, id); answers == nil || e.moot() || e.replica.fencedOut(answers[i]) {
 			e.failures[id]++

@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/proto/consensuspb"
+)
+
+// countUnanswered has commands meet the notaries' syncs at every phase.
+func (s strictStage) countUnanswered(sync time.Duration) (failed int) {
+	for n, o := range s.offices {
+		s.recordLevel2(true, n)
+		o.fs.SetHook(slowSyncs("/notes", sync))
+		defer o.fs.SetHook(nil)
+	}
+	var answers []<-chan error
+	for range 30 {
+		answers = append(answers, s.begin(1, 1, 0))
+		time.Sleep(sync / 7)
+	}
+	for _, answer := range answers {
+		if <-answer != nil {
+			failed++
+		}
+	}
+	return failed
+}
+
+func TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds(t *testing.T) {
+	for silent := 1; silent <= 3; silent++ {
+		onStrictStage(t, 3, 7+silent, silent, func(s strictStage) {
+			if failed := s.countUnanswered(4500 * time.Millisecond); failed > 0 {
+				s.t.Errorf("%d commands had no answer", failed)
+			}
+			s.verify(1, 1, 2, 3)
+		})
+	}
+}
+
+// A command waits for two syncs of the log, and then for two of the notaries.
+func TestCommandsAreAnsweredWhileTheVotersSyncsAreSlowToo(t *testing.T) {
+	for _, sync := range []time.Duration{2200 * time.Millisecond, 4 * time.Second} {
+		onStrictStage(t, 3, 8, 1, func(s strictStage) {
+			for _, n := range upTo(3) {
+				s.nodes[n].fs.SetHook(slowSyncs("/log", sync))
+				defer s.nodes[n].fs.SetHook(nil)
+			}
+			if failed := s.countUnanswered(sync); sync == 4*time.Second {
+				knownbug.Expect(s.t, "slow-notaries-leave-commits-unknown", failed > 0, "a command is given up before its note is synced")
+			} else if failed > 0 {
+				s.t.Errorf("%d commands had no answer", failed)
+			}
+		})
+	}
+}
+
+func TestNoOverlappingNoteCountsBeforeItsNotariesHaveIt(t *testing.T) {
+	onStrictStage(t, 3, 8, 1, func(s strictStage) {
+		defer s.stallANote()()
+		s.passTicks(1, overlapTicks)
+		answer := s.begin(1, 1, 0)
+		s.passTicks(1, 2*overlapTicks)
+		s.inside(1, func(r *replica) {
+			if len(r.backing.later) != 1 || len(answer) > 0 {
+				s.t.Errorf("%d notes overlap, and %d commands are answered", len(r.backing.later), len(answer))
+			}
+		})
+	})
+}
+
+func TestANotaryAnswersAfterOneWriteOnlyIfThatWasSlowAndItsDiskIsOfLevel2(t *testing.T) {
+	for _, c := range []struct {
+		sync     time.Duration
+		upgraded bool
+		writes   int
+	}{{0, true, 2}, {slowSave, false, 2}, {slowSave, true, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := disktest.New()
+			n, answered, writes := startQuietNotary(disk, false), false, 0
+			n.config.Upgraded = func() bool { return c.upgraded }
+			disk.SetHook(slowSyncs("/notes", c.sync))
+			_, err := n.take(&consensuspb.Notes{Notes: []*consensuspb.Note{{Group: 7, LastTerm: 1, LastIndex: 5}}}, func(transport.Message, error) { answered = true })
+			for must(t, err); !answered; writes++ {
+				n.save()
+			}
+			if has, err := startQuietNotary(disk.PowerLoss(0, 0), true).tell(0); writes != c.writes || err != nil || has.LastIndex != 5 {
+				t.Errorf("%+v: it answered after %d writes, and then had %v: %v", c, writes, has, err)
+			}
+		})
+	}
+}
