@@ -11,9 +11,10 @@ Such a disk went on as it was only if the notaries knew of commits that the othe
 My first form knew only of a second disk that was lost, and failed five runs of six. A second that is merely empty does not count, since its volume may only be unmounted.
 A node's answer to a greeting now says that its disk seems old. That covers two which wait for each other, and replaces an operator's recovery.
 
-**What is left.** A second tester showed that a root of three voters, as on four machines, still stays stopped. The sponsor reads the root before it judges the disk, and that root cannot answer.
-The sponsor would have to go by its own map, which may be old. That was not tried. `TestARootOfThreeGoesOnThoughTwoOfItsDisksSeemOld` is expected to fail.
+**The root.** A second tester showed that a root of three voters, as on four machines, still stayed stopped. The sponsor read the root before it judged the disk, and that root could not answer.
+It now judges by its own map then, and for the root alone. That map may be old, but a disk that goes on as it was changes no map, and is refused by its peers if it has been replaced.
+The root presumes no set, so its third voter must say that it has a strict one. That new flag covers two disks from before the root's first naming, and replaces nothing.
 
-**Test.** `TestTwoOldVotersLoseNoCommitThatAllThreeTook`, which showed it in ten runs of ten on busy cores.
+**Tests.** `TestTwoOldVotersLoseNoCommitThatAllThreeTook`, which showed it in ten runs of ten on busy cores, and `TestARootOfThreeGoesOnThoughTwoOfItsDisksSeemOld`.
 
 **Cost.** Below level 2 or four machines nothing changes. Elsewhere the counter no longer stops two old disks beside a third that is old and not found out, which is one fault more than is promised.

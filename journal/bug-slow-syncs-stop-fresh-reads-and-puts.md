@@ -9,9 +9,8 @@
 **Fix.** A read needs only to hear that the notary knows of no later start or era. Once a note has been out for a tick, reads ask just that, by a message of their own which changes nothing and is answered from memory (`model/look.pml`).
 It covers a notary's slow disk, and replaces the note for those reads. In the tester's script `ls` now takes at most 0.2 s.
 
-**What is left** is `slow-notaries-leave-commits-unknown`. A commit waits for the note before its own, and each takes two or three syncs, or twice that behind another group's call. It is applied, but its caller gives up after 10 s.
-By that count, notes that overlap would still take 12 s at such disks, and so would notes that are answered after one sync. Both together, with a file that is appended to, might do. None was built.
+Commits are in [their own entry](bug-slow-notaries-leave-commits-unknown.md).
 
-**Tests.** `TestAFreshReadWaitsForNoNotarysDisk` and `TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken`. `TestCommandsAreAnsweredWhileTheNotariesSyncsTakeFourSeconds` is expected to fail.
+**Tests.** `TestAFreshReadWaitsForNoNotarysDisk` and `TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken`.
 
 **Cost.** None while notes take under 50 ms. Beyond that, one more call to each notary for the reads that wait.
