@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,7 +46,7 @@ func (w *Witness) load() error {
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case missing && !w.HasRun:
 		return membership.SaveRecord(w.FS, w.Dir, ledgerFile, w.ledger)
-	case missing || errors.Is(err, membership.ErrChecksum):
+	case missing || errors.Is(err, membership.ErrChecksum) || errors.Is(err, syscall.EIO):
 		// Counting from nothing in the old lineage would make a sound disk look old.
 		w.Log.Warn("the ledger is lost, so the counter begins again", "error", err)
 		w.ledger = &pb.Ledger{Lineage: rand.Uint64() | 1}

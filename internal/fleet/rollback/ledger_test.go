@@ -1,9 +1,16 @@
 package rollback
 
 import (
+	"errors"
+	"log/slog"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	pb "github.com/tidewater-imaging/varve/proto/witnesspb"
 )
 
@@ -69,5 +76,22 @@ func TestANewIncarnationIsNotShownTheMarkOfTheLast(t *testing.T) {
 	entryOf(ledger, old).Mark = &pb.Mark{Run: 1, Count: 5}
 	if entryOf(ledger, next).Mark != nil || entryOf(ledger, old) != nil || len(ledger.Watched) != 1 {
 		t.Fatalf("the ledger is %v", ledger)
+	}
+}
+
+func TestALedgerThatOpensAndCannotBeReadBeginsANewLineage(t *testing.T) {
+	disk := vfs.NewMem()
+	if err := membership.SaveRecord(disk, "/", ledgerFile, &pb.Ledger{Lineage: 2}); err != nil {
+		t.Fatal(err)
+	}
+	unread := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	w := &Witness{Config: Config{FS: unread, Dir: "/", HasRun: true, Log: slog.New(slog.DiscardHandler)}}
+	if err := errors.Join(w.load(), w.save(true)); err != nil || w.synced.GetLineage()%2 != 1 {
+		t.Fatalf("its mark is %v: %v", w.synced, err)
 	}
 }
