@@ -50,7 +50,7 @@ func notaryClauses() []clause {
 		without("note-for-an-overtaken-start", "TestNotariesRefuseWhatRestsOnAStartThatHasPassedOverTheLeader",
 			"notary.go", "start.GetNumber() < n.starts[peer] {", "false {"),
 		without("note-before-sync", "TestANotaryAnswersOnlyWhatItsDiskHas",
-			"notary.go", "if n.saved == n.changes {", "if true {"),
+			"notary.go", "if n.firm == n.changes {", "if true {"),
 		without("pass-over-beyond-the-notes", "TestAnOldDiskWaitsForTheOnlyHolderOfWhatTheNotariesNoted",
 			"passover.go", "!r.newestOfThoseWhoAnswer().before(q.noted.last)", "(true || §)"),
 		without("forget-the-noted-term", "TestAVoterThatPassesOverALeaderDoesNotVoteInItsTermAgain",
