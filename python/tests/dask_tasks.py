@@ -6,6 +6,7 @@ import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
+from functools import partial
 from typing import Any
 
 import fsspec
@@ -73,14 +74,14 @@ def check_other_threads(dask: Client, ns: str) -> None:
             dask.submit(way, write, f"{ns}/lost", False).result()
         with beside_a_sound_task(dask, f"way {number}", f"{ns}/beside"):
             dask.submit(way, write, f"{ns}/closed", True).result()
-        if way is not in_a_lasting_thread:
-            with pytest.raises(varve.Invalid, match=f"{ns}/kept was not published"):
-                dask.submit(way, keep_open, f"{ns}/kept").result()
+    with pytest.raises(varve.Invalid, match=f"{ns}/kept was not published"):
+        dask.submit(on_the_loop, keep_open, f"{ns}/kept").result()
     with beside_a_sound_task(dask, "async"), pytest.raises(varve.Invalid, match=f"{ns}/alone was not published"):
         dask.submit(on_the_loop, write, f"{ns}/alone", False).result()
-    with beside_a_sound_task(dask, "run"):
-        dask.run(keep_open, f"{ns}/run")
-    dask.run(close_kept)
+    for number, job in enumerate([keep_open, partial(in_a_thread, keep_open), partial(in_a_coroutine, keep_open)]):
+        with beside_a_sound_task(dask, f"run {number}"):  # As a plugin's timer does, it leaves the file to a later one.
+            dask.run(job, f"{ns}/run")
+        dask.run(close_kept)
 
 
 def keep_open(url: str) -> None:
@@ -119,7 +120,7 @@ if __name__ == "__main__":
         actor.go_on(f"{ns}/second").result()
         dask.submit(write, f"{ns}/9", True).result()
         actor.end().result()
-        print("kept by a lasting thread:", dask.submit(in_a_lasting_thread, keep_open, f"{ns}/lasting").exception())
+        print("kept by a thread:", dask.submit(in_a_thread, keep_open, f"{ns}/held").exception())
     assert errors[1::2] == [None] * 4, errors
     assert all(isinstance(errors[n], varve.Invalid) and f"{ns}/{n} " in str(errors[n]) for n in range(0, 8, 2)), errors
     assert [file.path for file in varve.Client().ls(ns)] == [

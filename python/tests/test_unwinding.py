@@ -200,7 +200,7 @@ def again_before_finally(file, raises):
         file.close()
 
 
-@pytest.mark.skipif(sys.version_info < (3, 11), reason="its code has no table of handlers")
+@pytest.mark.xfail(sys.version_info < (3, 11), reason="half-closed-without-its-exception: no table of handlers", strict=False)
 @pytest.mark.parametrize("layer", ["", "simplecache", "fsspec.open"])
 @pytest.mark.parametrize("job", [again_in_a_block, again_under_closing, again_before_finally])
 @pytest.mark.parametrize("wrapped", [False, True])
@@ -267,6 +267,15 @@ def test_a_close_that_is_handed_to_a_thread_is_judged_where_it_was_asked_for(cli
         if job != "reports":
             run()
     assert client.namespace(ns).head == (0 if job == "fails" else 1)
+
+
+@pytest.mark.parametrize("close", [close_in_a_pool, close_from_a_loop])
+def test_a_file_that_threads_open_and_close_for_a_handler_is_published(client, ns, close):
+    try:
+        raise FileNotFoundError
+    except FileNotFoundError:
+        close(asyncio.run(asyncio.to_thread(opened_by, "", ns, "wb")))
+    assert client.namespace(ns).head == 1
 
 
 def test_a_whole_file_is_published_though_its_thread_has_since_failed(client, ns):

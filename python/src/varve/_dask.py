@@ -7,9 +7,7 @@ result, but cannot change it.
 
 import sys
 import threading
-import weakref
 from collections.abc import Callable, Hashable, Iterable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from traceback import walk_stack
 from typing import Any
@@ -35,15 +33,15 @@ class Suspects:
     """The tasks of which one may have opened a file. A thread does not say which it works for, so they may be several."""
 
     tasks: Sequence[Task] = ()
-    #: Whether nobody but those is left to close it.
-    theirs: Callable[[], bool] = lambda: True
+    #: Otherwise the file may also be a plugin's or an actor's, who will close it later.
+    certain: bool = True
 
     def fail(self, error: Exception) -> bool:
         """Makes that the result of all that are still running, and reports whether one is."""
         return any([task.fail(error) for task in self.tasks])
 
     def end_with(self, task: Task) -> bool:
-        return [each for each in self.tasks if not each.ended] == [task] and self.theirs()
+        return self.certain and task in self.tasks
 
 
 def suspects(drop_open_files: Callable[[Task], None]) -> Suspects:
@@ -61,28 +59,10 @@ def suspects(drop_open_files: Callable[[Task], None]) -> Suspects:
         names = next((frame.f_locals for frame in frames if frame.f_code.co_name == "execute"), None)
         return Suspects(among(names["self"], [names["key"]]) if names else ())
     workers = [ref() for ref in list(module.Worker._instances.data)]  # The set itself cannot be read while it changes.
-    workers = [worker for worker in workers if worker is not None and worker.active_keys]
-    main = threading.main_thread()
-    # Where the main thread runs no worker, the process is the program's own, and its status tells of a file that stays open.
-    apart = all(worker.thread_id == main.ident for worker in workers)
-    if not workers or not apart and threading.current_thread() is main:
-        return Suspects()
-    opener_ended = _end_of_caller()
-    return Suspects(
-        [task for worker in workers for task in among(worker, list(worker.active_keys))],
-        lambda: apart and opener_ended() and not any(worker.state.actors for worker in workers),
-    )
-
-
-def _end_of_caller() -> Callable[[], bool]:
-    import asyncio  # dask has loaded it, and a program without dask need not.
-
-    with suppress(RuntimeError):
-        if (coroutine := asyncio.current_task()) is not None:
-            held = weakref.ref(coroutine)  # Its result may be the file.
-            return lambda: (still := held()) is None or still.done()
-    thread = threading.current_thread()
-    return lambda: not thread.is_alive()
+    caller = threading.current_thread()
+    # A main thread that runs no worker is the program's own.
+    workers = [w for w in workers if w is not None and (caller is not threading.main_thread() or caller.ident == w.thread_id)]
+    return Suspects([task for worker in workers for task in among(worker, list(worker.active_keys))], certain=False)
 
 
 def _running(worker: Any, key: Hashable, new: Task) -> Task | None:

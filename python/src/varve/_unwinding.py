@@ -34,12 +34,14 @@ class Unwinding:
 
 
 CALM = Unwinding()
-#: That of the thread for which this one is closing a file.
-_of_asker = ContextVar("of_asker", default=CALM)
+#: The thread for which this one is closing a file, and its state when it asked.
+_asked: ContextVar[tuple[threading.Thread | None, Unwinding]] = ContextVar("asked", default=(None, CALM))
 
 
-def failure_since(opened_in: Unwinding) -> BaseException | None:
-    for unwinding in Unwinding.now(), _of_asker.get():
+def failure_since(opened_in: Unwinding, opener: threading.Thread) -> BaseException | None:
+    """Only of the opener's thread is it known which exceptions are older than the file."""
+    asker, asked_in = _asked.get()
+    for unwinding in Unwinding.now(), asked_in if asker is opener else CALM:
         if (exception := unwinding.since(opened_in)) is not None:
             return exception
     return _failure_of_block() if opened_in.exceptions else None
@@ -61,11 +63,11 @@ class HandedOver:
             if threading.current_thread() is asker:
                 close()
                 return
-            token = _of_asker.set(_of_asker.get() if _of_asker.get().exceptions else unwinding)
+            token = _asked.set(_asked.get() if _asked.get()[0] else (asker, unwinding))
             try:
                 close()
             finally:
-                _of_asker.reset(token)
+                _asked.reset(token)
 
         return close_for_asker
 

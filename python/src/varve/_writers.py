@@ -40,6 +40,7 @@ class Writer:
         self.path, self.pid = path, os.getpid()
         # A handler or a finalizer may write a whole file of its own.
         self._opened_in, self._finalizer = Unwinding.now(), _running_finalizer()
+        self._opener = threading.current_thread()
         self._wrapper_dropped = self._dropped = self.ended = False
         #: What tells a pool's owner that the file is open.
         self.note = ""
@@ -80,7 +81,7 @@ class Writer:
         """What is cutting the file short. A wrapper closes it in the same way after an exception as without one."""
         if self._dropped:  # As by an exit handler that runs after this module's.
             return Invalid(_explain([self.path]))
-        return failure_since(self._opened_in)
+        return failure_since(self._opened_in, self._opener)
 
     def end(self) -> None:
         """The writer knows what has become of the file."""
