@@ -11,6 +11,9 @@ import (
 // soonestRenewal is within the shortest time for which a transaction may idle.
 const soonestRenewal = 250 * time.Millisecond
 
+// latestRenewal is within the 15 s after which one that writes looks abandoned, and holds its access key's other jobs to the cap.
+const latestRenewal = 10 * time.Second
+
 // Transaction is a handle on a transaction, which reads its own writes over its base and commits them at once.
 // All its state is in the namespace's log, so any number of processes may use it, each with a handle of its own.
 // Read it with the Client's methods, at its Address.
@@ -231,7 +234,9 @@ func (t *Transaction) KeepAlive(ctx context.Context) (stop func()) {
 			if Code(err) == NotFound || Code(err) == Invalid {
 				return
 			}
-			pause = max(soonestRenewal, info.TTL/4)
+			if pause = max(soonestRenewal, info.TTL/4); info.State != "read-only" {
+				pause = min(pause, latestRenewal)
+			}
 		}
 	}()
 	return func() {

@@ -24,6 +24,8 @@ OnConflict = Literal["", "ours", "theirs"]
 
 # Within the shortest time for which a transaction may idle.
 _SOONEST_RENEWAL = 0.25
+# Within the 15 s after which one that writes looks abandoned, and holds its access key's other jobs to the cap.
+_LATEST_RENEWAL = 10
 # How many renewals may be unanswered at once, and the most seconds by which one holds up the next.
 _MOST_RENEWALS, _MOST_PATIENCE = 8, 4
 
@@ -226,7 +228,7 @@ class Transaction:
         def renew() -> None:
             nonlocal pause
             try:
-                pause = max(_SOONEST_RENEWAL, self.renew() / 4)
+                pause = min(max(_SOONEST_RENEWAL, self.renew() / 4), _LATEST_RENEWAL)
             except (NotFound, Invalid, Denied):
                 gone.set()
             except VarveError:
