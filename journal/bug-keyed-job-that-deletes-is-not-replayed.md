@@ -12,9 +12,7 @@ Found by: an independent tester (a model) of Python and fsspec.
 A condition or a deletion is excused at a path that is absent, or no older than that version, and that the transaction has not written. A moved or copied file is taken from where the first run put it.
 A tester (a model) showed that the first run may have been refused there too, and gone on. So unless the file is the first run's own, the key is also compared without such changes (`TestAJobWhoseFirstRunWentOnAfterAConflictIsReplayed`).
 Another showed that a refusal is of a whole write, so all its changes are left out; a copy cannot be, and meets its `conflict` as it did before (`TestAJobWhoseFirstRunWasRefusedACopyOrSeveralFilesIsReplayed`).
-The key is compared with all such writes or with none, since its row has only their sum. So a job that was granted one and refused another is told that its key has made a version, and is not replayed.
-So is one that did something else on such a refusal, which used to be replayed.
-That is open, as `keyed-job-with-two-excuses-is-not-replayed`, which `TestAJobThatWasGrantedOneDeletionAndRefusedAnotherIsReplayed` expects. The key's row could list the writes that were refused; there was no time to try that.
+The key is compared with all such writes or with none. That is now needed only where it [does not list the refusals](bug-keyed-job-with-two-excuses-is-not-replayed.md).
 A transaction that has been excused never makes a version, under whatever key.
 
 A tester (a model) then showed that a shell job which syncs into a transaction was refused though it deleted nothing: its repeat found nothing to write, and `txn begin` could not name the key.

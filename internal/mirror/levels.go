@@ -3,7 +3,6 @@ package mirror
 import (
 	"context"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -17,12 +16,7 @@ func (j *job) findLevels(ctx context.Context, source *pb.Namespace) (err error) 
 	return err
 }
 
-// isAtLevelTwo asks for something harmless, which is invalid below that.
 func (s *site) isAtLevelTwo(ctx context.Context) (bool, error) {
-	const afterAllNames = "~"
-	_, err := s.listEnded(ctx, afterAllNames)
-	if errs.Is(err, errs.Invalid) {
-		return false, nil
-	}
-	return err == nil, err
+	is, err := s.IsAtLevelTwo(s.bind(ctx), s.name)
+	return is, s.blamed(err)
 }

@@ -9,7 +9,7 @@ import pytest
 import zarr
 from conftest import eventually, new_namespace
 
-from varve import ABSENT, Client, Transaction
+from varve import ABSENT, Client, Copy, Put, Transaction
 
 
 def assign(fs: Any, txn: Transaction) -> None:
@@ -118,3 +118,14 @@ def test_so_is_one_that_moves_a_file(client: Client, job: str) -> None:
         assert txn.version == 2
         eventually(lambda: client.namespace(ns).oldest == 2)
     assert fs.find(ns) == [f"{ns}/final" + "/draft" * ("folder" in job)]
+
+
+def test_a_folder_is_moved_as_the_last_release_moved_it(client: Client, ns: str) -> None:
+    for again in False, True:
+        with client.transaction(ns, key="job") as txn:
+            txn.publish([Put("tmp/a", b"1"), Put("tmp/d/b", b"2")])
+            if again:
+                fsspec.filesystem("varve").mv(txn.url("tmp"), txn.url("final"), recursive=True)
+            else:
+                txn.publish([Copy(f"tmp/{name}", f"final/{name}", move=True) for name in ("a", "d/b")])
+        assert (txn.version, txn.replayed) == (1, again)

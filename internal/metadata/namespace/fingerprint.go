@@ -94,14 +94,17 @@ func (s step) doorHeadersOf(t *pb.Transaction) []byte {
 // contents is what an idempotency key compares.
 type contents struct {
 	fingerprint, doorHeaders, absences []byte
-	// base is only kept, for a repeat to begin at.
-	base *uint64
+	// changes is their fingerprint, if a caller's digest has taken its place. A repeat by de1d3e55's `cp` gives no digest.
+	changes []byte
+	// base and refusals are only kept, for a repeat to go as the first run did.
+	base     *uint64
+	refusals *pb.Refusals
 }
 
 func (s step) contentsOf(t *pb.Transaction) contents {
 	c := contents{fingerprint: fingerprintOf(t), doorHeaders: s.doorHeadersOf(t), absences: t.Absences}
 	if s.header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG {
-		c.base = new(t.Base)
+		c.base, c.refusals = new(t.Base), t.Refusals
 	}
 	return c
 }
@@ -111,11 +114,11 @@ func (c contents) compared(options *varvepb.CommitOptions) contents {
 	if len(options.GetKeyDigest()) == 0 {
 		return c
 	}
-	return contents{fingerprint: digestOf(append([]byte("\x00key digest"), options.KeyDigest...)), base: c.base}
+	return contents{fingerprint: digestOf(append([]byte("\x00key digest"), options.KeyDigest...)), changes: c.fingerprint, base: c.base, refusals: c.refusals}
 }
 
 func (c contents) key(version uint64) *pb.Key {
-	return &pb.Key{Fingerprint: c.fingerprint, DoorHeaders: c.doorHeaders, Version: version, Base: c.base}
+	return &pb.Key{Fingerprint: c.fingerprint, DoorHeaders: c.doorHeaders, Version: version, Base: c.base, Refusals: c.refusals}
 }
 
 // match passes over headers that either side has not summed up, so that a true repeat is never refused. So it does over claims of
@@ -123,6 +126,7 @@ func (c contents) key(version uint64) *pb.Key {
 func (c contents) match(used *pb.Key) bool {
 	unknown := len(c.doorHeaders) == 0 || len(used.DoorHeaders) == 0
 	same := bytes.Equal(c.fingerprint, used.Fingerprint) || len(c.absences) > 0 && bytes.Equal(addDigest(c.fingerprint, -1, c.absences), used.Fingerprint)
+	same = same || len(used.Changes) > 0 && bytes.Equal(c.fingerprint, used.Changes)
 	return same && (unknown || bytes.Equal(bytes.TrimRight(c.doorHeaders, "\x00"), bytes.TrimRight(used.DoorHeaders, "\x00")))
 }
 

@@ -61,6 +61,8 @@ type plan struct {
 	// whole are the changes of addAll. inDoubt says that a job's repeat is excused something for which its first run may have been refused them.
 	whole   []*pb.Change
 	inDoubt bool
+	// retakes says that a repeat takes a folder's files from where its first run has put them.
+	retakes bool
 }
 
 // edit takes a path from one file to another. Either may be nil.
@@ -194,7 +196,9 @@ func (p *plan) take(change *varvepb.Change, path string, file *pb.File) error {
 // eachSource takes the file that a change names, or for a recursive change every file under its folder.
 func (p *plan) eachSource(change *varvepb.Change, source tree, from string) error {
 	path, found := sourcePath(change), false
-	if change.Recursive {
+	if change.Recursive && p.isRetaking(change, from) {
+		return p.retake(change, from)
+	} else if change.Recursive {
 		w := source.walk(path, from)
 		defer w.close()
 		for next := w.peek(); next != ""; next = w.peek() {

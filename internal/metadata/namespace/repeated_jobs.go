@@ -3,6 +3,7 @@ package namespace
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -29,9 +30,10 @@ func (p *plan) excuses(path string) bool {
 }
 
 // excusesCondition leaves one that is in doubt to fail if the write takes other files, since the key could not be compared without those.
+// None is in doubt if the first run's refusals are known.
 func (p *plan) excusesCondition(path string) bool {
 	t := p.leases.open[p.lease].GetTransaction()
-	if !seesFirstRun(t) || slices.ContainsFunc(p.whole, takesFiles) && p.base.file(path).GetBirth() != t.Repeat.Version {
+	if !seesFirstRun(t) || t.Repeat.Awaited == nil && slices.ContainsFunc(p.whole, takesFiles) && p.base.file(path).GetBirth() != t.Repeat.Version {
 		return false
 	}
 	return p.excuses(path)
@@ -56,7 +58,45 @@ func (p *plan) excuseSource(change *varvepb.Change) (excused bool, _ error) {
 	if made := p.base.file(change.Path); !change.Recursive && made.GetBirth() == t.Repeat.Version && p.excuses(sourcePath(change)) {
 		return true, p.reuse(change.Path, change.Path, made, nil)
 	}
+	if p.excusesFolder(p.leases.open[p.lease], change) {
+		return true, p.retake(change, "")
+	}
 	return false, nil
+}
+
+// excusesFolder follows a copy or a move that has found none. It reports whether the first run is known to have found one.
+func (s step) excusesFolder(lease *pb.Lease, change *varvepb.Change) bool {
+	t := lease.Transaction
+	if !seesFirstRun(t) || t.Repeat.Awaited == nil || !change.Recursive || change.GetCopy() == nil || sourceRef(change) != "" ||
+		overlaps(change) || s.hasWritten(lease.Id, sourcePath(change)) {
+		return false
+	}
+	t.Repeat.Excused = true
+	return true
+}
+
+// isRetaking reports whether a job goes on in the folder that it writes, which only retake's does.
+func (p *plan) isRetaking(change *varvepb.Change, from string) bool {
+	t := p.leases.open[p.lease].GetTransaction()
+	return seesFirstRun(t) && from != "" && change.GetCopy() != nil && sourceRef(change) == "" && strings.HasPrefix(from, change.Path)
+}
+
+// retake stands in for the copy or move of a folder that is gone. It writes again what the first run has left in the other.
+func (p *plan) retake(change *varvepb.Change, from string) error {
+	made, w := p.leases.open[p.lease].Transaction.Repeat.Version, p.base.walk(change.Path, from)
+	defer w.close()
+	p.retakes = true
+	for next := w.peek(); next != ""; next = w.peek() {
+		if p.full(next, from) {
+			return errPlanFull
+		}
+		if file := w.take(next); file.GetBirth() == made && p.edits.find(next) == nil {
+			if err := p.reuse(next, next, file, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // errAbsentFor is errNoSuchPath for a write to a transaction, which may be nil.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -79,9 +78,12 @@ func TestAJobWhoseFirstRunWentOnAfterAConflictIsReplayed(t *testing.T) {
 }
 
 func TestAJobWhoseFirstRunWasRefusedACopyOrSeveralFilesIsReplayed(t *testing.T) {
-	b := newRig(t)
+	b := newRigAt(t, level.One) // Its key has no list of the refusals.
 	b.commit(puts("config", "template")...)
-	b.wantVersion(b.runKeyedJob(put("out", "mine")), 2)
+	first := b.beginWith(&pb.Begin{LifeMs: 60_000})
+	b.wantCode(b.writeInto(first, put("out", "mine")).Error, "")
+	b.wantVersion(b.commitUnderKey(first, "job"), 2)
+	b.level = level.Two
 	b.commit(put("config", "edited"))
 	b.keepOnlyTheHead()
 	ref := b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"})
@@ -91,15 +93,6 @@ func TestAJobWhoseFirstRunWasRefusedACopyOrSeveralFilesIsReplayed(t *testing.T) 
 	b.wantCode(b.apply(both).Error, "")
 	b.wantCode(b.writeInto(ref, put("out", "mine")).Error, "")
 	b.wantReplay(b.commitUnderKey(ref, "job"), 2)
-}
-
-func TestAJobThatWasGrantedOneDeletionAndRefusedAnotherIsReplayed(t *testing.T) {
-	b := newRig(t)
-	b.commit(put("tmp", "1"))
-	b.wantVersion(b.runKeyedJob(del("tmp")), 2)
-	b.keepOnlyTheHead()
-	again := b.runKeyedJob(del("never there"), del("tmp"))
-	knownbug.Expect(t, "keyed-job-with-two-excuses-is-not-replayed", strings.Contains(again.Error.GetMessage(), "that is done"), "the repeat is refused, and not replayed")
 }
 
 func TestACommitThatNamesNoKeyHasThatOfItsBeginning(t *testing.T) {

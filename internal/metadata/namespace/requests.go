@@ -171,9 +171,14 @@ func replayed(version uint64) *pb.Result {
 
 // useKey records that a key has made the head.
 func (s step) useKey(key string, c contents) {
-	if key != "" {
-		s.keepKey(key, c.key(s.header.Head))
+	if key == "" {
+		return
 	}
+	row := c.key(s.header.Head)
+	if s.header.Level >= level.Two {
+		row.Changes = c.changes
+	}
+	s.keepKey(key, row)
 }
 
 func (s step) keepKey(key string, row *pb.Key) {

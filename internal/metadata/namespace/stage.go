@@ -60,6 +60,9 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	if s.overtakenIn(lease, commit) {
 		return refuseOvertaken()
 	}
+	if err := s.refuseAgain(lease, commit.Changes); err != nil {
+		return failed(err)
+	}
 	s.nameChanges(t, commit.Changes)
 	// While a search goes on, the plan would cost four times as much, and only show again that the change is a job.
 	var refusedSource *pb.Result
@@ -74,11 +77,15 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		if !sought {
 			refusedSource = s.seekSource(lease, commit)
 		}
-		if refusedSource != nil {
+		if refusedSource.GetError().GetCode() == errs.NotFound && s.excusesFolder(lease, jobs[0].Change) {
+			jobs[0].From = jobs[0].Change.Path
+		} else if refusedSource != nil {
+			s.noteRefusal(lease, commit.Changes, refusedSource.Error)
 			return refusedSource
 		}
 	}
 	if err != nil && (t.Kind == pb.Transaction_KIND_LONG || errs.Is(err, errs.Overloaded)) {
+		s.noteRefusal(lease, commit.Changes, errs.From(err, errs.Invalid))
 		return failed(err)
 	}
 	if err == nil && t.Failure == nil {
@@ -417,7 +424,9 @@ func (s step) workOnce() {
 			excuseAbsence(job.Change)
 		}
 	case trial && err == nil:
-		job.From, job.OnTrial, job.Passed = "", false, true
+		if job.From, job.OnTrial, job.Passed = "", false, true; p.retakes {
+			job.From = job.Change.Path
+		}
 	default:
 		t.Jobs = t.Jobs[1:]
 	}

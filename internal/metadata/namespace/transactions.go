@@ -104,7 +104,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	}
 	if s.header.Level >= level.Two {
 		if t.IdempotencyKey = begin.IdempotencyKey; firstRun.Version != 0 {
-			t.Repeat = &pb.Repeat{Version: firstRun.Version}
+			t.Repeat = &pb.Repeat{Version: firstRun.Version, Awaited: firstRun.Refusals}
 		}
 	}
 	if t.Upload = begin.Upload; t.Upload != nil {
@@ -138,6 +138,9 @@ func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
 func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
 	t := lease.Transaction
 	lease.Id, t.CountsAbsences = s.index, s.header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG
+	if t.CountsAbsences && !t.Branch {
+		t.Refusals = &pb.Refusals{}
+	}
 	s.leases.renew(lease, s.header.LoggedMs)
 	s.batch.Put(textKey(tableFates, t.Ref), &pb.Fate{Lease: s.index})
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: base, Transaction: t.Ref}}

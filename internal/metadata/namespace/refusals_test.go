@@ -1,0 +1,94 @@
+package namespace
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
+
+// runOnAfterRefusals returns the code of each write, and the commit's result. The job leaves a note for each refusal.
+func (b *rig) runOnAfterRefusals(changes ...*pb.Change) (codes []string, _ *pb.Result) {
+	ref := b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"})
+	for i, change := range changes {
+		code := b.writeInto(ref, change.CloneVT()).Error.GetCode()
+		if codes = append(codes, code); code != "" {
+			b.wantCode(b.writeInto(ref, put(fmt.Sprint("notes/", i), code)).Error, "")
+		}
+		b.restart()
+	}
+	return codes, b.commitUnderKey(ref, "job")
+}
+
+func TestARepeatIsRefusedJustWhatItsFirstRunWas(t *testing.T) {
+	for name, job := range map[string][]*pb.Change{
+		"two deletions":           {del("absent"), del("tmp")},
+		"a deletion and a create": {del("absent"), ifVersion(0, put("state", "s"))},
+		"two creates":             {ifVersion(0, put("config", "default")), ifVersion(0, put("state", "s"))},
+		"two copies":              {ifVersion(0, cp("tmp", "config", false)), ifVersion(0, cp("tmp", "state", false))},
+		"a file that comes later": {del("state"), put("out", "o")},
+		"a file that goes later":  {ifVersion(0, put("doomed", "d"))},
+		"a second try":            {ifVersion(9, put("config", "mine")), ifVersion(1, put("config", "mine"))},
+		"its own lock":            {ifVersion(0, put("lock", "mine")), ifVersion(0, put("lock", "mine"))},
+		"two folders":             {wholeFolder(cp("none/", "out/", true)), wholeFolder(cp("in/", "out/", true)), put("out/index", "i")},
+		"its own folder":          {put("new/a", "a"), wholeFolder(cp("new/", "out/", true)), wholeFolder(cp("new/", "out/", true))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newRig(t)
+			b.commit(puts("config", "tmp", "doomed", "in/a", "in/b", "out/old")...)
+			first, made := b.runOnAfterRefusals(job...)
+			b.wantVersion(made, 2)
+			b.commit(put("config", "edited"), put("state", "later"), del("doomed"))
+			b.keepOnlyTheHead()
+			again, result := b.runOnAfterRefusals(job...)
+			if !slices.Equal(first, again) {
+				t.Errorf("the writes got %q, and then %q", first, again)
+			}
+			b.wantReplay(result, 2)
+			b.expireAll()
+		})
+	}
+}
+
+func TestARepeatThatWasRefusedForItsFirstRunNeverPublishes(t *testing.T) {
+	b := newRig(t)
+	b.runOnAfterRefusals(del("late"))
+	b.commit(put("late", "1"))
+	b.keepOnlyTheHead()
+	ref := b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"})
+	b.wantCode(b.writeInto(ref, del("late")).Error, errs.NotFound)
+	b.wantCode(b.writeInto(ref, put("a", "1")).Error, "")
+	b.wantCode(b.commitUnderKey(ref, "another").Error, errs.Invalid)
+}
+
+func TestAJobWithMoreRefusalsThanAKeyListsIsReplayed(t *testing.T) {
+	b := newRig(t)
+	b.commit(put("tmp", "1"))
+	var job []*pb.Change
+	for i := range maxRefusals + 1 {
+		job = append(job, del(fmt.Sprint("absent/", i)))
+	}
+	job = append(job, del("tmp"))
+	b.runOnAfterRefusals(job...)
+	b.keepOnlyTheHead()
+	_, again := b.runOnAfterRefusals(job...)
+	knownbug.Expect(t, "keyed-job-with-two-excuses-is-not-replayed", strings.Contains(again.Error.GetMessage(), "that is done"), "the repeat is refused, and not replayed")
+}
+
+// They are what de1d3e55's `fs.mv` asks of a branch, and what this release's does.
+func TestABranchThatMovesAFolderRepeatsOneThatMovedItsFiles(t *testing.T) {
+	b := newRig(t)
+	run := func(branch string, move *pb.Change) *pb.Result {
+		b.beginWith(&pb.Begin{Branch: branch})
+		b.wantCode(b.writeInto(branch, put("tmp/a", "1")).Error, "")
+		b.wantCode(b.writeInto(branch, move).Error, "")
+		return b.commitUnderKey(branch, "job")
+	}
+	b.wantVersion(run("first", cp("tmp/a", "final/a", true)), 1)
+	again := run("second", wholeFolder(cp("tmp/", "final/", true)))
+	knownbug.Expect(t, "keyed-repeat-across-the-upgrade-is-invalid", strings.Contains(again.Error.GetMessage(), "use a new key"), "a true repeat is told to use a new key")
+}
