@@ -19,6 +19,9 @@ Only each key's SHA-256 is told, since whoever may read can ask. A mirror theref
 
 A tester (a model) showed that de1d3e55's own command brings no keys between clusters at level 2, and that this build's repeat passed such a mirror in silence. The repeat now looks for the source's oldest thousand, and says so as the first run does. The rolling drill shows it.
 
+A mirror of a mirror that lacked keys said nothing. Now a mirror that has got them all holds one more digest, which no key has, and `UsedKeys.was_mirror` tells the command to look for it.
+Both cover a line of mirrors, and replace nothing. The mark ages as a key does, and an empty mirror gets none, so the note can be too careful. `TestAMirrorSaysIfAnyBeforeItLacksKeys` shows it.
+
 **Still open.** A source below level 2 has no request that lists keys. One whose version was made with a key answers every reader just as one whose version was made without.
 So the mirror must treat a repeat and a new write alike: apply both, or refuse every keyed write for ever. Nor do keys come into a cluster below level 2, from an unfinished mirror, or by de1d3e55's command. This build's command says so.
 `TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell` expects it.

@@ -4,16 +4,32 @@
 
 **How it showed.** By reading. A mirror that got no place went on at a random one.
 
-**Cause.** A source gives no place to a caller without an access key, and an earlier release gives none at all.
+**Cause.** A source gives no place to a caller without an access key, and an earlier release gives none at all. A mirror drew the places of its own mirrors from all 40,000, though its source and its siblings did too.
 
-**Fix.** The first is now refused.
+**Fix.** A caller without a key is refused. From level 2 on, the places form a fixed tree (`era/family.go`), and a namespace first gives those that are its own there.
+One that is no mirror has 200. Each of those has 199 below it, of which each heir gets a third of what is left: 14 heirs, and a line of first heirs that is five mirrors long.
+Each step moves by a half, a quarter, three quarters of the range and so on, so a source's own mirrors are as far apart as before (P192).
 
-**Cost.** To mirror a public namespace takes a key that may read it.
+A mirror finds its node by its ID, which copies a number from its source's. Without that, all first sources would have the same 200 places, and the mirrors of two that have had one name would meet 50 times as often.
+`Begin.family` tells the log that number. It covers mirrors that hear nothing of each other, and replaces nothing.
 
-**Test.** `TestAMirrorOfASourceThatDeniesItAPlaceIsRefused`.
+**Cost.** To mirror a public namespace takes a key that may read it. No commit or read is touched.
 
-**Still open.** Two mirrors of an earlier release share no party that could choose for both, so only chance parts them, and to refuse them would end the only upgrade from format 1.
-A mirror's mirror is not told of its source's siblings. To split each range among the mirrors would part them, but a busy one would then stop for good within days ([entry 293](293-what-a-mirror-must-be-told.md#version-numbers)).
-Any sound design must bound something: mirrors that hear nothing of each other can each be asked for any number of versions and of further mirrors, and there are only 2^53 numbers.
-To pass a source's given places on would spare only the older siblings. To give a mirror's mirror its source's place, in a block of eras that the source then never enters, would be sound, but bounds recoveries, and so changes rule 11 and its models. Neither was built.
-`TestAMirrorsMirrorKeepsApartFromTheOtherMirrorsOfTheFirstSource` expects it.
+**Test.** `TestEveryPlaceHasOneGiverInAFamily`, `TestAMirrorsMirrorKeepsApartFromTheOtherMirrorsOfTheFirstSource`, `TestEachMirrorInALineGetsAPlaceThatOnlyItsSourceGives`, `TestAMirrorOfASourceThatDeniesItAPlaceIsRefused`.
+
+**A real attempt at the rest, which failed.** A namespace that had given all its own places refused any more mirrors: one more condition in `givePlace`. That parts every two first numbers in a family. On one node:
+
+| case | with the refusal | without |
+| --- | --- | --- |
+| Copies of a namespace that has been moved once | The 15th is refused, for ever. | 30 of 30 are made. |
+| Moves, each from the last | The 6th is refused. | 10 of 10 |
+| Bringing the 14th copy back, as after the loss of a site | It is refused. | It is made. |
+
+That strands data, to spare a chance of about 1 in 10,000 for a pair. So beyond its own places a namespace draws one as before (`TestMirrorsGoOnBeyondThePlacesThatAreTheirSourcesOwn`).
+
+**No other tree avoids the choice.** A source may give 100 places to one key, and P192 gives each 10^10 numbers. Three generations of that need 10^16 numbers, and there are 2^53, which is less.
+Mirrors that hear nothing of each other cannot know which of them will be asked. So some must be refused, or share. Blocks of eras only add a factor of 900, which is in the 2^53 already.
+
+**Still open.** Chance alone parts these: a mirror beyond its source's own places; one whose place was given below level 2, or whose source was made by de1d3e55's command; and two mirrors of an earlier release, which share no party that could choose.
+Cousins may be neighbours, 10^8 numbers apart, and nothing stops a mirror that has used its numbers up.
+`TestAMirrorThatHasGivenAllItsOwnPlacesGivesNoneOfItsSources` expects it.

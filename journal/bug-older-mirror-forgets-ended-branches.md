@@ -14,8 +14,10 @@ That is one more ended branch, named `*`, so it needs no new field, and reaches 
 **Cost.** For that day a merge or removal needs the branch's ID, also of a name that was never used. The libraries send it for their own branches.
 
 At first that held for the source's own open branches too, which broke the case `mirror-of-an-old-release-drops-a-branchs-rewrites`: a plain merge after a mirror was refused.
-Those are now marked as they are brought, and end by their names. So a repeat can still meet one that the source began under a used name, which has no test. No tester has had this change.
+Those are marked as they are brought, and are merged by their names. A removal cannot be undone, and needs the ID for that day.
+A tester (a model) showed that a mirror's own mirror marked its branches too, though its source held them to their IDs. Only a mirror whose own source cannot tell now marks any.
 
-**Still open.** A mirror in a cluster that is itself below level 2, whose log cannot take that. To refuse it [was tried, and undone](bug-keyed-write-applies-again-in-a-mirror.md). `TestARepeatedRemovalMeetsNoLaterBranchInAMirrorBelowLevelTwo` expects it.
+**Still open.** A repeated merge can meet a branch that such a source began under a used name. The source tells that only to a writer, in its refusal, and to demand the ID of every branch is what broke the case above.
+`TestARepeatMeetsNoLaterBranchThatCameFromTheLastRelease` expects it. So can a removal or a merge in a mirror in a cluster that is itself below level 2, whose log cannot take that. To refuse it [was tried, and undone](bug-keyed-write-applies-again-in-a-mirror.md). `TestARepeatedRemovalMeetsNoLaterBranchInAMirrorBelowLevelTwo` expects it.
 
-**Test.** `TestTheNameOfABranchThatEndedBelowLevelTwoRestsInItsMirror`, `TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches`, `TestARemovalThatAnEarlierReleaseHasAnsweredMeetsNoLaterBranchInItsMirror`, and the rolling drill.
+**Test.** `TestTheNameOfABranchThatEndedBelowLevelTwoRestsInItsMirror`, `TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches`, `TestARemovalThatAnEarlierReleaseHasAnsweredMeetsNoLaterBranchInItsMirror`, `TestABranchThatNeedsItsIDInAMirrorNeedsItInTheNext`, and the rolling drill.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -157,6 +158,7 @@ func (g *Gateway) deleteNamespace(ctx context.Context, r *varvepb.DeleteNamespac
 		doubt = true
 		tombstone := &clusterpb.Tombstone{SealIndex: sealed.Header.SealIndex, NameRetired: sealed.Header.HadSnapshot}
 		del := &clusterpb.DeleteNamespace{Id: ns.Id, Tombstone: tombstone, LastVersion: sealed.Header.Head}
+		del.Unfinished = sealed.Header.Mirror != nil && sealed.Header.Level >= level.Two
 		if _, err = g.meta.Root(ctx, &clusterpb.Command{Op: &clusterpb.Command_DeleteNamespace{DeleteNamespace: del}}); err == nil {
 			return &varvepb.DeleteNamespaceResponse{}, cmp.Or(g.Namespaces.WithdrawNamespace(ctx, ns), g.Deposit(ctx))
 		}

@@ -83,42 +83,46 @@ func (t *transfer) followWrites(ctx context.Context, branch *pb.Transaction) (as
 	}
 	var since uint64
 	for range maxBranchPasses {
-		var began uint64
+		var first *pb.FeedResponse
 		var steady bool
 		err := t.persist(ctx, func() error {
 			t.leftOut, t.fresh = false, &freshBlocks{}
 			return t.run(ctx, func(ctx context.Context, give sink) (err error) {
-				began, steady, err = t.source.followBranch(ctx, branch, since, t.fresh, give)
+				first, steady, err = t.source.followBranch(ctx, branch, since, t.fresh, give)
 				return err
 			})
 		})
 		if err != nil {
 			return 0, err
 		} else if steady && !t.leftOut {
-			return began, t.source.checkBranch(ctx, branch)
+			sums := &pb.ImportPart{Transaction: branch.Ref, BranchId: t.branchID, BranchSums: first.BranchSums}
+			if _, err := t.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Part{Part: sums}}); err != nil {
+				return 0, err
+			}
+			return first.AsOf, t.source.checkBranch(ctx, branch)
 		}
-		since = began
+		since = first.AsOf
 	}
 	return 0, errBusyBranch(branch.Ref)
 }
 
-// followBranch gives what has been written since a moment. It returns that of its first page, and whether all pages show the branch as it was then.
-func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since uint64, fresh *freshBlocks, give sink) (began uint64, steady bool, _ error) {
+// followBranch gives what has been written since a moment. It returns its first page, and whether all pages show the branch as it was then.
+func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since uint64, fresh *freshBlocks, give sink) (first *pb.FeedResponse, steady bool, _ error) {
 	request := &pb.FeedRequest{Namespace: s.name, After: branch.Base, SkipTo: branch.Ref, WrittenAfter: &since}
 	for steady = true; ; {
 		page, err := ask[pb.FeedResponse](ctx, s, "Feed", request)
 		if err != nil {
-			return 0, false, err
+			return nil, false, err
 		} else if len(page.Versions) != 1 {
-			return 0, false, s.blamed(errs.New(errs.Unavailable, "a page of the branch %s has %d parts", branch.Ref, len(page.Versions)))
+			return nil, false, s.blamed(errs.New(errs.Unavailable, "a page of the branch %s has %d parts", branch.Ref, len(page.Versions)))
 		}
 		if request.From == "" {
-			began = page.AsOf
+			first = page
 		}
 		fresh.add(page.FreshBlocks)
-		request.From, steady = page.Versions[0].Next, steady && page.LastWritten <= began
+		request.From, steady = page.Versions[0].Next, steady && page.LastWritten <= first.AsOf
 		if err := give(page.Versions[0]); err != nil || request.From == "" {
-			return began, steady, err
+			return first, steady, err
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (e *ending) bringRest(ctx context.Context) (*pb.ImportFinish, error) {
 		err = e.bringEnded(ctx)
 	}
 	if err == nil {
-		err = e.bringKeys(ctx, mirror.Head)
+		err = e.bringKeys(ctx, source, mirror.Head)
 	}
 	if err != nil {
 		return nil, err
@@ -244,13 +244,13 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	switch {
 	case j.finished:
 	case j.canTake && !j.canTell:
-		r.Notes = append(r.Notes, "the source does not tell which branches have ended, so for a day a new branch is merged or removed here only with --branch-id, "+
+		r.Notes = append(r.Notes, "the source does not tell which branches have ended, so for a day a branch is removed here, or a new one merged, only with --branch-id, "+
 			"as `varve branch ls` gives it")
 	case !j.canTake:
 		r.Notes = append(r.Notes, "this cluster is below level 2, so the mirror does not know which branches have ended; "+
 			"for a day, merge and remove branches here only with --branch-id, as `varve branch ls` gives it")
 	}
-	keyless, err := j.mayLackKeys(ctx, source.Head)
+	keyless, err := j.mayLackKeys(ctx, source)
 	if err != nil {
 		return Report{}, err
 	} else if keyless {

@@ -1,7 +1,10 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
@@ -9,10 +12,46 @@ import (
 
 // bringKeys imports the idempotency keys of the versions up to a head, so that a write which is repeated in the mirror is replayed.
 // They come oldest first, so a page that has only later ones ends it, however fast the source is written.
-func (j *job) bringKeys(ctx context.Context, head uint64) error {
+func (j *job) bringKeys(ctx context.Context, source *pb.Namespace, head uint64) error {
+	if err := j.bringListed(ctx, head); err != nil || !j.canTell || !j.canTake || head == 0 {
+		return err
+	}
+	if lacks, err := j.source.mayLackBrought(ctx, source); err != nil || lacks {
+		return err
+	}
+	mark := &pb.UsedKeys{Listed: []*pb.UsedKey{{Sha256: markOfAllKeys(j.mirror.id), Version: head}}}
+	_, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_UsedKeys{UsedKeys: mark}})
+	return err
+}
+
+// markOfAllKeys is listed among the keys of a mirror that has got them all. It is no key's digest, since no UTF-8 has that first byte.
+func markOfAllKeys(mirror uint64) []byte {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64([]byte{0xff}, mirror))
+	return sum[:]
+}
+
+// mayLackBrought is true of a namespace that was a mirror, unless it has that mark. The mark is older than any key of its own.
+func (s *site) mayLackBrought(ctx context.Context, described *pb.Namespace) (bool, error) {
+	for from, mark := (&pb.KeysPlace{}), markOfAllKeys(s.id); from != nil; {
+		page, err := s.listKeys(ctx, from)
+		if err != nil || !page.WasMirror || slices.ContainsFunc(page.Listed, func(key *pb.UsedKey) bool { return bytes.Equal(key.Sha256, mark) }) {
+			return false, err
+		} else if !hasKeyUpTo(page, described.Head) {
+			break
+		}
+		from = page.Next
+	}
+	return described.Head > 0, nil
+}
+
+func hasKeyUpTo(page *pb.UsedKeys, version uint64) bool {
+	return slices.ContainsFunc(page.Listed, func(key *pb.UsedKey) bool { return key.Version <= version })
+}
+
+func (j *job) bringListed(ctx context.Context, head uint64) error {
 	for from := (&pb.KeysPlace{}); from != nil && j.listsKeys && j.canTake; {
 		page, err := j.source.listKeys(ctx, from)
-		if err != nil || !slices.ContainsFunc(page.Listed, func(key *pb.UsedKey) bool { return key.Version <= head }) {
+		if err != nil || !hasKeyUpTo(page, head) {
 			return err
 		}
 		if _, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_UsedKeys{UsedKeys: page}}); err != nil {
@@ -23,11 +62,15 @@ func (j *job) bringKeys(ctx context.Context, head uint64) error {
 	return nil
 }
 
-// mayLackKeys is true if a side cannot tell or take them. Otherwise it looks for the source's oldest in a mirror that was finished before this run,
+// mayLackKeys is true if a side cannot tell or take them, or the source may itself lack some.
+// Otherwise it looks for the source's oldest in a mirror that was finished before this run,
 // perhaps below level 2, or by de1d3e55's command.
-func (j *job) mayLackKeys(ctx context.Context, head uint64) (bool, error) {
-	if told := j.canTell && j.canTake; !told || !j.finished {
-		return !told, nil
+func (j *job) mayLackKeys(ctx context.Context, source *pb.Namespace) (bool, error) {
+	if !j.canTell || !j.canTake {
+		return true, nil
+	}
+	if lacks, err := j.source.mayLackBrought(ctx, source); err != nil || lacks || !j.finished {
+		return lacks, err
 	}
 	page, err := j.source.listKeys(ctx, &pb.KeysPlace{})
 	if err != nil {
@@ -35,7 +78,7 @@ func (j *job) mayLackKeys(ctx context.Context, head uint64) (bool, error) {
 	}
 	wanted := map[string]bool{}
 	for _, key := range page.Listed {
-		if key.Version <= head {
+		if key.Version <= source.Head {
 			wanted[string(key.Sha256)] = true
 		}
 	}

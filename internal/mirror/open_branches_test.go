@@ -50,7 +50,7 @@ func TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches(t *t
 		t.Fatal("the mirror is finished")
 	}
 	wantKeysNote(t, sites[2].bring(sites[1]), true)
-	wantKeysNote(t, sites[3].bring(sites[2]), false)
+	wantKeysNote(t, sites[3].bring(sites[2]), true)
 	for _, s := range sites[2:] {
 		wantError(t, s.repeatRemoval(), client.Invalid, "--branch-id")
 		s.must(s.Transaction("tiles", "nightly").Commit(t.Context(), client.PublishOptions{})) // The library sends the ID of the branch that it has made.

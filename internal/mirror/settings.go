@@ -80,7 +80,7 @@ func (j *job) drawID(ctx context.Context) (_ uint64, err error) {
 	if j.byChance = place == nil; j.byChance {
 		return id, nil
 	}
-	return era.AtPlace(id, *place), nil
+	return era.AtPlace(era.InFamily(id, j.source.id), *place), nil
 }
 
 // checkNamesFit refuses a name that is too long beside a snapshot's or a branch's, which could then be neither removed nor reached through S3.

@@ -42,12 +42,16 @@ func mirrorClauses() []clause {
 		inFile("name-a-lost-block-after-the-mirror", "TestABlockThatTheSourceHasLostIsLostInTheMirrorUntilItIsUploaded",
 			"metadata/namespace/mirror_lost.go", "h.Mirror != nil && ", ""),
 		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),
-		inFile("mirror-a-torn-branch", "TestABranchThatIsWrittenAllTheTimeComesAsItWasAtOneMoment", "mirror/branches.go", "page.LastWritten <= began", "true"),
+		inFile("mirror-a-torn-branch", "TestABranchThatIsWrittenAllTheTimeComesAsItWasAtOneMoment", "mirror/branches.go", "page.LastWritten <= first.AsOf", "true"),
 		inMirror("mirror-finishes-after-a-recovery", "TestAMirrorThatLosesItsWitnessBringsItsBranchesAgain", life, "s.leaseOf(finish.Witness) == 0", "false"),
 		inFile("mirror-drops-a-merged-branch", "TestABranchThatIsMergedWhileItIsBroughtComesAsItsMerge", "mirror/finish.go", "len(ended) > 0", "len(ended) < 0"),
 		inMirror("mirror-rests-no-untold-name", "TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches",
 			"metadata/namespace/branch_names.go", "s.resting(names.AnyBranch) != nil", "false"),
 		inFile("publish-an-excused-repeat", "TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes",
-			"metadata/namespace/repeated_jobs.go", "t.Repeat.Excused = true", ""),
+			"metadata/namespace/repeated_jobs.go", "t.Repeat.Excused = true\n\tp.inDoubt", "p.inDoubt"),
+		inFile("publish-a-repeat-that-was-refused-again", "TestARepeatThatWasRefusedForItsFirstRunNeverPublishes",
+			"metadata/namespace/refusals.go", "i, i+1), true", "i, i+1), false"),
+		inFile("mirror-at-its-cousins-place", "TestAMirrorsMirrorKeepsApartFromTheOtherMirrorsOfTheFirstSource",
+			life, "era.Heirs(*begin.Family, own)", "era.Founders(*begin.Family, random)"),
 	}
 }

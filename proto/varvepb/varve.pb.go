@@ -7454,7 +7454,9 @@ type FeedResponse struct {
 	AsOf        uint64 `protobuf:"varint,600,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	LastWritten uint64 `protobuf:"varint,601,opt,name=last_written,json=lastWritten,proto3" json:"last_written,omitempty"`
 	// With a `written_after` above 0: the bytes of some small blocks of its files, which may be replaced before they could be asked for.
-	FreshBlocks   [][]byte `protobuf:"bytes,602,rep,name=fresh_blocks,json=freshBlocks,proto3" json:"fresh_blocks,omitempty"`
+	FreshBlocks [][]byte `protobuf:"bytes,602,rep,name=fresh_blocks,json=freshBlocks,proto3" json:"fresh_blocks,omitempty"`
+	// With `written_after`: what an idempotency key would compare of the branch, and its last conflict. Only an import can read it.
+	BranchSums    []byte `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7524,6 +7526,13 @@ func (x *FeedResponse) GetFreshBlocks() [][]byte {
 	return nil
 }
 
+func (x *FeedResponse) GetBranchSums() []byte {
+	if x != nil {
+		return x.BranchSums
+	}
+	return nil
+}
+
 type FeedKeysRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -7583,7 +7592,9 @@ type UsedKeys struct {
 	// At most 1,000.
 	Listed []*UsedKey `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
 	// Absent in the last page.
-	Next          *KeysPlace `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next *KeysPlace `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// The namespace was a mirror, and so has only those of its source that were brought.
+	WasMirror     bool `protobuf:"varint,3,opt,name=was_mirror,json=wasMirror,proto3" json:"was_mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7630,6 +7641,13 @@ func (x *UsedKeys) GetNext() *KeysPlace {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *UsedKeys) GetWasMirror() bool {
+	if x != nil {
+		return x.WasMirror
+	}
+	return false
 }
 
 type UsedKey struct {
@@ -8746,10 +8764,12 @@ func (x *ImportBegin) GetBranch() *Transaction {
 // ImportPart writes up to 1,000 changes to a branch, or stages them. A version's parts must come in order. After the last, CommitTransaction makes
 // it. If it skips versions, all before it expire, but for those of snapshots and branches.
 type ImportPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	BranchId      uint64                 `protobuf:"varint,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
-	Part          *FeedVersion           `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction string                 `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	BranchId    uint64                 `protobuf:"varint,2,opt,name=branch_id,json=branchId,proto3" json:"branch_id,omitempty"`
+	Part        *FeedVersion           `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	// From level 2 on, in place of a part: a feed's, of the moment that the branch now shows.
+	BranchSums    []byte `protobuf:"bytes,603,opt,name=branch_sums,json=branchSums,proto3" json:"branch_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8801,6 +8821,13 @@ func (x *ImportPart) GetBranchId() uint64 {
 func (x *ImportPart) GetPart() *FeedVersion {
 	if x != nil {
 		return x.Part
+	}
+	return nil
+}
+
+func (x *ImportPart) GetBranchSums() []byte {
+	if x != nil {
+		return x.BranchSums
 	}
 	return nil
 }
@@ -9827,19 +9854,23 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0fdeletions_up_to\x18\xa2\x02 \x01(\x04R\rdeletionsUpTo\x12&\n" +
 	"\x0edeletions_from\x18\xa3\x02 \x01(\fR\rdeletionsFrom\x12)\n" +
 	"\rwritten_after\x18\xd8\x04 \x01(\x04H\x00R\fwrittenAfter\x88\x01\x01B\x10\n" +
-	"\x0e_written_after\"\xd3\x01\n" +
+	"\x0e_written_after\"\xf5\x01\n" +
 	"\fFeedResponse\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\x122\n" +
 	"\tdeletions\x18\xa2\x02 \x01(\v2\x13.varve.v1.DeletionsR\tdeletions\x12\x14\n" +
 	"\x05as_of\x18\xd8\x04 \x01(\x04R\x04asOf\x12\"\n" +
 	"\flast_written\x18\xd9\x04 \x01(\x04R\vlastWritten\x12\"\n" +
-	"\ffresh_blocks\x18\xda\x04 \x03(\fR\vfreshBlocks\"X\n" +
+	"\ffresh_blocks\x18\xda\x04 \x03(\fR\vfreshBlocks\x12 \n" +
+	"\vbranch_sums\x18\xdb\x04 \x01(\fR\n" +
+	"branchSums\"X\n" +
 	"\x0fFeedKeysRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12'\n" +
-	"\x04from\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04from\"^\n" +
+	"\x04from\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04from\"}\n" +
 	"\bUsedKeys\x12)\n" +
 	"\x06listed\x18\x01 \x03(\v2\x11.varve.v1.UsedKeyR\x06listed\x12'\n" +
-	"\x04next\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04next\"S\n" +
+	"\x04next\x18\x02 \x01(\v2\x13.varve.v1.KeysPlaceR\x04next\x12\x1d\n" +
+	"\n" +
+	"was_mirror\x18\x03 \x01(\bR\twasMirror\"S\n" +
 	"\aUsedKey\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -9927,12 +9958,14 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\x0eImportVersions\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.varve.v1.FeedVersionR\bversions\"<\n" +
 	"\vImportBegin\x12-\n" +
-	"\x06branch\x18\x01 \x01(\v2\x15.varve.v1.TransactionR\x06branch\"v\n" +
+	"\x06branch\x18\x01 \x01(\v2\x15.varve.v1.TransactionR\x06branch\"\x98\x01\n" +
 	"\n" +
 	"ImportPart\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x04R\bbranchId\x12)\n" +
-	"\x04part\x18\x03 \x01(\v2\x15.varve.v1.FeedVersionR\x04part\"W\n" +
+	"\x04part\x18\x03 \x01(\v2\x15.varve.v1.FeedVersionR\x04part\x12 \n" +
+	"\vbranch_sums\x18\xdb\x04 \x01(\fR\n" +
+	"branchSums\"W\n" +
 	"\n" +
 	"ImportLost\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12'\n" +

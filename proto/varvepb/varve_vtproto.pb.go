@@ -2519,6 +2519,11 @@ func (m *FeedResponse) CloneVT() *FeedResponse {
 		}
 		r.FreshBlocks = tmpContainer
 	}
+	if rhs := m.BranchSums; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BranchSums = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2554,6 +2559,7 @@ func (m *UsedKeys) CloneVT() *UsedKeys {
 	}
 	r := new(UsedKeys)
 	r.Next = m.Next.CloneVT()
+	r.WasMirror = m.WasMirror
 	if rhs := m.Listed; rhs != nil {
 		tmpContainer := make([]*UsedKey, len(rhs))
 		for k, v := range rhs {
@@ -3006,6 +3012,11 @@ func (m *ImportPart) CloneVT() *ImportPart {
 	r.Transaction = m.Transaction
 	r.BranchId = m.BranchId
 	r.Part = m.Part.CloneVT()
+	if rhs := m.BranchSums; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.BranchSums = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -9879,6 +9890,15 @@ func (m *FeedResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BranchSums) > 0 {
+		i -= len(m.BranchSums)
+		copy(dAtA[i:], m.BranchSums)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchSums)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xda
+	}
 	if len(m.FreshBlocks) > 0 {
 		for iNdEx := len(m.FreshBlocks) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FreshBlocks[iNdEx])
@@ -10010,6 +10030,16 @@ func (m *UsedKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WasMirror {
+		i--
+		if m.WasMirror {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Next != nil {
 		size, err := m.Next.MarshalToSizedBufferVT(dAtA[:i])
@@ -11117,6 +11147,15 @@ func (m *ImportPart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.BranchSums) > 0 {
+		i -= len(m.BranchSums)
+		copy(dAtA[i:], m.BranchSums)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BranchSums)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.Part != nil {
 		size, err := m.Part.MarshalToSizedBufferVT(dAtA[:i])
@@ -14196,6 +14235,10 @@ func (m *FeedResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.BranchSums)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14233,6 +14276,9 @@ func (m *UsedKeys) SizeVT() (n int) {
 	if m.Next != nil {
 		l = m.Next.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WasMirror {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14702,6 +14748,10 @@ func (m *ImportPart) SizeVT() (n int) {
 	if m.Part != nil {
 		l = m.Part.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.BranchSums)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -31850,6 +31900,40 @@ func (m *FeedResponse) UnmarshalVT(dAtA []byte) error {
 			m.FreshBlocks = append(m.FreshBlocks, make([]byte, postIndex-iNdEx))
 			copy(m.FreshBlocks[len(m.FreshBlocks)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 603:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchSums", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BranchSums = append(m.BranchSums[:0], dAtA[iNdEx:postIndex]...)
+			if m.BranchSums == nil {
+				m.BranchSums = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32090,6 +32174,26 @@ func (m *UsedKeys) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasMirror", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasMirror = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34676,6 +34780,40 @@ func (m *ImportPart) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Part.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 603:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BranchSums", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BranchSums = append(m.BranchSums[:0], dAtA[iNdEx:postIndex]...)
+			if m.BranchSums == nil {
+				m.BranchSums = []byte{}
 			}
 			iNdEx = postIndex
 		default:

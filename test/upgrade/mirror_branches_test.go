@@ -65,3 +65,31 @@ func TestARepeatedRemovalMeetsNoLaterBranchInAMirrorBelowLevelTwo(t *testing.T) 
 	knownbug.Expect(t, "older-mirror-forgets-ended-branches", operator.commandLine([]string{"branch", "rm", "varve://copy@nightly"}).Run() == nil,
 		"the repeat of a removal takes another job's branch of that name")
 }
+
+// The source refuses both repeats, and tells no reader that the name has been given again.
+func TestARepeatMeetsNoLaterBranchThatCameFromTheLastRelease(t *testing.T) {
+	t.Parallel()
+	old, s := start(t, format5, 1).create("tiles", object{}), start(t, thisBuild, 1)
+	old.do("BeginTransaction", object{"branch": "nightly"})
+	old.do("AbortTransaction", object{"transaction": "nightly"})
+	old.do("BeginTransaction", object{"branch": "nightly"})
+	old.do("Commit", object{"transaction": "nightly", "changes": []object{put("a", "another job's")}})
+	s.command("mirror", "create", "tiles", "--from", old.ConfigFile(), "--once")
+	for _, at := range []*site{old.site, s} {
+		at.wantRefused("--branch-id", "branch", "rm", "varve://tiles@nightly")
+	}
+	merge := []string{"branch", "merge", "varve://tiles@nightly"}
+	old.wantRefused("--branch-id", merge...)
+	knownbug.Expect(t, "older-mirror-forgets-ended-branches", s.commandLine(merge).Run() == nil, "the repeat of a merge publishes another job's branch of that name")
+}
+
+func TestAKeyTakesNoBranchOfTheLastReleaseThatDeletesForOneThatDoesNot(t *testing.T) {
+	t.Parallel()
+	old, s := start(t, format5, 1).create("tiles", object{}), start(t, thisBuild, 1)
+	old.commit(put("withdrawn", "1"))
+	old.do("BeginTransaction", object{"branch": "draft"})
+	old.do("Commit", object{"transaction": "draft", "changes": []object{put("x", "1"), deletion("withdrawn")}})
+	s.command("mirror", "create", "tiles", "--from", old.ConfigFile(), "--once")
+	namespace{s, "tiles"}.do("Commit", object{"changes": []object{put("x", "1")}, "options": object{"idempotency_key": "job"}})
+	s.wantRefused("other paths or contents", "branch", "merge", "varve://tiles@draft", "--key", "job")
+}

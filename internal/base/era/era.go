@@ -4,6 +4,8 @@
 // map's epochs then start above all that an earlier era can reach, even one whose replicas still run. So no number is given twice.
 package era
 
+import "slices"
+
 const (
 	// span lasts for 30 years at 10,000 commits a second. It is a power of ten, so that people can read a version.
 	span = 10_000_000_000_000
@@ -44,12 +46,17 @@ func PlaceOf(id uint64) uint32 { return uint32(id % places) }
 // AtPlace changes a random ID as little as it takes to have a place.
 func AtPlace(id uint64, place uint32) uint64 { return id - id%places + uint64(place) }
 
-// FreePlace draws one that is at least 10^12/n versions from each of n that are taken, and from the era's end. A quarter of all are, or more,
-// so mirrors that know nothing of each other still have chance on their side.
-func FreePlace(taken []uint32, random uint64) (place uint32, found bool) {
+// FreePlace returns one that is at least 10^12/n versions from each of n that are taken, and from the era's end. That is the first such of
+// those that are the giver's own (family.go). Else it is drawn from a quarter of all, or more, so that chance keeps it from the others.
+func FreePlace(taken, own []uint32, random uint64) (place uint32, found bool) {
 	apart := places / 4 / max(1, len(taken))
 	if apart == 0 {
 		return 0, false
+	}
+	for _, place := range own {
+		if !slices.ContainsFunc(taken, func(other uint32) bool { return int(max(place, other)-min(place, other)) < apart }) {
+			return place, true
+		}
 	}
 	return drawPlace(taken, apart, random)
 }

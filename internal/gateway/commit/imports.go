@@ -67,6 +67,9 @@ func (pl *Pipeline) beginForMirror(ctx context.Context, name string, command *pb
 		return nil, err
 	}
 	command.GetBegin().OwnPlace = new(era.PlaceOf(ns.Id))
+	if pl.namespaces.CheckLevel(level.Two, "") == nil {
+		command.GetBegin().Family = new(era.FamilyOf(ns.Id))
+	}
 	return pl.decideIn(ctx, ns, command)
 }
 

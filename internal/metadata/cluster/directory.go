@@ -114,7 +114,7 @@ func (m *Machine) deleteNamespace(batch *tables.Batch, deletion *clusterpb.Delet
 		delta.RestClock = m.state.beginRest()
 		deleted.RestsUntil = delta.RestClock.Until
 		free(batch, known.Name, deletion.LastVersion, deleted.RestsUntil)
-		freeMirroredName(batch, deleted)
+		freeMirroredName(batch, deleted, deletion.Unfinished && m.state.level >= level.Two)
 	}
 	m.change(batch, delta)
 	return nil

@@ -40,12 +40,13 @@ func mirrorsAgain(create *clusterpb.CreateNamespace, freed *clusterpb.FreedName)
 }
 
 // freeMirroredName follows free. A mirror that was never finished does not retire its name, so that it can be begun anew.
-func freeMirroredName(batch *tables.Batch, deleted *clusterpb.Namespace) {
+// Its era is reserved before its finish, so only its log can say that this never came, and only if no recovery can have lost it.
+func freeMirroredName(batch *tables.Batch, deleted *clusterpb.Namespace, unfinished bool) {
 	freed := readFreed(batch, deleted.Name)
 	switch {
 	case deleted.MirrorOf == 0:
 		freed.Mirror = nil
-	case deleted.VersionEra != 0:
+	case deleted.VersionEra != 0 && (!unfinished || deleted.Era > 0):
 		// Even if it made no commit, the numbers that follow its head are its source's.
 		freed.Mirror, freed.Origin = nil, max(freed.Origin, era.AfterMirror(era.Start(deleted.VersionEra-1), deleted.Id))
 	default:

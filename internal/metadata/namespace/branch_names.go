@@ -53,7 +53,7 @@ func (s step) keepFormerFate(name string) {
 
 // checkMeant refuses a merge or a deletion that gives only a name, while it may be a repeat of one that ended an earlier branch.
 // The fate is that of the name's last branch.
-func (s step) checkMeant(name string, id uint64, fate *pb.Fate) error {
+func (s step) checkMeant(name string, id uint64, fate *pb.Fate, merges bool) error {
 	if id != 0 || s.header.Level < level.One || !names.IsName(name) {
 		return nil
 	}
@@ -62,15 +62,19 @@ func (s step) checkMeant(name string, id uint64, fate *pb.Fate) error {
 			"%s, or the earlier %s; nothing was applied", name, describeFate(fate), describeFate(earlier))
 	}
 	if s.header.Level >= level.Two && s.header.EraOffset != 0 && (fate.Lease != 0 || hasEnded(fate)) && s.resting(names.AnyBranch) != nil &&
-		!s.rows.Get(broughtKey(cmp.Or(fate.Lease, fate.BranchId)), &pb.Fate{}) {
+		(!merges || !marked(s.rows, broughtKey(cmp.Or(fate.Lease, fate.BranchId)))) {
 		return errs.New(errs.Invalid, "the namespace was mirrored within a day from a source that does not tell which branches have ended, so say which %q is meant, "+
 			"with --branch-id or branch_id: %s; nothing was applied", name, describeFate(fate))
 	}
 	return nil
 }
 
-// broughtKey marks a branch that came from a source which tells of no ended ones. It is ended by its name, as it would be there.
+// broughtKey marks a branch that came from a source which tells of no ended ones. It is merged by its name, as it would be there.
+// A deletion cannot be undone, and needs its ID.
 func broughtKey(id uint64) []byte { return formerFateKey(names.AnyBranch, id) }
+
+// untoldKey marks a mirror whose own source is such a one.
+func untoldKey() []byte { return textKey(tableFates, names.AnyBranch) }
 
 // resting returns the fate of the branch before a name's last, unless its day is over.
 func (s step) resting(name string) *pb.Fate {

@@ -79,6 +79,9 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 	case q.answer.Branch && t.at != after:
 		return errs.New(errs.Conflict, "the branch %s begins at version %d, and not at %d", ref, t.at, after)
 	case q.answer.Branch:
+		if page.writtenAfter != nil && page.blocks != nil {
+			page.BranchSums = q.branchSums(t.layers[0].lease)
+		}
 		part := page.begin(t, after, from)
 		if page.addBranch(part, t.layers[0]); page.writtenAfter != nil && *page.writtenAfter != 0 && page.blocks != nil {
 			q.answer.Places = page.placesOfFresh(part)

@@ -74,6 +74,8 @@ func (s step) importPart(imported *varvepb.ImportPart) *pb.Result {
 	t := lease.Transaction
 	if t.Branch && lease.Id != imported.BranchId {
 		return failed(errOutOfStep(s.header))
+	} else if t.Branch && len(imported.BranchSums) > 0 {
+		return s.importSums(t, imported.BranchSums)
 	} else if t.Branch {
 		return s.importBranchPart(lease, part)
 	}
@@ -168,6 +170,10 @@ func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 	}
 	if intent.Summed = t.Branch && intent.File != nil; intent.Summed {
 		s.addFile(t, 1, path, intent.File)
+	}
+	if t.Branch && s.header.Level >= level.Two {
+		countDeletion(t, -1, path, old)
+		countDeletion(t, 1, path, intent)
 	}
 	intent.Written, t.Written = s.index, s.index
 	s.reference(intent.File)

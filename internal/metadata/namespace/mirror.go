@@ -62,7 +62,7 @@ func errOutOfStep(h *pb.Header) error {
 
 // ImportsAtLevelTwo reports whether a step needs that level.
 func ImportsAtLevelTwo(r *varvepb.ImportRequest) bool {
-	return r.GetEndedBranches() != nil || r.GetUsedKeys() != nil || r.GetFinish().GetWitness() != ""
+	return r.GetEndedBranches() != nil || r.GetUsedKeys() != nil || r.GetFinish().GetWitness() != "" || len(r.GetPart().GetBranchSums()) > 0
 }
 
 func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
@@ -193,8 +193,8 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 }
 
 // givePlace is the one thing that a source does for a mirror. It is nil if none is left for that access key.
-func (s step) givePlace(own uint32, random uint64, holder string) *uint32 {
-	places := &pb.Places{}
+func (s step) givePlace(begin *pb.Begin) *uint32 {
+	own, random, holder, places := begin.GetOwnPlace(), begin.Salt, begin.Holder, &pb.Places{}
 	s.rows.Get(tableKey(tablePlaces), places)
 	if s.header.Level >= level.Two {
 		taker := takerOf(holder)
@@ -203,7 +203,13 @@ func (s step) givePlace(own uint32, random uint64, holder string) *uint32 {
 		}
 		places.Takers = append(places.Takers, taker)
 	}
-	place, found := era.FreePlace(append(slices.Clone(places.Given), own), random)
+	var heirs []uint32
+	if h := s.header; h.Level >= level.Two && begin.Family != nil && (h.Mirror != nil || h.EraOffset != 0) {
+		heirs = era.Heirs(*begin.Family, own)
+	} else if h.Level >= level.Two && begin.Family != nil {
+		heirs = era.Founders(*begin.Family, random)
+	}
+	place, found := era.FreePlace(append(slices.Clone(places.Given), own), heirs, random)
 	if !found && s.header.Level >= level.Two { // Before that, one key could take all those.
 		place, found = era.AnyPlace(append([]uint32{own}, places.Given...), random)
 	}

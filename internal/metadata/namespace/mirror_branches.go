@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -77,10 +78,50 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 	if keepsID && result.Error == nil {
 		s.batch.Put(formerFateKey(branch.Ref, branch.GetBranchId()), &pb.Fate{BranchId: s.index})
 	}
-	if result.Error == nil && s.resting(names.AnyBranch) != nil {
+	if result.Error == nil && marked(s.rows, untoldKey()) {
 		s.batch.Put(broughtKey(s.index), &pb.Fate{BranchId: s.index})
 	}
 	return result
+}
+
+// maxSumsBytes has room for all the paths of a conflict.
+const maxSumsBytes = maxPathsInError << 11
+
+// branchSums has those fields of a transaction's row that make its contents for a key, and its last conflict.
+func (q query) branchSums(id uint64) []byte {
+	lease := &pb.Lease{}
+	q.rows.Get(numberKey(tableLeases, id), lease)
+	sums := &pb.Transaction{Branch: true}
+	copySums(sums, cmp.Or(lease.Transaction, sums))
+	encoded, _ := sums.MarshalVT() // It cannot fail.
+	return encoded
+}
+
+func copySums(to, from *pb.Transaction) {
+	to.Fingerprint, to.DoorHeaders, to.Removals = from.Fingerprint, from.DoorHeaders, from.Removals
+	to.Absences, to.CountsAbsences = from.Absences, from.CountsAbsences
+	to.Contested, to.ContestedAt = from.Contested, from.ContestedAt
+}
+
+// importSums follows a branch's last part. A key compares moves, restores and the deletions of folders as they were asked for, which no intent shows.
+func (s step) importSums(t *pb.Transaction, encoded []byte) *pb.Result {
+	sums := &pb.Transaction{}
+	if sums.UnmarshalVT(encoded) != nil || max(len(sums.Fingerprint), len(sums.DoorHeaders), len(sums.Removals), len(sums.Absences)) > sha256.Size ||
+		len(encoded) > maxSumsBytes {
+		return failed(errs.New(errs.Invalid, "a branch's sums must be as the feed has them"))
+	}
+	if sums.ContestedAt > s.header.Head || sums.ContestedAt < s.header.Oldest && s.header.Mirror.LacksDeletions {
+		sums.Contested, sums.ContestedAt = nil, 0 // The mirror's merge will list them anew.
+	}
+	copySums(t, sums)
+	return succeeded(s.header.Head)
+}
+
+// countDeletion is for a source that tells no sums. A key must not take a branch that deletes for one that does not.
+func countDeletion(t *pb.Transaction, sign int, path string, intent *pb.Intent) {
+	if intent != nil && intent.File == nil {
+		t.Removals = addDigest(t.Removals, sign, digestOf(describeChange(&pb.Change{Change: &varvepb.Change{Path: path}})))
+	}
 }
 
 // splitClaims returns a branch's part with only the paths that it writes, and those that it claims.

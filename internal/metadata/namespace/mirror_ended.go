@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -23,7 +24,10 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 			break
 		}
 		name, id, _ := strings.Cut(key, "#")
-		if fates.Read(fate); !mayRest(name) || !hasEnded(fate) {
+		if fates.Read(fate); names.IsName(name) && !hasEnded(fate) && fate.Lease == 0 {
+			fate = q.fateBySourcesID(name, id, fate.BranchId)
+		}
+		if !mayRest(name) || !hasEnded(fate) {
 			continue
 		}
 		ended := &varvepb.EndedBranch{Name: name, BranchId: fate.BranchId, Version: fate.Version, RestMs: less(fate.RestsUntilMs, q.header.LoggedMs)}
@@ -39,6 +43,17 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 		page.Listed = append(page.Listed, ended)
 	}
 	return page
+}
+
+// fateBySourcesID returns that of a branch which a source knew by another ID, under that ID.
+func (q query) fateBySourcesID(name, given string, own uint64) *pb.Fate {
+	fate := &pb.Fate{}
+	if q.rows.Get(textKey(tableFates, name), fate); fate.BranchId != own {
+		fate = &pb.Fate{}
+		q.rows.Get(formerFateKey(name, own), fate)
+	}
+	fate.BranchId, _ = strconv.ParseUint(given, 10, 64) // The key was made of a number.
+	return fate
 }
 
 func mayRest(name string) bool { return names.IsName(name) || name == names.AnyBranch }
@@ -73,6 +88,9 @@ func (s step) importFate(ended *varvepb.EndedBranch) {
 	}
 	if name == names.AnyBranch {
 		s.batch.Put(previousFateKey(name), fate)
+		if ended.RestMs > branchRestMs { // A source that only passes it on gives what is left of the day.
+			s.batch.Put(untoldKey(), &pb.Fate{})
+		}
 		return
 	}
 	if fate.BranchId != 0 {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -23,16 +24,31 @@ func findKey(rows *tables.Reader, h *pb.Header, key string, used *pb.Key) []byte
 		return textKey(tableKeys, key)
 	}
 	if h.EraOffset != 0 && h.Level >= level.Two {
-		if brought := textKey(tableKeys, digestMark+string(digestOf([]byte(key)))); rows.Get(brought, used) {
+		if brought := keyByDigest(key); rows.Get(brought, used) {
 			return brought
 		}
 	}
 	return nil
 }
 
+// doubtOfSource is for the commit of a transaction that never was here. If its key has come from a source, it may have committed there.
+func (s step) doubtOfSource(commit *pb.CommitTransaction) error {
+	ref, key, used := commit.GetTransaction(), commit.GetOptions().GetIdempotencyKey(), &pb.Key{}
+	if s.header.EraOffset == 0 || s.header.Level < level.Two || key == "" || !names.IsTransaction(ref) || numberOfRef(s.header, ref) != 0 ||
+		!s.rows.Get(keyByDigest(key), used) {
+		return nil
+	}
+	return errs.New(errs.Unknown, "%s did not begin here, and the idempotency key %q made version %d at the mirror's source; if that was this transaction, it is done",
+		ref, key, used.Version)
+}
+
+func keyByDigest(key string) []byte {
+	return textKey(tableKeys, digestMark+string(digestOf([]byte(key))))
+}
+
 // feedKeys misses none that is still to be kept, since those of one moment are due together. It may give one twice.
 func (q query) feedKeys(from *varvepb.KeysPlace) *varvepb.UsedKeys {
-	page, at := &varvepb.UsedKeys{}, &varvepb.KeysPlace{}
+	page, at := &varvepb.UsedKeys{WasMirror: q.header.EraOffset != 0}, &varvepb.KeysPlace{}
 	ages := q.rows.Scan(numberKey(tableKeyAges, from.LoggedMs), tables.After(tableKey(tableKeyAges)))
 	defer ages.Close()
 	for ; ages.Valid(); ages.Next() {

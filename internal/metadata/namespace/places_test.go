@@ -3,7 +3,7 @@ package namespace
 import (
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/base/era"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -58,8 +58,24 @@ func TestPlacesAreLeftBeyondAllThatOneKeyCouldTakeAtLevelOne(t *testing.T) {
 	}
 }
 
-// The second namespace stands for a mirror of the first, which is not told of its siblings. Both draw the same random number.
+// Two mirrors of one source give places too, with the same random numbers.
 func TestAMirrorsMirrorKeepsApartFromTheOtherMirrorsOfTheFirstSource(t *testing.T) {
-	uncle, nephew := newRig(t).tradePlace("reader", nil), newRig(t).tradePlace("reader", nil)
-	knownbug.Expect(t, "mirror-strangers-meet", *uncle == *nephew, "two mirrors of different sources go on at the same version number")
+	given := map[uint32]bool{}
+	take := func(b *rig, own uint32) uint32 {
+		begin := &pb.Begin{Kind: pb.Transaction_KIND_READ_ONLY, LifeMs: 1000, OwnPlace: &own, Family: new(uint32(5))}
+		place := b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: begin}}).Outcome.GetMirrorPlace()
+		if given[place] {
+			t.Fatalf("place %d is given twice", place)
+		}
+		given[place] = true
+		return place
+	}
+	source := newRig(t)
+	for range 2 {
+		mirror, own := newRig(t), take(source, 7)
+		mirror.machine.header.EraOffset = era.Offset(era.AfterMirror(0, uint64(own)))
+		for range 14 {
+			take(mirror, own)
+		}
+	}
 }

@@ -29,14 +29,16 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if fate == nil {
 		return failed(errs.New(errs.Unknown, "%s", errs.From(err, errs.Unknown).Message))
 	}
-	if err := s.checkMeant(ref, commit.GetBranchId(), fate); err != nil && !s.keyMerged(commit.Options, fate) {
+	if err := s.checkMeant(ref, commit.GetBranchId(), fate, true); err != nil && !s.keyMerged(commit.Options, fate) {
 		return failed(err)
 	}
-	switch byKey := s.replayMerge(commit, fate); {
+	switch byKey, doubt := s.replayMerge(commit, fate), s.doubtOfSource(commit); {
 	case byKey != nil:
 		return byKey
 	case fate.Version != 0:
 		return replayed(fate.Version)
+	case doubt != nil:
+		return failed(doubt)
 	case err != nil && commit.GetBranchId() != 0:
 		return failed(err)
 	}

@@ -116,7 +116,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	if begin.UnusedPlace != nil { // Below level 2 no place has a taker.
 		s.takePlaceBack(*begin.UnusedPlace, begin.Holder)
 	} else if begin.OwnPlace != nil && s.header.Level >= level.One {
-		result.Outcome.MirrorPlace = s.givePlace(*begin.OwnPlace, begin.Salt, begin.Holder)
+		result.Outcome.MirrorPlace = s.givePlace(begin)
 		if result.Outcome.MirrorPlace != nil && s.header.Level >= level.Two {
 			// A recovery that lost the place could give it again. Like a removal, it need not wait for stores that are full.
 			result.Awaited = &pb.Awaited{Removed: s.index}
@@ -208,7 +208,7 @@ func (s step) renewTransaction(renew *pb.Renew) *pb.Result {
 func (s step) abort(abort *pb.Abort) *pb.Result {
 	ref := abort.GetTransaction()
 	fate, err := s.fateMeant(ref, abort.GetBranchId())
-	if err := s.checkMeant(ref, abort.GetBranchId(), fate); err != nil {
+	if err := s.checkMeant(ref, abort.GetBranchId(), fate, false); err != nil {
 		return failed(err)
 	}
 	switch lease := s.leases.open[fate.GetLease()]; {

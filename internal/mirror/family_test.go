@@ -1,0 +1,149 @@
+package mirror_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/era"
+	"github.com/tidewater-imaging/varve/internal/mirror"
+	"github.com/tidewater-imaging/varve/proto/varvepb"
+)
+
+func TestEachMirrorInALineGetsAPlaceThatOnlyItsSourceGives(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 4)
+	sites[0].create()
+	sites[0].commit(put("a", "1"))
+	family := era.FamilyOf(sites[0].describe().ID)
+	own := era.Founders(family, 0)
+	for i, to := range sites[1:] {
+		to.bring(sites[i])
+		place := era.PlaceOf(to.describe().ID)
+		if !slices.Contains(own, place) {
+			t.Fatalf("mirror %d has place %d, which another may give too", i+1, place)
+		}
+		own = era.Heirs(family, place)
+	}
+}
+
+func TestAMirrorWhoseFinishWasRefusedLeavesItsNameToTheNext(t *testing.T) {
+	from, to := newPair(t)
+	from.commit(put("a", "1"))
+	if to.bringUntil(from, func() bool { return to.describe().Head == 1 }) {
+		t.Fatal("the mirror is finished")
+	}
+	finish := &varvepb.ImportRequest_Finish{Finish: &varvepb.ImportFinish{Head: 1, Witness: "txn-00000000"}}
+	_, err := to.Import(t.Context(), &varvepb.ImportRequest{Namespace: "tiles", SourceId: from.describe().ID, Step: finish})
+	wantError(t, err, client.Conflict, "recovered")
+	must(t, to.DeleteMirror(t.Context(), "tiles"))
+	to.bring(from)
+	to.wantSame(from)
+}
+
+func TestAMirrorSaysIfAnyBeforeItLacksKeys(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 6)
+	sites[0].create()
+	sites[0].commit(put("a", "1"))
+	for i, to := range sites[1:] {
+		from := sites[i]
+		if i == 2 {
+			from = from.refusing("ListTransactions", client.Invalid) // As below level 2.
+		}
+		wantKeysNote(t, to.bring(from), i >= 2)
+		wantKeysNote(t, to.bring(from), i >= 2)
+	}
+}
+
+func TestABranchThatNeedsItsIDInAMirrorNeedsItInTheNext(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 3)
+	sites[0].create()
+	sites[1].bring(sites[0].refusing("ListTransactions", client.Invalid))
+	sites[1].branch("nightly", put("a", "another job's"))
+	sites[2].bring(sites[1])
+	for _, s := range sites[1:] {
+		merge := &varvepb.CommitTransactionRequest{Namespace: "tiles", Transaction: "nightly"}
+		wantError(t, s.Query(t.Context(), "tiles", "CommitTransaction", merge, &varvepb.Outcome{}), client.Invalid, "--branch-id")
+		s.wantClean()
+	}
+}
+
+func TestAKeyComparesWhatABranchHadTakenAwayAtTheSource(t *testing.T) {
+	from, to := newPair(t)
+	from.commit(put("withdrawn", "1"), put("stale/a", "1"), put("draft", "1"))
+	merge := func(s site, branch, key string) (client.Outcome, error) {
+		return s.Transaction("tiles", branch).Commit(t.Context(), client.PublishOptions{Key: key})
+	}
+	from.branch("one", put("x", "1"))
+	from.branch("one-more", put("x", "1"), client.Delete("withdrawn"))
+	for _, name := range []string{"two", "two-again"} {
+		from.branch(name, client.Delete("stale/").Recursive(), client.Move("draft", "final"))
+	}
+	from.must(merge(from, "one", "k1"))
+	from.must(merge(from, "two", "k2"))
+	to.bring(from)
+	_, err := merge(to, "one-more", "k1")
+	wantError(t, err, client.Invalid, "other paths or contents")
+	if again, err := merge(to, "two-again", "k2"); err != nil || !again.Replayed {
+		t.Errorf("a true repeat gets %+v, %v", again, err)
+	}
+	to.wantClean()
+}
+
+func TestMirrorsGoOnBeyondThePlacesThatAreTheirSourcesOwn(t *testing.T) {
+	t.Parallel()
+	s := newSites(t, 1)[0]
+	s.create()
+	for i, source := 1, "tiles"; i <= 7; i, source = i+1, fmt.Sprint("move-", i) {
+		s.must(mirror.Once(t.Context(), mirror.Options{From: s.Client, To: s.Client, Source: source, Name: fmt.Sprint("move-", i)}))
+	}
+}
+
+func TestAConflictThatTheSourceListedIsAnsweredInTheMirror(t *testing.T) {
+	from, to := newPair(t)
+	from.branch("work", put("f", "ours"))
+	from.commit(put("f", "theirs"))
+	_, err := from.Transaction("tiles", "work").Commit(t.Context(), client.PublishOptions{})
+	wantError(t, err, client.Conflict, `"f"`)
+	to.bring(from)
+	to.must(to.Transaction("tiles", "work").Publish(t.Context(), []client.Change{put("f", "both")}, client.PublishOptions{}))
+	to.must(to.Transaction("tiles", "work").Commit(t.Context(), client.PublishOptions{}))
+}
+
+func TestAMirrorDoesNotDenyAKeyedTransactionOfItsSource(t *testing.T) {
+	from, to := newPair(t)
+	txn, err := from.Begin(t.Context(), "tiles", client.BeginOptions{})
+	must(t, err)
+	from.must(txn.Publish(t.Context(), []client.Change{put("a", "1")}, client.PublishOptions{}))
+	from.must(txn.Commit(t.Context(), client.PublishOptions{Key: "job"}))
+	to.bring(from)
+	_, err = to.Transaction("tiles", txn.Ref).Commit(t.Context(), client.PublishOptions{Key: "job"})
+	wantError(t, err, client.Unknown, "made version 1")
+	_, err = to.Transaction("tiles", txn.Ref).Commit(t.Context(), client.PublishOptions{Key: "another"})
+	wantError(t, err, client.NotFound, "no transaction")
+}
+
+func TestAMergeUnderItsFirstIDIsReplayedInTheNextMirror(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 3)
+	sites[0].create()
+	sites[0].branch("work", put("a", "1"))
+	open, err := sites[0].ListBranches(t.Context(), "tiles")
+	must(t, err)
+	var versions []uint64
+	for i, to := range sites[1:] {
+		to.bring(sites[i])
+		branch := to.Transaction("tiles", "work")
+		branch.BranchID = open[0].BranchID
+		merged, err := branch.Commit(t.Context(), client.PublishOptions{})
+		must(t, err)
+		versions = append(versions, merged.Version)
+		to.wantClean()
+	}
+	if versions[0] != versions[1] {
+		t.Errorf("the merge and its repeat gave %v", versions)
+	}
+}
