@@ -3,7 +3,8 @@
  *
  * One small block, of commits that each choose a protection and upload or skip it. The owner raises the copies and the stripe,
  * the leader makes its passes and re-codes, and the block's pack may be degraded for a time. A d_step is one entry.
- * The block may be from before level 2, with a row that does not say all that was asked.
+ * The block may be from before level 2, with a row that does not say all that was asked. Its other kind may have been raised
+ * before that level, too. It is then named twice, and the settings have never been below their first, by which the upgrade goes.
  *
  * check: holds
  * check: weakIsNoticed -DNO_PRESENT_SCHEME
@@ -12,6 +13,7 @@
  * check: weakIsNoticed -DNO_ASKED_AT_GATE
  * check: weakIsNoticed -DNO_ASKED_IN_PASS
  * check: weakIsNoticed -DNO_OLD_ROWS
+ * check: weakIsNoticed -DNO_FIRST_SETTINGS
  */
 #include "promise.h"
 
@@ -75,7 +77,12 @@ active proctype gateway() {
 		if
 		:: copies == 1 && stripe == 1 ->
 			old = true; parity = 1; forgotten = 1 << REPLICATED | 1 << ERASURE;
-			if :: coded = true; asked = 1 << ERASURE :: asked = 1 << REPLICATED fi
+			if :: coded = true; asked = 1 << ERASURE :: asked = 1 << REPLICATED fi;
+			if :: coded -> copies++ :: !coded -> stripe++ :: skip fi;
+#ifndef NO_FIRST_SETTINGS
+			copiesRaised = copies > 1; stripeRaised = stripe > 1;
+#endif
+			raising = copies > 1 || stripe > 1; surveyed = false
 		:: skip
 		fi
 	}
