@@ -10,12 +10,35 @@ and so did every block that had been put under two protections, when the one of 
 **Fix.** An old row has a bit for "unknown", which it keeps when it is written again. The header remembers whether the copies, or the stripe, have been raised since level 2, in two fields that only level 0 used.
 Such a block is owed the parity of each kind that has, at the gate, in the pass and by the audit. It keeps its own kind where it can: 6+3 becomes 6+4, and not five copies.
 
-**What cannot be known.** In a `replicated` namespace, put the same bytes twice, the second time as `erasure` while the stripe is no stronger than the copies, and then raise the stripe, all at level 1.
-Every row is then byte for byte what it would be had the second put been `replicated`, as `TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore` checks. The same holds with the kinds exchanged.
-The upgrade could only strengthen every block of each namespace whose settings have ever changed, be it only the retention. That was built, and [undone](bug-finish-fills-the-cluster.md), since it was worse than the bug. So that test is expected to fail.
-The settings with which the namespace was born would not narrow it safely: a kind may have been lowered and then raised to where it was. Nor would a block's count of references, or its pack's lease, since files expire and packs are compacted.
-Any later raise of that kind mends the block, and so does another put.
-
 **Cost.** The first raise of either kind after the upgrade re-codes all older blocks that have less parity, also those that never chose it.
 
 **Tests.** Those of the upgrade in `internal/metadata/namespace/protection_test.go`, and `OLD_ROWS` in `model/owed.pml`.
+
+## A raise from before the upgrade
+
+In a `replicated` namespace, put the same bytes as `replicated` and as `erasure` while the stripe is no stronger than the copies, and then raise the stripe, all at level 1.
+Every row is then byte for byte what it would be had both puts been `replicated`. The same holds with the kinds exchanged. So no upgrade can pick exactly the blocks that are owed more.
+
+| tried | result |
+| --- | --- |
+| Strengthen every block of each namespace whose settings have ever changed. | It [filled clusters](bug-finish-fills-the-cluster.md), and was undone. |
+| Strengthen a block only on three signs, and only to a stripe. | Kept. |
+
+The signs are these:
+
+1. That kind has more parity than at the namespace's birth. The root has the first settings, and the entry that brings level 2 carries them.
+2. The block is named more than once.
+3. Some commit has asked it for at least that kind's first parity, as the row records.
+
+Copies then become the namespace's stripe, and a stripe gains the parity of the copies. No copies are ever added, and a change of retention changes nothing.
+
+**Cost.** In such a namespace, blocks that were only copied, or put twice alike, are re-coded too: 6+3 to 6+4 takes a ninth more room. The format gains `Entry.first_settings`, two parities in the header, and two bits of `Block.asked`.
+They cover this fault alone, and replace nothing.
+
+**Tests.** `TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore`, `TestTheFinishMendsBytesWhoseSecondProtectionTheLastReleaseRaisedAndLeavesTheRest` from the real de1d3e55, and `FIRST_SETTINGS` in the model.
+
+## Still open
+
+A block is still missed if the kind was first lowered, if only one of its files is left, or if the stripe does not fit the cluster or its zones at the finish.
+In the first two cases it looks just like a block of a namespace that never chose a second protection, so only the mend that was undone would reach it. In the last it would take more copies.
+`TestTheUpgradeMendsABlockWhoseSecondProtectionWasLoweredAndRaisedAgain` checks that the rows are equal, and is expected to fail. Any later raise of that kind mends the block, and so does another put.

@@ -9,6 +9,8 @@ func upgradeClauses() []clause {
 			"metadata/cluster/entry.go", "raise.SeenFatesEpoch != m.state.fatesEpoch", "false"),
 		inFile("forget-that-old-rows-are-silent", "TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind",
 			"metadata/namespace/owed.go", "askedDefault|askedUnknown,", "askedDefault,"),
+		inFile("overlook-a-raise-before-the-upgrade", "TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore",
+			"metadata/namespace/owed.go", "mayHaveChosen(h.OutgrownStripe)", "§ && false"),
 		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
 			"node/formats.go", "found.Level > level.Newest", "§ && false"),
 	}

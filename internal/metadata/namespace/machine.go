@@ -199,7 +199,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 			s.header.DeletionsForgotten = s.header.Oldest // That level has noted none.
 		}
 		if s.header.Level < level.Two && entry.Level >= level.Two {
-			s.takeUpWeakBlocks()
+			s.takeUpWeakBlocks(entry.FirstSettings)
 		}
 		s.header.Level = entry.Level
 	}

@@ -26,6 +26,9 @@ const (
 	askedErasure
 	// askedUnknown is for commits from before level 2, which left no record of what they asked.
 	askedUnknown
+	// These are for such commits that may have chosen a kind which was raised before that level. They add nothing to askedAll.
+	perhapsReplicated
+	perhapsErasure
 	askedAll = askedUnknown<<1 - 1
 )
 
@@ -57,8 +60,7 @@ func (s *stores) owed(settings *varvepb.Settings, a asked, blockBytes uint32) (n
 }
 
 // inDoubt raises a block's scheme to the parity of each kind that has been raised since level 2, if an earlier commit may have chosen
-// that. It keeps its own kind where it can, since copies in place of a stripe would take several times the room. Nobody has asked
-// for that stripe's width, so it is narrow enough to leave a machine to repair onto.
+// that. An earlier raise counts only for the blocks that askedOf picks, and only if a stripe will do: the upgrade must not fill the disks.
 func (s *stores) inDoubt(h *pb.Header, a asked, scheme *block.Scheme) *block.Scheme {
 	var raised asked
 	if h.RaisesCopies {
@@ -67,10 +69,24 @@ func (s *stores) inDoubt(h *pb.Header, a asked, scheme *block.Scheme) *block.Sch
 	if h.RaisesStripes {
 		raised |= askedErasure
 	}
-	if a&askedUnknown == 0 || raised == 0 {
-		return scheme
+	if a&askedUnknown != 0 && raised != 0 {
+		scheme = s.withParityOf(h.Settings, raised, scheme)
 	}
-	owed, _ := s.owed(h.Settings, raised, 1)
+	if stripe := h.Settings.GetStripe(); a&perhapsErasure != 0 && stripe.GetData() > 1 && s.fit(stripe) && s.improves(scheme, stripe) {
+		scheme = stripe
+	}
+	if a&perhapsReplicated != 0 {
+		if stripe := s.withParityOf(h.Settings, askedReplicated, scheme); stripe.GetData() > 1 {
+			scheme = stripe
+		}
+	}
+	return scheme
+}
+
+// withParityOf keeps a scheme's own kind where it can, since copies in place of a stripe would take several times the room. Nobody
+// has asked for that stripe's width, so it is narrow enough to leave a machine to repair onto.
+func (s *stores) withParityOf(settings *varvepb.Settings, kinds asked, scheme *block.Scheme) *block.Scheme {
+	owed, _ := s.owed(settings, kinds, 1)
 	if owed.GetParity() <= scheme.GetParity() {
 		return scheme
 	}
@@ -99,10 +115,11 @@ func (s *stores) serves(h *pb.Header, pack *packRow, protection string, blockByt
 
 // askedOf returns what has been asked of a block, given the pack that it lies in. A row from before level 2 does not say, and
 // then counts as having been asked all that could have brought it there.
-func (s *stores) askedOf(settings *varvepb.Settings, row *pb.Block, pack *packRow) asked {
+func (s *stores) askedOf(h *pb.Header, row *pb.Block, pack *packRow) asked {
 	if row.Asked != 0 || row.References == 0 {
 		return asked(row.Asked)
 	}
+	settings := h.Settings
 	a, raised := askedDefault|askedUnknown, pack.parity > row.ParityAsked && pack.name.number != 0
 	if pack.data == 1 || raised {
 		a |= askedReplicated
@@ -115,6 +132,14 @@ func (s *stores) askedOf(settings *varvepb.Settings, row *pb.Block, pack *packRo
 	case pack.data > 1 || raised && settings.GetStripe().GetData() > 1 && s.fit(settings.Stripe):
 		a |= askedErasure
 	}
+	// A commit that chose the other kind has named the block too, and has asked for no less than that kind's first parity.
+	mayHaveChosen := func(first *uint32) bool { return first != nil && row.References > 1 && row.ParityAsked >= *first }
+	if mayHaveChosen(h.OutgrownCopies) {
+		a |= perhapsReplicated
+	}
+	if mayHaveChosen(h.OutgrownStripe) {
+		a |= perhapsErasure
+	}
 	return a
 }
 
@@ -123,7 +148,7 @@ func (s step) askedOf(row *pb.Block) asked {
 	if s.header.Level < level.Two || row.GetAsked() != 0 || row.GetReferences() == 0 {
 		return asked(row.GetAsked())
 	}
-	return s.stores.askedOf(s.header.Settings, row, s.blocks.namedPack(s.rows, nameOf(row.Pack)))
+	return s.stores.askedOf(s.header, row, s.blocks.namedPack(s.rows, nameOf(row.Pack)))
 }
 
 // owedToSuccessor returns what a new pack must be at least, beyond `least`, to take a block over from its old one.
@@ -166,9 +191,17 @@ func (s step) staysQueued(b *blockpb.Block, to *blockpb.Pack) bool {
 }
 
 // takeUpWeakBlocks comes as the level rises to 2, and calls for a pass if the earlier rules may have left any block below what it is owed.
-func (s step) takeUpWeakBlocks() {
+func (s step) takeUpWeakBlocks(first *varvepb.Settings) {
 	h, copies, stripe := s.header, s.header.Settings.GetCopies(), s.header.Settings.GetStripe()
 	changed, copiedBytes, belowStripe := h.SettingsIndex != 0, uint64(0), false
+	outgrown := func(was, is *block.Scheme) *uint32 {
+		if was == nil || was.Parity >= is.GetParity() || h.PackBytes == 0 {
+			return nil
+		}
+		h.RaisedIndex = s.index
+		return new(was.Parity)
+	}
+	h.OutgrownCopies, h.OutgrownStripe = outgrown(first.GetCopies(), copies), outgrown(first.GetStripe(), stripe)
 	for l := range layouts(s.rows, nil) {
 		if had := l.sample.Scheme; had.Data == 1 {
 			copiedBytes, belowStripe = copiedBytes+l.ShardBytes, belowStripe || had.Parity < stripe.GetParity()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
@@ -332,12 +333,67 @@ func (b oneBlock) wantAllOf(seed uint64, chosen []string) {
 	}
 }
 
-// Equal bytes were put under two protections, and the second was raised, all before the upgrade.
+// upgrade is the entry by which a leader takes the namespace to level 2.
+func (b oneBlock) upgrade(bornWith *varvepb.Settings) {
+	b.level = level.Two
+	entry := b.entry(advancing())
+	entry.FirstSettings = bornWith
+	b.applyEntry(fuzztest.Encode(entry))
+}
+
 func TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, raised *varvepb.Settings
+		second, want  string
+	}{
+		"copies that were put as erasure": {withSchemes(block.Replicated, 2, 2, 1), withSchemes(block.Replicated, 2, 2, 3), block.Erasure, "2+3"},
+		"a stripe that was put as copies": {withSchemes(block.Erasure, 3, 6, 3), withSchemes(block.Erasure, 5, 6, 3), block.Replicated, "6+4"},
+		"copies that were put once":       {withSchemes(block.Replicated, 2, 2, 1), withSchemes(block.Replicated, 2, 2, 3), "", "2x"},
+		"a stripe that was put once":      {withSchemes(block.Erasure, 3, 6, 3), withSchemes(block.Erasure, 5, 6, 3), "", "6+3"},
+		"copies below the first stripe":   {withSchemes(block.Replicated, 2, 4, 2), withSchemes(block.Replicated, 2, 6, 3), block.Replicated, "2x"},
+		"a stripe below the first copies": {withSchemes(block.Erasure, 3, 3, 1), withSchemes(block.Erasure, 4, 3, 1), block.Erasure, "3+1"},
+		"no raise":                        {withSchemes(block.Replicated, 3, 6, 3), &varvepb.Settings{KeepVersions: new(uint64(5))}, block.Replicated, "3x"},
+		"a stripe that does not fit":      {withSchemes(block.Replicated, 2, 2, 1), withSchemes(block.Replicated, 2, 9, 3), block.Erasure, "2x"},
+	} {
+		b := newOneBlock(t, level.One, c.first, "")
+		first := b.settings()
+		if c.second != "" {
+			b.skip(c.second)
+		}
+		b.set(c.raised)
+		b.passAround(func() {})
+		if b.settings().Stripe.Data == 9 {
+			b.news(12, func(s *pb.Store) { s.Absent, s.Incarnation = true, 2 })
+		}
+		b.upgrade(first)
+		b.restart()
+		if got := block.FormatScheme(b.atRest()); got != c.want {
+			t.Errorf("%s: it ends as %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAnUploadDuringTheUpgradesPassDoesNotKeepABlockFromItsSecondProtection(t *testing.T) {
+	b := newOneBlock(t, level.One, withSchemes(block.Replicated, 2, 2, 1), "")
+	first := b.settings()
+	b.skip(block.Erasure)
+	b.set(withSchemes(block.Replicated, 2, 2, 3))
+	b.passAround(func() {})
+	b.upgrade(first)
+	b.passAround(func() { b.upload("", nil) })
+	if got := block.FormatScheme(b.atRest()); got != "2+3" {
+		t.Fatalf("it ends as %s", got)
+	}
+}
+
+// The first settings show no raise here, and the rows are the same whichever protection the second put chose.
+func TestTheUpgradeMendsABlockWhoseSecondProtectionWasLoweredAndRaisedAgain(t *testing.T) {
 	var rows [2]string
 	var got *block.Scheme
 	for i, second := range []string{block.Replicated, block.Erasure} {
-		b := newOneBlock(t, level.One, withSchemes(block.Replicated, 2, 2, 1), "")
+		b := newOneBlock(t, level.One, withSchemes(block.Replicated, 2, 2, 3), "")
+		first := b.settings()
+		b.set(withSchemes(block.Replicated, 2, 2, 1))
 		b.skip(second)
 		b.set(withSchemes(block.Replicated, 2, 2, 3))
 		b.passAround(func() {})
@@ -348,8 +404,7 @@ func TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore(t *testing.T)
 		}
 		all.Close()
 		view.Close()
-		b.level = level.Two
-		b.apply(advancing())
+		b.upgrade(first)
 		got = b.atRest()
 	}
 	if rows[0] != rows[1] {
@@ -363,9 +418,10 @@ func TestTheUpgradeLeavesTheSizeOfANamespaceAloneWhoseRetentionHasChanged(t *tes
 		"1x": withSchemes(block.Replicated, 1, 6, 3), "2x": withSchemes(block.Replicated, 2, 6, 3), "3x": withSchemes(block.Replicated, 3, 6, 3),
 	} {
 		b := newOneBlock(t, level.One, settings, "")
+		first := b.settings()
+		b.skip("")
 		b.set(&varvepb.Settings{KeepVersions: new(uint64(5))})
-		b.level = level.Two
-		b.apply(advancing())
+		b.upgrade(first)
 		if got := block.FormatScheme(b.atRest()); got != want {
 			t.Errorf("%s has become %s", want, got)
 		}

@@ -160,7 +160,7 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 				scheme := schemeFor(b.Size, 0)
 				// A block's own row is dear to find, and seldom has anything to add.
 				if schemeFor(b.Size, askedAll).GetParity() > scheme.GetParity() {
-					scheme = schemeFor(b.Size, stores.askedOf(h.Settings, s.known.named(s.rows, b.Sha256), s.known.namedPack(s.rows, nameOf(start.Pack))))
+					scheme = schemeFor(b.Size, stores.askedOf(h, s.known.named(s.rows, b.Sha256), s.known.namedPack(s.rows, nameOf(start.Pack))))
 				}
 				return scheme
 			})
