@@ -5,12 +5,15 @@
  * CRASHES any of the first three crash too, and lose what they had not synced. With UNMOUNTED an emptied disk may return
  * intact. An entry is a bit, and later entries are higher bits, so a log is a set and the newer of two logs is the larger
  * number. ROLLED, EMPTIED and CRASHERS narrow those sets, without which five voters and a crash are too many states.
+ * With DISCARDS a voter that has no room loses what it had not synced in place of a crash, and goes on without recovery.
  * A request and its response are one step, which may come at any time or never.
  *
  * check: holds
  * check: holds -DCRASHES=2 -DLOSERS=1
  * check: holds -DCRASHES=2 -DLOSERS=2
  * check: holds -DCRASHES=1 -DLOSERS=2 -DUNMOUNTED
+ * check: holds -DDISCARDS -DCRASHES=2 -DLOSERS=1
+ * check: holds -DDISCARDS -DCRASHES=2 -DLOSERS=2
  * check: holds -DLENDING
  * check: holds -DLENDING -DCRASHES=2 -DLOSERS=1
  * check: holds -DLENDING -DCRASHES=2 -DLOSERS=2
@@ -331,7 +334,11 @@ proctype voter(byte self) {
 		imaged = false; imageTerm = 0; imageVoted = false; imageLog = 0
 #endif
 	}
+#ifdef DISCARDS
+	:: d_step { has(CRASHERS, self) && crashes < CRASHES -> crashes++; me.log = synced(self); follow(0) }
+#else
 	:: d_step { has(CRASHERS, self) && crashes < CRASHES -> crashes++; me.log = synced(self); restart() }
+#endif
 	:: d_step { has(EMPTIED & ~returned, self) -> me.log = synced(self); restart(); emptied = emptied | 1 << self;
 #ifndef UNMOUNTED
 		me.term = 0; me.voted = false; me.log = 0; rolledBack = rolledBack | 1 << self
