@@ -6,6 +6,8 @@ import (
 	"maps"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -82,7 +84,9 @@ func (h *Host) saveStarts() {
 	}
 	body, err := saved.MarshalVT()
 	for file := 0; file < 2 && err == nil; file++ {
-		err = s.file.save(body)
+		if err = s.file.save(body); vfs.IsNoSpaceError(err) {
+			err = s.file.saveAnew(body)
+		}
 	}
 	// A host that is still opening fails at the next try. Else chance would decide whether its node starts at all.
 	if h.opened.Load() && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EROFS)) {

@@ -61,11 +61,34 @@ func (t *twin) read(path string) (body []byte, err error) {
 }
 
 // save writes the older file.
-func (t *twin) save(body []byte) error {
+func (t *twin) save(body []byte) error { return t.saveBy(t.write, body) }
+
+// saveAnew gives up the older file and makes it again, with no room to spare. A full file system that copies on write
+// overwrites nothing, but can use the room that this frees.
+func (t *twin) saveAnew(body []byte) error {
+	return t.saveBy(func(path string, record []byte) error {
+		t.named[(t.saves+1)%2] = false
+		if err := ignoreMissing(t.fs.Remove(path)); err != nil {
+			return err
+		}
+		// Some free the room only once the removal is durable.
+		if err := syncDir(t.fs, t.fs.PathDir(t.stem)); err != nil {
+			return err
+		}
+		f, err := t.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = f.WriteAt(record, 0)
+		return errors.Join(err, f.SyncData(), f.Close())
+	}, body)
+}
+
+func (t *twin) saveBy(write func(path string, record []byte) error, body []byte) error {
 	b := binary.LittleEndian.AppendUint32(make([]byte, 4, twinHeaderBytes+len(body)), uint32(len(body)))
 	b = append(binary.LittleEndian.AppendUint64(b, t.saves+1), body...)
 	binary.LittleEndian.PutUint32(b, checksum(b[4:]))
-	err := t.write(t.path(t.saves+1), b)
+	err := write(t.path(t.saves+1), b)
 	if err == nil && !t.named[(t.saves+1)%2] {
 		err = syncDir(t.fs, t.fs.PathDir(t.stem))
 	}
