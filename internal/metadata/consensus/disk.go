@@ -98,7 +98,7 @@ func (h *Host) openLog(paired bool) (err error) {
 	c := h.config
 	config := raftlog.Config{
 		FS: c.FS, Dir: c.FS.PathJoin(c.Dir, logFolder), SegmentBytes: min(c.MaxLogBytes/segmentsPerLog, 64<<20), Log: c.Log, Failed: h.fail,
-		Served: func() { signal(h.inbox.wake) },
+		Served: func() { signal(h.inbox.wake) }, RoomPatience: roomPatience,
 	}
 	if paired {
 		if empty, err := isEmpty(c.FS, config.Dir); err != nil {

@@ -5,11 +5,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -87,16 +87,101 @@ func TestALogWithMoreQueuedThanItsLastSegmentHoldsStillHasRoomForVotes(t *testin
 	c.eventually("the disk is full", h.log.Full)
 
 	// A vote is answered only after all that was given to the log before it.
-	written, stuck := make(chan error, 1), false
+	written := make(chan error, 1)
 	go func() { written <- h.log.Wait() }()
-	select {
-	case err := <-written:
-		must(t, err)
-	case <-time.After(time.Second):
-		stuck = true
-	}
-	knownbug.Expect(t, "queue-fills-last-segment", stuck, "the log writes nothing until there is room")
+	c.eventually("the log has served all that was queued", func() bool { return len(written) > 0 })
+	must(t, <-written)
+	c.eventually("it is elected again, and reads", func() bool { return c.fresh(1, 1) == nil })
 	c.nodes[1].fs.SetHook(nil)
 	c.commit(1, 1, 0)
 	c.verify(1, 1)
+}
+
+// fillAtTheNextSegment has a node's disk take its time over the next spare segment, and then be full, once refuse is called.
+func (s *stage) fillAtTheNextSegment(n int) (asked *atomic.Bool, refuse func()) {
+	gate := make(chan struct{})
+	asked, refuse = new(atomic.Bool), sync.OnceFunc(func() { close(gate) })
+	s.t.Cleanup(refuse)
+	s.nodes[n].fs.SetHook(func(op disktest.Op, path string) error {
+		if op == disktest.Create && strings.HasSuffix(path, ".spare") {
+			asked.Store(true)
+			<-gate
+			return disktest.Full(op, path)
+		}
+		return nil
+	})
+	return asked, refuse
+}
+
+func TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing(t *testing.T) {
+	for _, each := range []int{1 << 10, 100 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newStage(t, 3, Config{MaxLogBytes: segmentsPerLog * 64 << 10}, 1, 2, 3)
+			s.stop(3)
+			s.commit(1, 1, 0)
+			asked1, refuse1 := s.fillAtTheNextSegment(1)
+			asked2, refuse2 := s.fillAtTheNextSegment(2)
+			for !asked1.Load() || !asked2.Load() {
+				s.commit(1, 1, 1<<10)
+			}
+			leader := s.leader(1)
+			for range 200 << 10 / each {
+				s.begin(leader, 1, each)
+			}
+			s.eventually("both have more queued than fits", func() bool {
+				return min(s.host(1).log.QueuedBytes(), s.host(2).log.QueuedBytes()) > 64<<10
+			})
+			refuse1()
+			refuse2()
+			s.eventually("neither waits", func() bool { return s.host(1).log.QueuedBytes()+s.host(2).log.QueuedBytes() == 0 })
+			term := s.status(leader, 1).Term
+			s.eventually("a new leader reads", func() bool { return s.status(1, 1).Term > term && s.fresh(s.leader(1), 1) == nil })
+			s.nodes[1].fs.SetHook(nil)
+			s.nodes[2].fs.SetHook(nil)
+			s.start(3)
+			s.commit(1, 3, each)
+			s.verify(1, 1, 2, 3)
+		})
+	}
+}
+
+func TestAReplicaRecoversAgainIfItsRecoveryMayHaveEndedOnWhatWasDiscarded(t *testing.T) {
+	for _, c := range []struct {
+		floor         uint64
+		ballot, again bool
+	}{{floor: 7}, {floor: 8, again: true}, {floor: 7, ballot: true, again: true}} {
+		r := &replica{standing: standing{served: true}}
+		r.applied.Store(7)
+		r.returnedTo.Store(&position{term: 1, index: c.floor})
+		r.discards.ballot.Store(c.ballot)
+		if r.recoverIfOwed(); r.inRecovery() != c.again {
+			t.Errorf("with %+v it is in recovery: %t", c, r.inRecovery())
+		}
+	}
+}
+
+// The room of a removed file is all that this disk has, and it overwrites nothing in place.
+func TestAVoterOnAFullDiskThatCopiesOnWriteHelpsTheOthersRestartAndRemembersIt(t *testing.T) {
+	s := newStage(t, 3, Config{}, 1, 2, 3)
+	var freeFiles atomic.Int64
+	s.stop(2)
+	s.stop(3)
+	s.nodes[1].fs.SetHook(func(op disktest.Op, path string) error {
+		switch {
+		case !strings.Contains(path, startsSuffix):
+		case op == disktest.Remove:
+			freeFiles.Store(1)
+		case op == disktest.WriteAt && freeFiles.Swap(0) == 0:
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	s.restart(2, true)
+	s.restart(3, true)
+	s.commit(1, 1, 0)
+	s.eventually("it is settled", s.host(3).Settled)
+	s.verify(1, 1, 2, 3)
+	if start := s.host(3).starts.own.Load(); s.startKnownAfterACrash() != start {
+		t.Fatal("the voter has forgotten the start")
+	}
 }

@@ -159,16 +159,23 @@ func (h *Host) DropIf(group uint64, due func(ReplicaID) bool) error {
 func (h *Host) halt(r *replica, why string) {
 	r.halted.Store(true)
 	reason := errs.New(errs.Unavailable, "this replica of group %x %s", r.group, why)
+	h.awaitOnLoop(func() { r.stop(reason) })
+	r.applying.Lock()
+	r.machine = nil
+	r.applying.Unlock()
+	if h.log.Settle(r.group) {
+		h.awaitOnLoop(r.recoverIfOwed)
+	}
+}
+
+// awaitOnLoop returns once the loop has run a step, or has ended.
+func (h *Host) awaitOnLoop(step func()) {
 	done := make(chan struct{})
-	if h.inbox.post(func() { r.stop(reason); close(done) }) {
+	if h.inbox.post(func() { step(); close(done) }) {
 		<-done
 	} else {
 		<-h.loopDone
 	}
-	r.applying.Lock()
-	r.machine = nil
-	r.applying.Unlock()
-	_ = h.log.Wait() // A log that has failed writes nothing more either.
 }
 
 func (h *Host) startAll() error {

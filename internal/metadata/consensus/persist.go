@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -74,7 +75,10 @@ func (w *write) end(err error) {
 	if w.ballot {
 		w.replica.unsyncedBallots.Add(-1)
 	}
-	// An error means that the host has failed or is closing, which stops the replica.
+	if errors.Is(err, raftlog.ErrDiscarded) {
+		w.replica.noteDiscard(w.ballot)
+	}
+	// Any other error means that the host has failed or is closing, which stops the replica.
 	if err == nil && len(w.responses) > 0 {
 		h.inbox.add(w)
 	}

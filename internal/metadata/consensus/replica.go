@@ -39,6 +39,7 @@ type replica struct {
 	unread   atomic.Bool           // that was a read error
 	halted   atomic.Bool           // its host has had it stop
 	revived  bool                  // under the group's lock: the next one is the same replica, even if either could not read its ID
+	discards discards
 	applied  atomic.Uint64
 	settled  atomic.Uint64 // Raft has heard that the entries up to this one are applied, and reads the others when it campaigns
 	wanted   atomic.Uint64 // a follower that is catching up needs the entries after this one

@@ -7,7 +7,7 @@
 //
 // It promises that what it has called durable survives a power loss; that damage to what it knew to be
 // synced is an error, never a shorter log; and that a failed sync ends all writing. A full disk makes
-// writes wait. On a slow one the groups take turns, so one's backlog does not hold up another's votes.
+// writes wait, or discards them (discard.go). On a slow one the groups take turns, so one's backlog does not hold up another's votes.
 package raftlog
 
 import (
@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,6 +44,8 @@ type Config struct {
 	Failed func(error)
 	// Served, if set, is called after the appends that shared a write have been told. It must not block.
 	Served func()
+	// RoomPatience is how long commands wait for room before they are discarded. With 0 they wait for good.
+	RoomPatience time.Duration
 	// Reached is a position that the log is known to have synced. To end before it is damage.
 	Reached Position
 }
@@ -68,6 +71,7 @@ type Log struct {
 	synced      atomic.Pointer[Position]
 	syncs       atomic.Uint64
 	spares      spares
+	discards    discards
 	tail        tail
 
 	closing chan struct{}
@@ -96,6 +100,7 @@ type request struct {
 // Open reads the log, or creates it.
 func Open(config Config) (*Log, error) {
 	l := &Log{config: config, groups: map[uint64]*group{}, wake: make(chan struct{}, 1), closing: make(chan struct{})}
+	l.discards.groups = map[uint64]bool{}
 	l.spares.ready = make(chan struct{}, 1)
 	l.spares.wanted = make(chan struct{}, 1)
 	if err := l.recover(); err != nil {
@@ -243,4 +248,4 @@ func (l *Log) QueuedBytes() int64 { return l.queuedBytes.Load() }
 
 // Full reports whether the disk has no room for the next segment. The rest of the current one is
 // left for what is already under way.
-func (l *Log) Full() bool { return l.spares.full.Load() || l.tail.full.Load() }
+func (l *Log) Full() bool { return l.spares.fullSince.Load() != nil || l.tail.full.Load() }

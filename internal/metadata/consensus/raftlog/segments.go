@@ -41,9 +41,9 @@ type spares struct {
 	mu            sync.Mutex
 	paths         []string
 	ready, wanted chan struct{}
-	full          atomic.Bool
-	refused       atomic.Bool // the last attempt to make one failed, for whatever reason
-	urgent        atomic.Bool // somebody waits for the one that is being made
+	fullSince     atomic.Pointer[time.Time] // nil while the disk has room
+	refused       atomic.Bool               // the last attempt to make one failed, for whatever reason
+	urgent        atomic.Bool               // somebody waits for the one that is being made
 }
 
 func (s *spares) count() int {
@@ -56,7 +56,7 @@ func (s *spares) add(path string) {
 	s.mu.Lock()
 	s.paths = append(s.paths, path)
 	s.mu.Unlock()
-	s.full.Store(false)
+	s.fullSince.Store(nil)
 	s.refused.Store(false)
 	s.urgent.Store(false)
 	signal(s.ready)
@@ -87,12 +87,12 @@ func (l *Log) spareLoop() {
 	for {
 		var retry <-chan time.Time
 		if l.spares.count() > 0 {
-			l.spares.full.Store(false)
+			l.spares.fullSince.Store(nil)
 			l.spares.refused.Store(false)
 		} else if again, err := l.makeSpare(); again {
 			if errs.OutOfFiles(err) {
 				l.config.Log.Debug("the Raft log waits for a file descriptor", "error", err)
-			} else if !l.spares.full.Swap(true) {
+			} else if l.spares.fullSince.CompareAndSwap(nil, new(time.Now())) {
 				l.config.Log.Warn("the Raft log cannot make its next segment", "error", err)
 			}
 			l.spares.refused.Store(true)
@@ -198,7 +198,7 @@ func (l *Log) beginSegment(number uint64, previousBytes int64) error {
 	l.segments = append(l.segments, s)
 	l.mu.Unlock()
 	l.bytes.Add(s.bytes)
-	l.tail.end, l.tail.synced = int64(len(frame)), int64(len(frame))
+	l.tail.end, l.tail.synced, l.tail.blank = int64(len(frame)), int64(len(frame)), true
 	l.synced.Store(&Position{Segment: number, Bytes: l.tail.end})
 	return nil
 }
@@ -231,6 +231,9 @@ func (l *Log) awaitSpare() (string, error) {
 		}
 		if err := l.failure(); err != nil {
 			return "", err
+		}
+		if l.hasty.Load() && l.spares.refused.Load() {
+			return "", ErrClosed
 		}
 	}
 }

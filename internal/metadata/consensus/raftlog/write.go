@@ -27,6 +27,7 @@ type tail struct {
 	// The files of the segments up to damagedThrough are not used again.
 	damagedThrough uint64
 	unmarked       bool // no frame tells of the last sync yet
+	blank          bool // the last segment has only its header
 	buffer         []byte
 	full           atomic.Bool
 }
@@ -49,6 +50,7 @@ func (l *Log) writeLoop() {
 		requests, l.queue = l.queue, requests[:0]
 		l.queueMu.Unlock()
 		if requests = waiting.nextFrame(requests, l.config.SegmentBytes/4); len(requests) > 0 {
+			requests = l.discard(requests)
 			err := l.unlessFailed(func() error { return l.serve(requests) })
 			for _, r := range requests {
 				l.queuedBytes.Add(-r.bytes)
@@ -81,7 +83,7 @@ func (l *Log) unlessFailed(step func() error) error {
 }
 
 func (l *Log) serve(requests []request) error {
-	if requests[0].alone != nil {
+	if len(requests) > 0 && requests[0].alone != nil {
 		return requests[0].alone()
 	}
 	frame, mustSync := l.newFrame(), false
@@ -134,7 +136,7 @@ func (l *Log) store(frame []byte, mustSync bool, requests []request) error {
 		l.awaitWordOfSpare()
 	}
 	// Room is left for a mark and a seal. A frame that no segment could hold makes its file grow.
-	if t.end+int64(len(frame))+2*frameHeaderBytes > l.current().bytes {
+	if !t.blank && t.end+int64(len(frame))+2*frameHeaderBytes > l.current().bytes {
 		if err := l.rotate(); err != nil {
 			return err
 		}
@@ -173,7 +175,7 @@ func (l *Log) writeFrame(kind frameKind, frame []byte) error {
 		return err
 	}
 	t.end += int64(len(frame))
-	t.unmarked = false
+	t.unmarked, t.blank = false, false
 	if t.end > s.bytes {
 		l.bytes.Add(t.end - s.bytes)
 		s.bytes = t.end
