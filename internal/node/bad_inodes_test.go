@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -68,5 +69,47 @@ func TestANodeStartsThoughTheFolderOfItsStoresSegmentsHasRotted(t *testing.T) {
 }
 
 func TestANodeStartsThoughTheFolderOfItsTablesHasRotted(t *testing.T) {
-	knownbug.Expect(t, "rotten-folder-stops-a-start", !startsDespite(t, syscall.EBADMSG, "meta/tables"), "its store and gateway stay down too")
+	if !startsDespite(t, syscall.EBADMSG, "meta/tables") {
+		t.Fatal("it does not")
+	}
+}
+
+// runWithBadFolder starts a node on which a folder, and all below it, gives an error until fsck is called.
+func (o *outage) runWithBadFolder(disk node.Config, folder string, errno syscall.Errno) (fsck func()) {
+	var mended atomic.Bool
+	disk.ReadPatience = time.Second
+	disk.FS = errorfs.Wrap(disk.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if !mended.Load() && strings.HasPrefix(op.Path+"/", "/node/"+folder+"/") {
+			return errno
+		}
+		return nil
+	}))
+	o.run(disk)
+	return func() { mended.Store(true) }
+}
+
+func TestABadFolderOfReplicasCostsNoOtherRoleAndTheyAreBackAfterAnFsck(t *testing.T) {
+	for folder, errno := range map[string]syscall.Errno{"meta": syscall.EBADMSG, "meta/log": syscall.EIO, "meta/tables": syscall.EBADMSG} {
+		t.Run(folder, func(t *testing.T) {
+			o := newOutage(t, "abc")
+			disk := o.end(false, "n3")[0]
+			fsck := o.runWithBadFolder(disk, folder, errno)
+			o.commit("n3")
+			o.awaitProblem("n1", "META_DISK_FAILED")
+			// This restart can end only once the node has given up waiting for its folder.
+			o.run(o.end(false, "n2")...)
+			o.commit("n3")
+			if isSetAside(disk) {
+				t.Error("it has begun to set aside what cannot be renamed")
+			}
+			fsck()
+			o.awaitSettled([]*process{o.nodes["n1"], o.nodes["n2"], o.nodes["n3"]})
+			o.end(false, "n1")
+			o.commit("n3")
+		})
+	}
+}
+
+func TestANodeStartsThoughTheFolderOfItsStoreHasRotted(t *testing.T) {
+	knownbug.Expect(t, "rotten-folder-stops-a-start", !startsDespite(t, syscall.EBADMSG, "store"), "its replicas and gateway stay down too")
 }

@@ -80,6 +80,7 @@ func (n *node) openIdentity() (*membershippb.Identity, error) {
 		path := files.PathJoin(dir, role.folder)
 		names, err := files.List(path)
 		switch {
+		case errs.BadInode(err) && identity.GetHasRun(): // Its role sees to that.
 		case err != nil && !errors.Is(err, fs.ErrNotExist):
 			return nil, err
 		case identity == nil && len(names) > 0:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 )
 
@@ -71,7 +72,7 @@ func (s *standInFS) locate(path string, isRot func(error) bool) (string, error) 
 
 // countsAsRotten takes an I/O error for rot only if the file's loss costs no data, since such an error may pass.
 func (s *standInFS) countsAsRotten(path string, err error) bool {
-	return store.IsRottenInode(err) || errors.Is(err, syscall.EIO) && slices.Contains([]string{lockFile, "LOCK", "MADE", "ledger"}, s.PathBase(path))
+	return errs.RottenInode(err) || errors.Is(err, syscall.EIO) && slices.Contains([]string{lockFile, "LOCK", "MADE", "ledger"}, s.PathBase(path))
 }
 
 // isFile goes by the folder's entry, which has the type too.
@@ -123,12 +124,12 @@ func onFile[T any](s *standInFS, path string, call func(string) (T, error)) (res
 // would go on there in the same lineage, and leave a stale one under the name that an older build reads.
 func (s *standInFS) onFiles(from, to string, call func(from, to string) error) error {
 	if !s.marked.Load() {
-		if err := call(from, to); !store.IsRottenInode(err) {
+		if err := call(from, to); !errs.RottenInode(err) {
 			return err
 		}
 	}
-	from, fromErr := s.locate(from, store.IsRottenInode)
-	to, toErr := s.locate(to, store.IsRottenInode)
+	from, fromErr := s.locate(from, errs.RottenInode)
+	to, toErr := s.locate(to, errs.RottenInode)
 	if err := errors.Join(fromErr, toErr); err != nil {
 		return err
 	}
@@ -188,7 +189,7 @@ func (s *standInFS) Remove(path string) error {
 // RemoveAll hides a folder that a rotten file keeps from being emptied.
 func (s *standInFS) RemoveAll(path string) error {
 	_, err := onFile(s, path, func(path string) (any, error) { return nil, s.FS.RemoveAll(path) })
-	if store.IsRottenInode(err) {
+	if errs.RottenInode(err) {
 		return s.FS.Rename(path, fmt.Sprintf("%s.%08x%s", path, rand.Uint32(), rottenSuffix))
 	}
 	return err

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
@@ -101,7 +102,7 @@ func TestAFolderWithARottenFileCanBeRemovedAndARottenFolderIsLeftAlone(t *testin
 	d.must(os.Mkdir(d.path("d"), 0o700))
 	d.write(vfs.Default, "d/a", "old")
 	d.rotten.Store(new(d.path("d")))
-	if _, err := d.mount().Stat(d.path("d")); !store.IsRottenInode(err) {
+	if _, err := d.mount().Stat(d.path("d")); !errs.RottenInode(err) {
 		t.Fatalf("the folder gives %v", err)
 	}
 	d.rotten.Store(new(d.path("d/a")))

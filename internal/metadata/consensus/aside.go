@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -28,14 +27,14 @@ const (
 
 // Open brings back every replica on the disk. It fails if the log or the tables have gone missing, as on a volume that
 // is not mounted. If they are damaged it fails too, or with Config.Heal sets them aside and returns a blank host.
-// With Config.Heal, a file that cannot be read gives a host that has failed, and is Soundness.Unreadable.
+// With Config.Heal, a file or a folder that cannot be read gives a host that has failed, and is Soundness.Unreadable.
 func Open(config Config) (*Host, error) {
 	config = config.withDefaults()
 	h, err := openOrSetAside(config)
-	if !config.Heal || !config.MustExist || !errors.Is(err, syscall.EIO) {
+	if !config.Heal || !config.MustExist || !errs.BadInode(err) {
 		return h, err
 	}
-	if h, err = openOrSetAside(config); errors.Is(err, syscall.EIO) {
+	if h, err = openOrSetAside(config); errs.BadInode(err) {
 		return openUnreadable(config, err)
 	}
 	return h, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
@@ -20,7 +21,7 @@ func openUnreadable(config Config, cause error) (*Host, error) {
 		return nil, cause
 	}
 	_, err := config.FS.Stat(config.FS.PathJoin(config.Dir, blankFolder))
-	if ignoreMissing(err) != nil {
+	if ignoreMissing(err) != nil && path != config.Dir {
 		return nil, errors.Join(cause, err)
 	}
 	h := newHost(config, err == nil)
@@ -44,7 +45,19 @@ func openUnreadable(config Config, cause error) (*Host, error) {
 }
 
 // Readable reports whether the file that made the host Soundness.Unreadable reads again. Only a new Open can make use of it.
-func (h *Host) Readable() bool { return !failsToRead(h.config.FS, h.integrity.unreadable) }
+func (h *Host) Readable() bool {
+	if h.NeedsFsck() {
+		return !failsToList(h.config.FS, h.integrity.unreadable)
+	}
+	return !failsToRead(h.config.FS, h.integrity.unreadable)
+}
+
+// NeedsFsck reports whether what made the host Soundness.Unreadable is a folder. That cannot be renamed either, and so not set aside.
+func (h *Host) NeedsFsck() bool { return slices.Contains(folders(h.config), h.integrity.unreadable) }
+
+func folders(c Config) []string {
+	return []string{c.Dir, c.FS.PathJoin(c.Dir, logFolder), c.FS.PathJoin(c.Dir, tablesFolder)}
+}
 
 // Despair makes the replicas of a host that is Soundness.Unreadable count as lost. Until then they are only silent, since
 // they may hold commits that no other voter has.
@@ -55,12 +68,16 @@ func (h *Host) mayReadAgain() bool {
 	return in.unreadable != "" && !in.despaired.Load() && !in.blank.Load()
 }
 
-// findUnreadable returns a file that a start reads and the disk cannot, or "".
+// findUnreadable returns a file or a folder that a start reads and the disk cannot, or "".
 func findUnreadable(c Config) string {
 	paths := []string{c.Dir + endSuffix}
-	for _, folder := range []string{logFolder, tablesFolder} {
-		dir := c.FS.PathJoin(c.Dir, folder)
-		names, _ := c.FS.List(dir) // The start then fails with its own cause.
+	for _, dir := range folders(c) {
+		names, err := c.FS.List(dir) // After any other error the start fails with its own cause.
+		if errs.BadInode(err) {
+			return dir
+		} else if dir == c.Dir {
+			continue
+		}
 		slices.Sort(names)
 		for _, name := range names {
 			paths = append(paths, c.FS.PathJoin(dir, name))
@@ -70,6 +87,11 @@ func findUnreadable(c Config) string {
 		return paths[i]
 	}
 	return ""
+}
+
+func failsToList(files vfs.FS, dir string) bool {
+	_, err := files.List(dir)
+	return errs.BadInode(err)
 }
 
 func failsToRead(files vfs.FS, path string) bool {

@@ -115,6 +115,10 @@ func (b *rebuilder) reread(ctx context.Context, blank bool) error {
 	if b.rereads++; b.rereads < leastRereads || time.Now().Before(b.giveUpAt) || blank || b.hadLeave {
 		return nil
 	}
+	if b.host.NeedsFsck() {
+		b.host.Despair()
+		return errors.New("a folder of theirs cannot be read, and needs an fsck or a new disk")
+	}
 	// The root may be waiting for this very file.
 	ctx, cancel := context.WithTimeout(ctx, 4*rereadInterval)
 	defer cancel()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -53,7 +52,7 @@ func (d *disk) findFolders(acceptLoss bool) error {
 		d.folders[name] = folderInUse(d.fs, d.dir, name)
 		_, err := d.fs.List(d.folders[name])
 		switch ofShards := name == segmentsDir || name == largeDir; {
-		case !isBadInode(err) || ofShards && !IsRottenInode(err):
+		case !errs.BadInode(err) || ofShards && !errs.RottenInode(err):
 		case ofShards && !acceptLoss:
 			return errs.New(errs.Damaged, "the store's folder %s needs an fsck: %v", d.folders[name], err)
 		default:
@@ -64,8 +63,6 @@ func (d *disk) findFolders(acceptLoss bool) error {
 	}
 	return nil
 }
-
-func isBadInode(err error) bool { return IsRottenInode(err) || errors.Is(err, syscall.EIO) }
 
 // giveUpFolder erases nothing.
 func (d *disk) giveUpFolder(name string, cause error) error {

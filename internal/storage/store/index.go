@@ -119,7 +119,7 @@ func openIndex(d *disk) (*index, error) {
 	d.log.Warn("rebuilding the index of shards", "dir", dir)
 	d.faults.noteLoss()
 	err := removeIndex(d)
-	if isBadInode(err) && d.failure() == nil {
+	if errs.BadInode(err) && d.failure() == nil {
 		err = d.giveUpFolder(indexDir, err)
 	}
 	if err != nil {

@@ -7,25 +7,18 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-// errUnclean is Linux's EUCLEAN. That and EBADMSG are how ext4 and XFS say that their own record of a file is corrupt.
-const errUnclean = syscall.Errno(117)
+	"github.com/tidewater-imaging/varve/internal/base/errs"
+)
 
 // lossyFS takes a file of shards whose inode has rotted for one that is gone. It can be neither read nor removed before an fsck,
 // so it is lost just as much, and must cost no more than what it held.
 type lossyFS struct{ vfs.FS }
 
-// IsRottenInode reports whether the file system says that its own record of a file is corrupt.
-func IsRottenInode(err error) bool {
-	return errors.Is(err, syscall.EBADMSG) || errors.Is(err, errUnclean)
-}
-
 func asLoss(path string, err error) error {
-	if !IsRottenInode(err) {
+	if !errs.RottenInode(err) {
 		return err
 	}
 	switch filepath.Base(filepath.Dir(path)) {

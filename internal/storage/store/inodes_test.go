@@ -25,7 +25,7 @@ func withBadFiles(bad *sync.Map) vfs.FS {
 
 func TestARottenInodeCostsOnlyWhatItsFileHeld(t *testing.T) {
 	bothSizes(t, func(t *testing.T, size int) {
-		for _, errno := range []error{syscall.EBADMSG, errUnclean} {
+		for _, errno := range []error{syscall.EBADMSG, syscall.Errno(117)} {
 			var bad sync.Map
 			r, other := newRig(t, withBadFiles(&bad)), small+large-size
 			must(t, r.put(1, size))
