@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
 
@@ -110,6 +109,21 @@ func TestABadFolderOfReplicasCostsNoOtherRoleAndTheyAreBackAfterAnFsck(t *testin
 	}
 }
 
-func TestANodeStartsThoughTheFolderOfItsStoreHasRotted(t *testing.T) {
-	knownbug.Expect(t, "rotten-folder-stops-a-start", !startsDespite(t, syscall.EBADMSG, "store"), "its replicas and gateway stay down too")
+func TestABadFolderOfShardsCostsNoOtherRoleAndTheyAreBackAfterAnFsck(t *testing.T) {
+	for folder, errno := range map[string]syscall.Errno{"store": syscall.EBADMSG, "store/segments": syscall.EIO} {
+		t.Run(folder, func(t *testing.T) {
+			o := newOutage(t, "abc")
+			fsck := o.runWithBadFolder(o.end(false, "n3")[0], folder, errno)
+			o.awaitProblem("n3", "STORE_DISK_FAILED")
+			o.commit("n3")
+			fsck()
+			c := o.client(o.nodes["n1"])
+			o.await("the store is back", func() bool {
+				status, err := c.Status(t.Context())
+				return err == nil && status.Health == "ok"
+			})
+			o.end(false, "n1")
+			o.commit("n3")
+		})
+	}
 }

@@ -19,7 +19,7 @@ type account struct {
 	// missing means that rows point to it and it has no file. A crash leaves that, when the index forgets
 	// purges that have already let the file go.
 	missing bool
-	// unread means that the start could not open it. Its shards count as lacking, but it is left as it is, since the error may pass.
+	// unread means that the start could not open it, or not read all of it. Shards may count as lacking, but it is left as it is, since the error may pass.
 	unread  bool
 	retryAt time.Time // after a failure, so that one bad segment holds up no other
 }

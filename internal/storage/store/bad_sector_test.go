@@ -3,12 +3,14 @@ package store
 import (
 	"context"
 	"errors"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -128,4 +130,62 @@ func TestABadSectorThatACopyMeetsHasTheIndexRebuiltAndLeavesTheStoreAlive(t *tes
 	}
 	fs.before(nil)
 	must(t, r.restart().read(0, small))
+}
+
+func TestAReadErrorThatAStartMeetsInTheLogErasesNothingAndTheShardsAreBackOnceItPasses(t *testing.T) {
+	t.Parallel()
+	for _, hidden := range []int{0, 1, 2} {
+		disk := &disktest.BadSector{FS: vfs.NewMem()}
+		r := newRig(t, disk)
+		for serial := range 3 {
+			must(t, r.put(serial, small))
+		}
+		segment, record, _ := r.locate(hidden)
+		disk.Spoil(segment, int64(record))
+		for range 2 {
+			r = r.restart()
+			if lacking, err := r.lacks(nameOf(hidden)); !lacking || err != nil || r.store.couldOpenWithMore() {
+				t.Fatalf("the shard is lacking: %t, with %v", lacking, err)
+			}
+			must(t, errors.Join(r.store.index.flushAndForget(), r.tidy()))
+		}
+		disk.Spoil("", 0)
+		if must(t, r.tidy()); !r.store.couldOpenWithMore() {
+			t.Error("the store does not ask to be opened again")
+		}
+		for range 2 {
+			r = r.restart()
+			must(t, r.tidy())
+			if r.readAll([]int{0, 1, 2}, small); r.store.couldOpenWithMore() {
+				t.Error("the store still asks to be opened again")
+			}
+		}
+	}
+}
+
+func TestAStoreWhoseFolderCannotBeReadOpensDeadAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for folder, errno := range map[string]syscall.Errno{"": syscall.EBADMSG, segmentsDir: syscall.EIO, largeDir: syscall.EIO} {
+		var bad sync.Map
+		r := newRig(t, withBadFiles(&bad))
+		must(t, errors.Join(r.put(1, small), r.put(2, large), r.store.Close()))
+		bad.Store(r.config.FS.PathJoin(r.config.Dir, folder), errno)
+		r.config.MustExist = true
+		r = openRig(t, r.config)
+		_, asked := r.lacks(nameOf(1))
+		_, listed := r.store.List(block.ShardName{}, 10)
+		for i, err := range []error{asked, listed, r.read(1, small), r.read(2, large), r.put(3, small), r.put(4, large)} {
+			if !errs.Is(err, errs.Unavailable) {
+				t.Errorf("without %q, call %d gives %v", folder, i, err)
+			}
+		}
+		if !r.store.Dead() || r.store.couldOpenWithMore() {
+			t.Fatalf("without %q it is not dead, or asks to be opened again", folder)
+		}
+		if bad.Clear(); !r.store.couldOpenWithMore() {
+			t.Errorf("with %q back it does not ask to be opened again", folder)
+		}
+		r = r.restart()
+		must(t, errors.Join(r.read(1, small), r.read(2, large)))
+	}
 }

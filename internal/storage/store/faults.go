@@ -95,14 +95,18 @@ func (s *Store) LossesReported(losses uint64) {
 // ErrReopen says that the store takes no shards until it is opened again.
 var ErrReopen = errors.New("the store's index is damaged, and is rebuilt when the store is opened again")
 
-// ErrPassed says the same of a store whose sync has failed for lack of room, or of the process's files or memory. It has those again.
-var ErrPassed = errors.New("a sync of the store's has failed for a reason that has passed")
+// ErrPassed says the same of a store whose sync has failed for lack of room, or of the process's files or memory, and that has those again.
+// It is also for one that can now read what its start could not.
+var ErrPassed = errors.New("the store has met an error that has passed")
+
+// maxLooksBetweenRereads spares a disk with a bad sector, each read of which may hold it up for seconds.
+const maxLooksBetweenRereads = 256
 
 // AwaitDamage returns ErrReopen if the index turns out to be corrupt on a disk that works, or ErrPassed, and nil when ctx ends.
 func (s *Store) AwaitDamage(ctx context.Context) error {
 	looks := pulse.NewTicker(4 * probeEvery)
 	defer looks.Stop()
-	for {
+	for look := 1; ; look++ {
 		select {
 		case <-s.index.broken:
 			return s.awaitSoundDisk(ctx)
@@ -110,12 +114,22 @@ func (s *Store) AwaitDamage(ctx context.Context) error {
 			return nil
 		case <-looks.C:
 		}
+		if (look&(look-1) == 0 || look%maxLooksBetweenRereads == 0) && s.couldOpenWithMore() {
+			return ErrPassed
+		}
 		if failure := s.disk.failed.Load(); failure != nil && transient(*failure) && !s.Dead() {
 			if s.disk.suspected.Store(true); s.disk.probe() == nil {
 				return ErrPassed
 			}
 		}
 	}
+}
+
+func (s *Store) couldOpenWithMore() bool {
+	if s.standsInFor != nil {
+		return !s.standsInFor.hasBadFolder()
+	}
+	return !s.Dead() && s.disk.readsAgain()
 }
 
 func (s *Store) awaitSoundDisk(ctx context.Context) error {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 
@@ -82,4 +83,28 @@ func (d *disk) giveUpFolder(name string, cause error) error {
 	d.log.Error("a folder of the store cannot be used, and an empty one takes its place", "old", d.folders[name], "new", path, "error", cause)
 	d.folders[name] = path
 	return nil
+}
+
+// hasBadFolder reports whether a folder that has no successor, and may have shards, cannot be listed.
+func (d *disk) hasBadFolder() bool {
+	folders := []string{d.dir, folderInUse(d.fs, d.dir, segmentsDir), folderInUse(d.fs, d.dir, largeDir)}
+	if names, _ := d.fs.List(d.dir); slices.Contains(names, anewDir) {
+		folders = append(folders, d.path(anewDir))
+	}
+	return slices.ContainsFunc(folders, func(folder string) bool {
+		_, err := d.fs.List(folder)
+		return errs.BadInode(err)
+	})
+}
+
+// openDead lets a node serve its other roles. The store is as one whose disk has died since its start: it takes no shard,
+// does not say which it lacks, and changes none of the files. An empty one in memory stands in for them.
+func openDead(c Config, unread *disk, cause error) (*Store, error) {
+	s, err := openOnDisk(Config{FS: vfs.NewMem(), Dir: "store", Log: c.Log, TidyEvery: c.TidyEvery})
+	if err != nil {
+		return nil, errors.Join(cause, err)
+	}
+	s.standsInFor = unread
+	s.disk.fail(fmt.Errorf("a folder in %s cannot be read: %w", c.Dir, cause))
+	return s, nil
 }

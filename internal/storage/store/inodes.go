@@ -44,7 +44,7 @@ func (l lossyFS) Unwrap() vfs.FS { return l.FS }
 
 // An inode that gives EIO may read again, so its segment is no loss to be tidied away. The store goes on without it until a later start.
 
-// skippedSuffix ends the name of an empty file, which says that the index's checkpoint has passed a segment by. Each start
+// skippedSuffix ends the name of an empty file, which says that the index's checkpoint has passed a segment by, or a part of it. Each start
 // reads all of that segment, for as long as it exists.
 const skippedSuffix = ".skipped"
 

@@ -35,6 +35,9 @@ func (s *Store) list(from block.ShardName, limit int, has func(block.ShardName, 
 	if limit <= 0 {
 		return nil, nil
 	}
+	if s.standsInFor != nil {
+		return nil, s.disk.checkAlive()
+	}
 	if err := s.enter(); err != nil {
 		return nil, err
 	}

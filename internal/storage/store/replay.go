@@ -49,6 +49,12 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 		} else if err != nil {
 			return 0, err
 		}
+		// The mark comes before the checkpoint can pass the records that were not read.
+		if d.accounts.account(id).unread {
+			if err := d.skip(id); err != nil {
+				return 0, err
+			}
+		}
 		entries, clean, err := scan(data, from)
 		if err != nil {
 			return 0, err
@@ -286,7 +292,9 @@ func (d *disk) readSegment(from position, buffer []byte) (data []byte, err error
 	if unreadable(err) {
 		d.log.Warn("a part of a segment cannot be read", "path", d.segmentPath(from.segment), "error", err)
 		d.faults.noteLoss()
-		err = readAround(file, data, int64(from.offset))
+		var whole bool
+		whole, err = readAround(file, data, int64(from.offset))
+		d.accounts.change(from.segment, func(a *account) { a.unread = !whole })
 	}
 	return data, err
 }

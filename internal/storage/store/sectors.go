@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,7 +73,7 @@ func (x *index) recheck(e *extent) {
 }
 
 // readAround reads page by page, and leaves zeros for the few that the disk cannot give.
-func readAround(file vfs.File, data []byte, offset int64) error {
+func readAround(file vfs.File, data []byte, offset int64) (whole bool, _ error) {
 	var failure error
 	good, bad := 0, 0
 	for len(data) > 0 {
@@ -84,12 +85,30 @@ func readAround(file vfs.File, data []byte, offset int64) error {
 			clear(page)
 			bad, failure = bad+1, err
 		default:
-			return err
+			return false, err
 		}
 		data, offset = data[len(page):], offset+int64(len(page))
 	}
 	if good == 0 && bad > 1 {
-		return failure
+		return false, failure
 	}
-	return nil
+	return bad == 0, nil
+}
+
+// readsAgain reports whether all can now be read of some segment that the start had to do without, in whole or in part.
+func (d *disk) readsAgain() bool {
+	return slices.ContainsFunc(d.accounts.all(), func(a account) bool { return a.unread && d.readThrough(d.segmentPath(a.id)) == nil })
+}
+
+func (d *disk) readThrough(path string) error {
+	info, err := d.fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, io.NewSectionReader(file, 0, info.Size()))
+	return errors.Join(err, file.Close())
 }

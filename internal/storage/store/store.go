@@ -67,6 +67,9 @@ type Config struct {
 
 // Store is the shards of one directory.
 type Store struct {
+	// standsInFor is the real disk of a store that was opened dead.
+	standsInFor *disk
+
 	disk     *disk
 	lock     io.Closer
 	index    *index
@@ -94,8 +97,16 @@ type Store struct {
 	busy    sync.WaitGroup // work that needs the index or the appender
 }
 
-// Open opens a store, or creates it. Every shard that ever had a receipt can be found when it returns.
+// Open opens a store, or creates it. Every shard that ever had a receipt can be found when it returns, unless it is Dead.
 func Open(c Config) (*Store, error) {
+	s, err := openOnDisk(c)
+	if d := newDisk(c); c.MustExist && errs.BadInode(err) && d.hasBadFolder() {
+		return openDead(c, d, err)
+	}
+	return s, err
+}
+
+func openOnDisk(c Config) (*Store, error) {
 	d := newDisk(c)
 	var err error
 	if c.AcceptLoss {
