@@ -168,3 +168,30 @@ func TestADeadSegmentThatCannotBeRemovedHoldsUpNoOther(t *testing.T) {
 		t.Fatalf("the next step gives %t and %v", more, err)
 	}
 }
+
+func TestASegmentThatIsBackAfterItsRowsWereDroppedHasItsShardsAgain(t *testing.T) {
+	for _, rotten := range []bool{true, false} {
+		var bad sync.Map
+		r := newRig(t, withBadFiles(&bad))
+		must(t, r.put(1, small))
+		path, _, _ := r.locate(1)
+		r = r.restart()
+		must(t, errors.Join(r.put(2, small), r.store.index.flushAndForget(), r.store.Close()))
+		if rotten {
+			bad.Store(path, syscall.EBADMSG)
+		} else {
+			must(t, r.config.FS.Rename(path, "/found"))
+		}
+		r = openRig(t, r.config)
+		must(t, errors.Join(r.tidy(), r.put(3, small), r.store.index.flushAndForget(), r.store.Close()))
+		if bad.Clear(); !rotten {
+			must(t, r.config.FS.Rename("/found", path))
+		}
+		r = openRig(t, r.config)
+		for range 2 {
+			must(t, r.tidy())
+			r.readAll([]int{1, 2, 3}, small)
+			r = r.restart()
+		}
+	}
+}

@@ -33,7 +33,8 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 	}
 	for _, id := range ids {
 		from, unseen := x.checkpoint.unseenFrom(id)
-		if slices.Contains(skipped, id) {
+		// One that no row points to would be erased unread. But its rows may have been dropped while it was rotten, or away.
+		if slices.Contains(skipped, id) || d.accounts.liveBytes(id) == 0 {
 			from.offset = 0
 		} else if !unseen {
 			continue
