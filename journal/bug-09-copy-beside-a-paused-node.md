@@ -39,4 +39,4 @@ It also saved its own number only at a clean stop, so after a crash its peers co
 
 **Why a voter that cannot save stays deaf.** It may not even answer probes. If two such voters let a copy recover and then restart, they have forgotten it, and can recover through the original.
 The copy with one and the original with the other are then two majorities.
-The price (`no-room-for-starts`, against P51) is an expected failure in `TestAGroupThatRestartsWaitsForAVoterThatHasNoRoomToSaveTheStarts`.
+The price ([`no-room-for-starts`](bug-no-room-for-starts.md), against P51) is an expected failure in `TestAGroupThatRestartsWaitsForAVoterThatHasNoRoomToSaveTheStarts`.

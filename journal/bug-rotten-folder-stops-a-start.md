@@ -1,6 +1,6 @@
 # A rotten folder kept a node from starting
 
-Left open by the fix for [rotten files](bug-rotten-inode-in-the-index-keeps-a-node-from-starting.md), whose author (a model) noted it. It is mended for the folders within a store.
+Left open by the fix for [rotten files](bug-rotten-inode-in-the-index-keeps-a-node-from-starting.md), whose author (a model) noted it.
 
 **How it showed.** The inode of a store's `index` gave "Bad message", and the node exited at every start, though that folder has no shard.
 
@@ -13,8 +13,13 @@ Left open by the fix for [rotten files](bug-rotten-inode-in-the-index-keeps-a-no
 
 **Tests.** `TestARottenFolderCostsOnlyWhatItHeldAndItsSuccessorOutlastsAnFsck` and `TestANodeStartsThoughTheFolderOfItsStoresSegmentsHasRotted`.
 
-## Still open
+## The folders that get no successor
 
-Every name of a node was made to fail in turn. A start still ends at `store` itself, at `meta` or a folder within it, and at `EIO` on `segments` or `large`. A node whose `store`, `meta`, log or tables are simply gone does not start either.
-An empty successor would hide a lone voter's only copy from the `fsck` that could bring it back. What is left to try is to open the host as for an unreadable file, so that the other roles run. Setting aside would then have to do without renaming the folder.
-`TestANodeStartsThoughTheFolderOfItsTablesHasRotted` is expected to fail.
+A start still ended at `store` itself, at `meta` or its log or tables, and at `EIO` on `segments` or `large`. An empty successor there would hide a lone voter's only copy from the `fsck` that could bring it back, or give up shards for an error that passes.
+
+**Fix.** The role opens as one whose disk has failed, with empty files in memory, and the node's other roles run. A store is dead: it takes no shard, and does not say which it lacks. Replicas are silent for two minutes, and then count as lost.
+Nothing is set aside or erased. The node looks at the folder again, and opens its parts anew once that reads.
+
+**Cost.** Such a node has no replicas, or no store, until `fsck` or a new disk. A folder that is simply gone still stops a start, since its volume may not be mounted.
+
+**Tests.** `TestABadFolderOfReplicasCostsNoOtherRoleAndTheyAreBackAfterAnFsck`, `TestABadFolderOfShardsCostsNoOtherRoleAndTheyAreBackAfterAnFsck` and `TestAStoreWhoseFolderCannotBeReadOpensDeadAndLosesNothing`.

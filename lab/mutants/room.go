@@ -14,6 +14,12 @@ func roomClauses() []clause {
 		inFile("keep-spare-under-a-lower-quota", "TestAQuotaCountsEachStoredAndStagedByteOnce", quota, "isShared(lease) && ", "false && "),
 		inFile("leave-large-jobs-out-of-the-quota", "TestAJobThatIsBeingWrittenIsBoundedOnlyByTheQuota", quota, "+s.leases.uncapped.unstored()", ""),
 		inFile("uncap-whatever-is-abandoned", "TestJobsThatVanishFillTheCapAndNoMore", uncapped, "idle <= s.mostIdleBytes()", "true"),
+		without("go-on-after-discarding-the-floor", "TestAReplicaRecoversAgainIfItsRecoveryMayHaveEndedOnWhatWasDiscarded",
+			"discards.go", "floor.index > r.applied.Load()", "false"),
+		without("let-commands-take-the-last-segment", "TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing",
+			"disk.go", "RoomPatience: roomPatience", "RoomPatience: 0"),
+		inFile("erase-what-a-start-could-not-read", "TestAReadErrorThatAStartMeetsInTheLogErasesNothingAndTheShardsAreBackOnceItPasses",
+			"storage/store/replay.go", "a.unread = !whole", "a.unread = !whole && false"),
 		inCluster("keep-the-trash-of-a-refused-namespace", "TestANearlyFullClusterRefusesItsLargestNamespaceFirst",
 			"storage/store/tidy.go", "usedForEachFree = 14", "usedForEachFree = 1 << 40"),
 	}
