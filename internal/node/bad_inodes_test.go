@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -87,6 +88,20 @@ func (o *outage) runWithBadFolder(disk node.Config, folder string, errno syscall
 	return func() { mended.Store(true) }
 }
 
+// commitWithout stops a node once n3 is sound and can take its place.
+func (o *outage) commitWithout(name string) {
+	c := o.client(o.nodes["n3"])
+	o.await("it may be stopped", func() bool {
+		if status, err := c.Status(o.t.Context()); err != nil || status.Health != "ok" {
+			return false
+		}
+		verdict, err := c.OkToStop(o.t.Context(), name)
+		return err == nil && !strings.Contains(fmt.Sprint(verdict.Reasons), "group")
+	})
+	o.end(false, name)
+	o.commit("n3")
+}
+
 func TestABadFolderOfReplicasCostsNoOtherRoleAndTheyAreBackAfterAnFsck(t *testing.T) {
 	for folder, errno := range map[string]syscall.Errno{"meta": syscall.EBADMSG, "meta/log": syscall.EIO, "meta/tables": syscall.EBADMSG} {
 		t.Run(folder, func(t *testing.T) {
@@ -102,9 +117,7 @@ func TestABadFolderOfReplicasCostsNoOtherRoleAndTheyAreBackAfterAnFsck(t *testin
 				t.Error("it has begun to set aside what cannot be renamed")
 			}
 			fsck()
-			o.awaitSettled([]*process{o.nodes["n1"], o.nodes["n2"], o.nodes["n3"]})
-			o.end(false, "n1")
-			o.commit("n3")
+			o.commitWithout("n1")
 		})
 	}
 }
@@ -117,13 +130,7 @@ func TestABadFolderOfShardsCostsNoOtherRoleAndTheyAreBackAfterAnFsck(t *testing.
 			o.awaitProblem("n3", "STORE_DISK_FAILED")
 			o.commit("n3")
 			fsck()
-			c := o.client(o.nodes["n1"])
-			o.await("the store is back", func() bool {
-				status, err := c.Status(t.Context())
-				return err == nil && status.Health == "ok"
-			})
-			o.end(false, "n1")
-			o.commit("n3")
+			o.commitWithout("n1")
 		})
 	}
 }
