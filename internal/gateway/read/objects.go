@@ -35,7 +35,11 @@ func (d *Download) findPart(ctx context.Context, part *pb.Locate) error {
 
 // Again is the address of a range of the very file that was found.
 func (d *Download) Again(r Range) Address {
-	return Address{Namespace: d.ns.Name, Ref: d.again(r).Ref, Path: d.File.Path, Range: r, Etag: d.File.Etag, Detail: pb.Detail_DETAIL_OBJECT}
+	a := Address{Namespace: d.ns.Name, Ref: d.again(r).Ref, Path: d.File.Path, Range: r, Etag: d.File.Etag, Detail: pb.Detail_DETAIL_OBJECT}
+	if d.followsHead() {
+		a.written = d.File.Version
+	}
+	return a
 }
 
 // ListObjects returns one page of objects, or of their versions.

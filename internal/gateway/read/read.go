@@ -58,6 +58,8 @@ type Address struct {
 	Etag string
 	// Detail is for the S3 door.
 	Detail pb.Detail
+	// written is the file's version, if this is a second look at one that was found at the head.
+	written uint64
 }
 
 // Download is a range of a file at one version. It must be closed.
@@ -121,6 +123,11 @@ func (d *Download) find(ctx context.Context, ref string, known *cached) error {
 		file.KnownVersion = known.found.File.Version
 	}
 	found, branch, err := d.locate(ctx, ref, file)
+	if a.written != 0 && hasExpired(err) {
+		if atHead, _, headErr := d.locate(ctx, "", file); !isGone(headErr) && (headErr != nil || atHead.File.Version == a.written) {
+			found, err = atHead, headErr
+		}
+	}
 	if found.GetUnchanged() {
 		d.takeCached(known, found.At)
 	} else if err == nil {
@@ -222,9 +229,30 @@ func (d *Download) again(r Range) *pb.Query {
 	return query
 }
 
+func (d *Download) followsHead() bool { return d.address.Ref == "" || d.address.written != 0 }
+
+func hasExpired(err error) bool {
+	return errs.Is(err, errs.NotFound) && !errs.From(err, errs.Unavailable).StaleRequest
+}
+
+func isGone(err error) bool { return errs.Is(err, errs.NotFound) || errs.Is(err, errs.Conflict) }
+
+// askAgain goes on at the head if the version has expired, and the head still has the very file.
+func (d *Download) askAgain(query *pb.Query, ask func(*pb.Query) (*pb.Answer, error)) (*pb.Answer, error) {
+	answer, err := ask(query)
+	if !d.followsHead() || !hasExpired(err) {
+		return answer, err
+	}
+	atHead, headErr := ask(&pb.Query{Op: query.Op})
+	if isGone(headErr) || headErr == nil && atHead.Located.File.Version != d.File.Version {
+		return answer, err
+	}
+	return atHead, headErr
+}
+
 // overtaken explains a failure to find again what was found. To a reader of the head, that is no "not found".
 func (d *Download) overtaken(err error) error {
-	if e := errs.From(err, errs.Unavailable); d.address.Ref == "" && e.Code == errs.NotFound && !e.StaleRequest {
+	if d.address.Ref == "" && hasExpired(err) {
 		return errs.New(errs.Unavailable, "%q was overwritten, and its version expired, while it was being read; read it again", d.File.Path)
 	}
 	return err
@@ -252,7 +280,9 @@ func (d *Download) eachPiece(ctx context.Context, visit func(piece) error) error
 		if next >= end {
 			return nil
 		}
-		answer, err := d.rd.namespaces.Ask(ctx, d.ns, d.again(Range{Offset: next, Length: end - next}))
+		answer, err := d.askAgain(d.again(Range{Offset: next, Length: end - next}), func(query *pb.Query) (*pb.Answer, error) {
+			return d.rd.namespaces.Ask(ctx, d.ns, query)
+		})
 		if err != nil {
 			return d.overtaken(err)
 		}
@@ -269,7 +299,11 @@ func (d *Download) read(ctx context.Context, p piece, data []byte) error {
 	}
 	query := d.again(Range{Offset: p.fileOffset, Length: 1})
 	query.GetLocate().Fallbacks = true
-	answer, _, lookupErr := d.rd.meta.Query(ctx, d.ns, query)
+	askLeader := func(query *pb.Query) (*pb.Answer, error) {
+		answer, _, err := d.rd.meta.Query(ctx, d.ns, query)
+		return answer, err
+	}
+	answer, lookupErr := d.askAgain(query, askLeader)
 	if found := answer.GetLocated(); lookupErr == nil && len(found.Fallbacks) > 0 && proto.Equal(found.Places[0], p.place) {
 		for _, place := range found.Fallbacks {
 			fallbackErr := d.rd.packs.Read(ctx, d.ns.Id, place, p.offset, data)
@@ -281,11 +315,11 @@ func (d *Download) read(ctx context.Context, p piece, data []byte) error {
 			}
 		}
 		// They may have ended meanwhile, since the block has moved on.
-		answer, _, lookupErr = d.rd.meta.Query(ctx, d.ns, d.again(Range{Offset: p.fileOffset, Length: 1}))
+		answer, lookupErr = d.askAgain(d.again(Range{Offset: p.fileOffset, Length: 1}), askLeader)
 	}
 	cause := errs.From(err, errs.Unavailable)
 	switch {
-	case errs.Is(lookupErr, errs.NotFound) || errs.Is(lookupErr, errs.Conflict):
+	case isGone(lookupErr):
 		return d.overtaken(d.rd.namespaces.CheckSuccessor(ctx, d.ns, lookupErr))
 	case lookupErr != nil:
 		cause = errs.New(errs.Unavailable, "%s; and %s", cause.Message, errs.From(lookupErr, errs.Unavailable).Message)
