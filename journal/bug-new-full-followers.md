@@ -5,7 +5,7 @@
 **Cause.** Followers without room drop commands, and the leader did not know. It logged each, and gave it up after 10 s. The command could still commit whenever there was room again.
 
 **Fix.** A follower says with each heartbeat's answer whether its disk is full. A leader refuses commands with `full` while so many say so that no majority is left. Empty entries go on.
-Commands that were logged before it heard still end in `unknown`, as they do when one follower is full and the other is down.
+Commands that were logged before it heard still end in `unknown`. So did all when one follower was full and the other down, which is [mended](bug-full-beside-down.md).
 
 **Test.** `TestALeaderWithRoomSaysFullWhenNoMajorityHasAny`. The test that failed [was wrong too](bug-new-crowded-consensus.md#tests-that-were-wrong).
 

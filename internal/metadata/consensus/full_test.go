@@ -185,3 +185,20 @@ func TestAVoterOnAFullDiskThatCopiesOnWriteHelpsTheOthersRestartAndRemembersIt(t
 		t.Fatal("the voter has forgotten the start")
 	}
 }
+
+func TestALeaderSaysFullWhenOneFollowerIsFullAndTheOtherIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, 3, Config{}, 1, 2, 3)
+		leader := s.leader(1)
+		full, gone := leader%3+1, (leader+1)%3+1
+		release := s.fill(full)
+		defer release()
+		s.stop(gone)
+		s.eventually("a command is refused", func() bool { return errs.Is(s.propose(leader, 1, 0), errs.Full) })
+		must(t, s.fresh(leader, 1))
+		s.start(gone)
+		s.commit(1, 3, 0)
+		release()
+		s.verify(1, 1, 2, 3)
+	})
+}

@@ -26,6 +26,8 @@ const (
 	memoryTicks = 20 * electionTicks
 	// reportTicks is how long a leader believes what a follower said of its disk.
 	reportTicks = 3 * heartbeatTicks
+	// goneTicks of silence are as long as a command waits for its majority. One that restarts is back sooner.
+	goneTicks = 20 * electionTicks
 	// deferTicks is how long a sick replica leaves the election to others: two of their longest time-outs.
 	deferTicks = 4 * electionTicks
 	// maxUnappliedToLead entries are a fraction of a second of a hot namespace.
@@ -185,11 +187,17 @@ func (r *replica) refuseIfFollowersAreFull() {
 	})
 }
 
+// followersAreFull reports whether no majority has room, or none of those that are not gone.
 func (r *replica) followersAreFull() bool {
-	return !r.isMajority(func(id ReplicaID) bool {
+	hasRoom := func(id ReplicaID) bool {
 		f := r.followers[id]
 		return f == nil || !f.report.full || r.host.loop.ticks > f.report.until
-	})
+	}
+	isThere := func(id ReplicaID) bool { return r.followers[id] == nil || r.followers[id].silentTicks < goneTicks }
+	if r.isMajority(func(id ReplicaID) bool { return hasRoom(id) && isThere(id) }) {
+		return false
+	}
+	return r.isMajority(isThere) || !r.isMajority(hasRoom)
 }
 
 // electionClockRuns reports whether this tick brings a replica that does not lead nearer to campaigning.
