@@ -1,9 +1,11 @@
 package namespace
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -43,6 +45,28 @@ func TestAnOvertakenRollbackHoldsUpNobodyWhileANewLeaderHasItReadAgain(t *testin
 	}
 	s.vouch(s.question(false))
 	s.wantVersion(s.apply(s.commit), 5)
+}
+
+func TestARollbackEndsThoughEachQuestionOutlastsItsHoldAndItsFolderIsWritten(t *testing.T) {
+	const rounds = 5
+	b := newRig(t)
+	for i := range rounds + 1 {
+		b.commit(put(fmt.Sprint("d/", i), "first"))
+	}
+	b.commit(put(fmt.Sprint("d/", rounds), "second"))
+	restore := &varvepb.Change_Restore{Restore: &varvepb.Restore{FromRef: fmt.Sprint("v", rounds+1)}}
+	s := b.spillUnread(&pb.Change{Change: &varvepb.Change{Path: "d/", Recursive: true, Op: restore}})
+	s.vouch(s.question(true))
+	for i := 0; i < rounds && len(b.machine.header.Committing) > 0; i++ {
+		question := s.question(false)
+		b.nowMs += longestHoldMs
+		b.commit(put(fmt.Sprint("d/", i), "later")) // If this is held up, the rollback ends.
+		s.vouch(question)
+		for s.advance(); b.machine.Progress().Urgent; {
+			s.advance()
+		}
+	}
+	knownbug.Expect(t, "long-questions", awaitsVouch(b.machine.header.StagedCommit), "the rollback asks again for as long as its folder is written")
 }
 
 // When it is published, ~1 is version 2, which has no such file.
