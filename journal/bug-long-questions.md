@@ -17,6 +17,6 @@ Found by a reader (a model) of the limits, in [an earlier entry](bug-new-admitte
 
 **Left.** A write that has sent bytes, or comes through S3, still waits for a reading that makes progress, and so does a large commit with no ID. The first two could only be refused, and then at every try: a later write cannot use an earlier one's reading (P104). The last could be told `unknown`, which it has no ID to settle. That was not built.
 
-**Cost.** A long copy to a branch by plain HTTP, which once succeeded at last, now needs an ID. A rollback does not end while its questions take over 20 s and its folder is written during each.
+**Cost.** A long copy to a branch by plain HTTP, which once succeeded at last, now needs an ID. A rollback does not end while its questions take over 20 s and its folder is written during each. `TestARollbackEndsThoughEachQuestionOutlastsItsHoldAndItsFolderIsWritten` shows that as an expected failure. A longer hold would bring the writers' silence back.
 
 **Tests.** `internal/gateway/commit/long_questions_test.go`.

@@ -6,7 +6,7 @@ Left open by the fix for [rotten files](bug-rotten-inode-in-the-index-keeps-a-no
 
 **Cause.** Such a folder can be neither listed, removed nor renamed, and the store knew no other name for it.
 
-**Fix.** A start gives it an empty successor of the same name, in `store/anew`. That stays in use after an `fsck`, and nothing of the old one is erased.
+**Fix.** A start gives it an empty successor of the same name, in `store/anew`. That stays in use after an `fsck`, and nothing of the old one is erased: [its shards are taken back](bug-segment-that-fsck-brings-back-is-erased.md) once it reads.
 `index` and `temp` cost nothing, so `EIO` will do for them. `segments` and `large` are given up only for rot, and like a folder that is gone only if the cluster has another node.
 
 **Cost.** The old folder's room is lost until an operator removes it. de1d3e55 does not know the successors, so after an `fsck` it would lack the shards in them.

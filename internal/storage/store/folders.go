@@ -62,6 +62,29 @@ func (d *disk) findFolders(acceptLoss bool) error {
 			}
 		}
 	}
+	return errors.Join(d.takeBack(segmentsDir), d.takeBack(largeDir))
+}
+
+// takeBack moves into the folder in use whatever an fsck has brought back in those before it. Replay then finds the shards.
+// What cannot be moved stays for the next start.
+func (d *disk) takeBack(name string) error {
+	for successors := range countSuccessors(d.fs, d.dir, name) {
+		former, moved := successorPath(d.fs, d.dir, name, successors), 0
+		files, _ := d.fs.List(former)
+		for _, file := range files {
+			to := d.path(name, file)
+			if _, err := d.fs.Stat(to); errors.Is(err, fs.ErrNotExist) && d.fs.Rename(d.fs.PathJoin(former, file), to) == nil {
+				moved++
+			}
+		}
+		if moved == 0 {
+			continue
+		}
+		d.log.Info("a folder that had been given up reads again, and its files are taken back", "from", former, "files", moved)
+		if err := errors.Join(d.syncDir(d.path(name)), d.syncDir(former)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

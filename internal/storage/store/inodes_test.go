@@ -195,3 +195,22 @@ func TestASegmentThatIsBackAfterItsRowsWereDroppedHasItsShardsAgain(t *testing.T
 		}
 	}
 }
+
+func TestTheShardsOfAFolderThatWasGivenUpAreBackAfterAnFsck(t *testing.T) {
+	for _, folder := range []string{segmentsDir, largeDir} {
+		var bad sync.Map
+		r := newRig(t, withBadFiles(&bad))
+		must(t, errors.Join(r.put(small, small), r.put(large, large), r.store.index.flushAndForget(), r.store.Close()))
+		bad.Store(r.store.disk.path(folder), syscall.EBADMSG)
+		r.config.MustExist, r.config.AcceptLoss = true, true
+		r = openRig(t, r.config)
+		_, err := r.store.List(block.ShardName{}, 100) // It drops the rows of large shards that are gone.
+		must(t, errors.Join(err, r.put(1, small), r.put(2, large), r.tidy(), r.store.index.flushAndForget()))
+		bad.Clear()
+		r.config.AcceptLoss = false
+		for range 2 {
+			r = r.restart()
+			must(t, errors.Join(r.tidy(), r.read(1, small), r.read(2, large), r.read(small, small), r.read(large, large)))
+		}
+	}
+}
