@@ -5,6 +5,7 @@
  * the leader makes its passes and re-codes, and the block's pack may be degraded for a time. A d_step is one entry.
  * The block may be from before level 2, with a row that does not say all that was asked. Its other kind may have been raised
  * before that level, too. It is then named twice, and the settings have never been below their first, by which the upgrade goes.
+ * Where either is not so, the upgrade sees no more than with NO_FIRST_SETTINGS. That is the open bug old-blocks-second-protection.
  *
  * check: holds
  * check: weakIsNoticed -DNO_PRESENT_SCHEME

@@ -333,6 +333,32 @@ func (b oneBlock) wantAllOf(seed uint64, chosen []string) {
 	}
 }
 
+func TestHistoriesWithSeveralProtectionsAndRaisesBeforeTheUpgradeLeaveNoBlockWeak(t *testing.T) {
+	db, all := openTables(t), protections()
+	for seed := range uint64(600) {
+		r := rand.New(rand.NewPCG(seed, 1))
+		b := oneBlock{rigAt(t, db, 7+seed, withSchemes(all[1+r.IntN(3)], 2+r.Uint32N(2), 2, 1+r.Uint32N(2)), level.One), t}
+		first, chosen := b.settings(), []string{all[r.IntN(4)]}
+		b.upload(chosen[0], nil)
+		for step := range 10 {
+			if step == 5 {
+				b.upgrade(first)
+			}
+			switch s := b.settings(); r.IntN(4) {
+			case 0, 1:
+				b.set(withSchemes(all[1+r.IntN(3)], min(5, s.Copies.Parity+1+r.Uint32N(2)), 2, min(4, s.Stripe.Parity+r.Uint32N(2))))
+			case 2:
+				b.passAround(func() {})
+				b.recodeIfDue()
+			default:
+				chosen = append(chosen, all[r.IntN(4)])
+				b.skip(chosen[len(chosen)-1])
+			}
+		}
+		b.wantAllOf(seed, chosen)
+	}
+}
+
 // upgrade is the entry by which a leader takes the namespace to level 2.
 func (b oneBlock) upgrade(bornWith *varvepb.Settings) {
 	b.level = level.Two
