@@ -50,6 +50,11 @@ type run struct {
 	counts map[string]int
 	// disksTaken are the nodes that have been wiped, or put back on an image.
 	disksTaken []string
+	// atRound has the count of those, and of the root's recoveries, as this round began.
+	atRound struct {
+		disksTaken     int
+		rootRecoveries int64
+	}
 	// restarted says that a survivor has in this round. Nothing else excuses a root that waits.
 	restarted                    bool
 	rootRecoveries, restorations atomic.Int64

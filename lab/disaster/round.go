@@ -69,6 +69,7 @@ func (r *run) upTo(longest time.Duration) time.Duration {
 }
 
 func (r *run) round(ctx context.Context) error {
+	r.atRound.disksTaken, r.atRound.rootRecoveries = len(r.disksTaken), r.rootRecoveries.Load()
 	group := []string{rootName, r.loads[0].namespace, r.loads[1].namespace}[r.dice.IntN(3)]
 	fate := r.fates()[r.dice.IntN(len(r.fates()))]
 	var victims, survivors []string
@@ -208,7 +209,7 @@ func (r *run) recoverRoot(ctx context.Context, operator *client.Client, victims 
 	if r.Total && len(victims) > 0 && client.Code(err) == client.Conflict && strings.Contains(err.Error(), "If it waits for") ||
 		r.mayRunOn(err, victims) ||
 		// A rival's recovery may have left no other node outside the root. A survivor on an old disk cannot join without one.
-		r.rootRecoveries.Load() > 0 && namesOnly(outsideTheRoot, err, slices.Concat(victims, r.disksTaken)) {
+		r.Harsh && r.rootRecoveries.Load() > r.atRound.rootRecoveries && namesOnly(outsideTheRoot, err, slices.Concat(victims, r.disksTaken[r.atRound.disksTaken:])) {
 		recovered, err = operator.RecoverRoot(ctx, client.RecoverRootOptions{Force: true})
 	}
 	if r.Log.Info("root recover", "result", fmt.Sprintf("%+v", recovered), "error", err); err == nil {
