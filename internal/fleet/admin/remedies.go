@@ -29,7 +29,7 @@ func Remedies() []Remedy {
 		{"DATA_UNPROTECTED", "Add nodes, and then raise the protection with `varve ns set`."},
 		{"PROTECTION_RISING", "Wait until the older blocks are re-coded. If there are too few zones, that waits for another."},
 		{"PACKS_DEGRADED", "Bring nodes back, or wait for repair, which begins after --repair-after at the latest. Stop no other node."},
-		{"PACKS_LOST", "Bring nodes back, with their disks. Failing that, upload again what `varve lost NS` lists."},
+		{"PACKS_LOST", "Bring nodes back, with their disks. If other disks have stood in, swap one at a time, let repair end, and keep those. Failing that, upload again what `varve lost NS` lists."},
 		{"PACKS_CROWDED", "Nothing, if the other zones have stores with room: the shards are moved."},
 		{"PACKS_UNCOUNTED", "Bring back the nodes of those namespaces. If they are up they were slow, so ask again."},
 	}

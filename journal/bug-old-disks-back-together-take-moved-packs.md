@@ -1,0 +1,16 @@
+# Putting three stores' own disks back at once made other files unreadable
+
+Found by: an independent tester (a model) of the core, as a lead.
+
+**How it showed.** Three of four stores ran on empty disks, and `status` said `PACKS_LOST` and to bring the disks back. Once all three were swapped, a file that had been readable was `damaged`.
+
+**Cause.** Repair had rebuilt its pack from the fourth store, wholly onto the three disks that stood in. To take those out together is the loss of three disks. Any file that was written meanwhile is in the same danger.
+
+| on real processes, two runs each | outcome |
+| --- | --- |
+| All three together | In one run, one file of 16 was lost. Its bytes were on all three disks that had stood in, and on no other. With one of those back, it read again. |
+| One at a time, 15 s apart | Every file read from the first swap on, and `status` had no problem. |
+
+**Fix.** The advice was at fault, and now says to go one at a time and to keep the disks that stood in. No check at the join could do better: those disks have left by then, and nothing on them is erased.
+
+**Test.** None. Only the words changed.
