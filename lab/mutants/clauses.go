@@ -31,7 +31,7 @@ func without(name, test, file, find, with string) clause {
 }
 
 func clauses() []clause {
-	return slices.Concat(notaryClauses(), moveClauses(), swapClauses(), sumClauses(), copyClauses(), readClauses(), eraClauses(), mirrorClauses(), backupClauses(), upgradeClauses(), lapseClauses(), storeClauses(), upkeepClauses(), roomClauses())
+	return slices.Concat(notaryClauses(), moveClauses(), swapClauses(), sumClauses(), copyClauses(), readClauses(), eraClauses(), mirrorClauses(), backupClauses(), upgradeClauses(), lapseClauses(), mapClauses(), storeClauses(), upkeepClauses(), roomClauses())
 }
 
 func (c clause) folder() string { return "./" + cmp.Or(c.testFolder, filepath.Dir(c.edits[0].file)) }
