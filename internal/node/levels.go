@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
@@ -31,10 +32,11 @@ func (n *node) requireLevel(needed uint32) error {
 		return errors.New("the node is stopping")
 	}
 	record := ownFormats()
-	if membership.LoadRecord(n.FS, n.Dir, formatsFile, record) != nil || record.Level < needed {
+	if unread := membership.LoadRecord(n.FS, n.Dir, formatsFile, record); unread != nil || record.Level < needed {
 		record = ownFormats()
 		record.Level = needed
-		if err := membership.SaveRecord(n.FS, n.Dir, formatsFile, record); err != nil {
+		// A file whose inode is bad cannot be replaced either. The identity then shuts those builds out by itself.
+		if err := membership.SaveRecord(n.FS, n.Dir, formatsFile, record); err != nil && !errors.Is(unread, syscall.EIO) {
 			return err
 		}
 	}
