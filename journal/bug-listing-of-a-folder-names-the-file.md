@@ -7,6 +7,7 @@ Found by: a tester (a model) of the fixes to the clients, as a lead.
 **Cause.** A listing with folders included its own top, under a name which means the file to every other call. And a listing that found nothing fell back on the file, whatever the slash.
 
 **Fix.** The top is left out if a file has its name, and a path with a final slash never lists a file. That replaces `expand`'s own rule for a final `**`.
+A tester (a model) showed that this left out a pattern of namespaces, such as `lab-*/model/**`, which is found by a walk. There too the name now means the file (`test_a_pattern_of_namespaces_spares_the_file_too`).
 
 **Cost.** One more look for each `glob`, or `find` with folders.
 

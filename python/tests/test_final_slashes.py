@@ -99,3 +99,25 @@ def test_files_are_still_written_into_a_folder(client: Client, ns: str) -> None:
     with fsspec.open_files([f"varve://{ns}/a", f"varve://{ns}/a/b"], "wb"):
         pass
     assert list(contents(client, ns)) == ["a", "a/b", "parts/0.part", "parts/1.part", "top/a"]
+
+
+@pytest.mark.parametrize("folder", [False, True])
+def test_no_file_is_read_by_a_name_with_a_final_slash(client: Client, ns: str, folder: bool) -> None:
+    client.publish(ns, [Put(path, b"") for path in ("model", "model/x" if folder else "other")])
+    fs, path = fsspec.filesystem("varve"), f"{ns}/model/"
+    assert (fs.isdir(path), fs.exists(path), fs.isfile(path)) == (folder, folder, False)
+    for read in fs.cat, fs.cat_file, fs.open:
+        with pytest.raises(FileNotFoundError):
+            read(path)
+    with suppress(FileNotFoundError):
+        fs.cp_file(path, f"{ns}/copy")
+    assert client.namespace(ns).head == 1
+
+
+def test_a_pattern_of_namespaces_spares_the_file_too(client: Client, ns: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    client.publish(ns, [Put(path, b"kept") for path in ("model", "model/x")])
+    fs = fsspec.filesystem("varve", skip_instance_cache=True)
+    monkeypatch.setattr(fs.client, "namespaces", lambda: [ns])  # It would walk those of every other test.
+    assert fs.find("", maxdepth=1, withdirs=True) == [ns] and fs.find("") == [f"{ns}/model", f"{ns}/model/x"]
+    fs.rm(f"{ns}*/model/**")
+    assert contents(client, ns) == {"model": b"kept"}

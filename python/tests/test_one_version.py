@@ -216,3 +216,38 @@ def test_a_listing_holds_its_version(client: Client, proxy: Proxy, monkeypatch: 
     assert len(list(fs.client.ls(f"{ns}/d", page_size=2) if call == "ls" else fs.find(f"{ns}/d"))) == 5
     next(fs.client.ls(f"{ns}/d", page_size=2))
     assert client.namespace(ns).transactions == 0
+
+
+def expiring(client: Client, ns: str) -> Callable[[Request], None]:
+    """Once the request has been answered, the version that it has read expires, unless it is held."""
+
+    def answer_and_expire(request: Request) -> None:
+        reply, head = request.forward(), client.namespace(ns).head
+        for _ in range(3):
+            client.put(f"{ns}/other", b"")
+        eventually(lambda: client.namespace(ns).oldest > head)
+        request.answer(*reply)
+
+    return answer_and_expire
+
+
+def test_a_diff_holds_the_newest_version(client: Client, proxy: Proxy, behind: Client) -> None:
+    client.put(f"{(ns := new_namespace(client, keep_versions=1))}/first", b"")
+    client.create_snapshot(ns, "paper")
+    client.publish(ns, [Put(f"d/{n}", b"") for n in range(1500)])
+    proxy.always["Diff"] = expiring(client, ns)
+    assert len(list(behind.diff(f"{ns}@paper/d/"))) == 1500
+    assert client.namespace(ns).transactions == 0
+
+
+def test_an_append_outlasts_the_version_that_it_began_at(client: Client, proxy: Proxy) -> None:
+    def expire_and_pass_on(request: Request) -> None:
+        expire_first(client, ns)
+        eventually(lambda: client.namespace(ns).transactions == 0)
+        pass_on(request)
+
+    client.put(f"{(ns := new_namespace(client, keep_versions=1))}/log", OLD)
+    proxy.next["files"].append(expire_and_pass_on)
+    with through(client, proxy).open(f"{ns}/log", "ab") as file:
+        file.write(NEW)
+    assert not proxy.next["files"] and client.read(f"{ns}/log") == OLD + NEW

@@ -20,7 +20,7 @@ def pair(
     source, to = (os.fspath(paths) if is_one(paths) else list(paths) for paths in (source, to))
     if isinstance(source, list) and isinstance(to, list):
         sources, targets = source, to
-        if file := next(filter(fs.isfile, filter(means_folder, source)), None):
+        if file := next(filter(fs.isfile, names_in(fs, filter(means_folder, source))), None):
             raise no_folder(file)
     elif "" in (source, to):
         raise Invalid("an empty path names nothing")

@@ -58,6 +58,11 @@ def check_no_folder_meant(target: Any) -> None:
         raise Invalid(f"{target} names a folder, so no file can be written there; nothing was applied")
 
 
+def check_no_folder_read(path: Any) -> None:
+    if means_folder(path):
+        raise NoSuchFile(f"{path} names a folder, and no file")
+
+
 def check_no_folder_piped(targets: Any) -> None:
     for target in targets if isinstance(targets, dict) else [targets] if is_one(targets) else ():
         check_no_folder_meant(target)

@@ -442,10 +442,18 @@ class Client:
 
         A branch or a transaction alone yields what it has changed. A path that neither side has is NoSuchFile.
         """
-        old, start, found = Address.parse(address), "", False
+        old = Address.parse(address)
         new, same = Address(old.namespace, to_ref or ""), self._same(old)
         if to_ref is None and self._may_change(old):
             old, new = new.with_path(old.path).pin(self._base(old, same)), old
+        if old.moving == new.moving:  # Two that move must count from the same head.
+            yield from self._diff(old, new, same)
+            return
+        with self._held(old, same) as old, self._held(new, same) as new:
+            yield from self._diff(old, new, same)
+
+    def _diff(self, old: Address, new: Address, same: Same) -> Iterator[Difference]:
+        start, found = "", False
         while True:
             page = self._ask(old, "Diff", {"from_ref": old.ref, "to_ref": new.ref, "prefix": old.path, "from": start}, same)
             for difference in map(Difference._decode, page["differences"]):

@@ -36,6 +36,7 @@ from ._patterns import (
     Reach,
     check_no_folder_meant,
     check_no_folder_piped,
+    check_no_folder_read,
     check_unambiguous,
     expand,
     is_one,
@@ -137,10 +138,11 @@ class VarveFileSystem(AbstractFileSystem):
         name = self._strip_protocol(path)
         if not name:
             return folder("")
-        if self._call and name in self._call.seen:
+        may_be_file = not means_folder(path)
+        if self._call and name in self._call.seen and may_be_file:
             return self._call.seen[name]
         at = self._locate(name)
-        if at.path:
+        if at.path and may_be_file:
             with suppress(NoSuchFile):
                 return self._file_at(name, at)
         if self._holds_files(at) or not at.path:
@@ -167,8 +169,12 @@ class VarveFileSystem(AbstractFileSystem):
 
     def find(self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **options: Any) -> Any:
         name = self._strip_protocol(path)
-        if not name or maxdepth is not None and maxdepth < 1:
+        if maxdepth is not None and maxdepth < 1:
             return super().find(path, maxdepth, withdirs, detail, **options)
+        if not name:
+            walked = self.walk(name, maxdepth, detail=True, **options)
+            found = _by_name([e for _, dirs, files in walked for e in [*files.values(), *(dirs.values() if withdirs else ())]])
+            return dict(sorted(found.items())) if detail else sorted(found)
         found = _by_name(self._list(name, recursive=maxdepth != 1))
         for inner in list(found) if withdirs else ():
             while len(inner := inner.rpartition("/")[0]) >= len(name) and inner not in found:
@@ -211,7 +217,11 @@ class VarveFileSystem(AbstractFileSystem):
 
     def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
         found = super().glob(pattern := _open_files.pattern_meant(self, path), *arguments, **options)
-        return type(found)() if found and means_folder(pattern) and not has_magic(pattern) and self.isfile(pattern) else found
+        return (
+            type(found)()
+            if found and means_folder(pattern) and not has_magic(pattern) and self.isfile(pattern.rstrip("/"))
+            else found
+        )
 
     def modified(self, path: str) -> datetime | None:
         return self.client.stat(self._locate(path)).modified
@@ -220,6 +230,7 @@ class VarveFileSystem(AbstractFileSystem):
         return self.client.stat(self._locate(path)).etag
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
+        check_no_folder_read(path)
         at = self._locate(path)
         if self._call is None or not self._takes_changing(self._call, at):
             whole = self._call is not None and not start and end is None and self._read_ahead(self._call, path, at).take(at.path)
@@ -525,6 +536,7 @@ class VarveFileSystem(AbstractFileSystem):
     ) -> Any:
         """For a writer it puts on the wrappers itself, so that the file is published just if all of them end well."""
         if "r" in mode:
+            check_no_folder_read(path)
             return super().open(path, mode, block_size, cache_options, compression, **options)
         check_no_folder_meant(path)
         adapt_compressors()
@@ -588,8 +600,8 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _find_old(self, at: Address) -> tuple[dict[str, Any], Any]:
         """The condition that a path stays as it is, and its open file if it has one."""
-        with self.client._steady(at) as pinned, suppress(NoSuchFile):
-            old = Reader(self.client._session, Address.parse(pinned))  # One look, since a branch is not pinned.
+        with suppress(NoSuchFile):
+            old = Reader(self.client._session, at)  # If its version expires, it goes on at the newest with the same contents.
             return unchanged(old.file), io.BufferedReader(old)
         return {"if_version": ABSENT}, None
 
