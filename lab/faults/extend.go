@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/lab/check"
@@ -24,13 +25,17 @@ const (
 func (n *nemesis) extend(p *plan, config Config) {
 	for range maxExtensions {
 		var counts map[string]int
+		var behind map[string][]string
+		floors := func() check.Floors {
+			return config.floorsOf(&check.Record{Load: config.Load, LoadEnded: n.watch.Now()})
+		}
 		n.await("the heads of the namespaces", func() (err error) {
-			counts, err = n.countVersions()
+			counts, behind, err = n.countVersions(floors()[check.FewestVersions])
 			return err
 		})
-		var waited bool
-		n.locked(func() { waited = n.waitedForTheAbsent || total(n.result.Waits) > n.result.Waits[waitUnexplained] })
-		lack := reasonToGoOn(counts, config.floorsOf(&check.Record{Load: config.Load, LoadEnded: n.watch.Now()}), waited)
+		var waited []string
+		n.locked(func() { waited = n.waited })
+		lack := reasonToGoOn(counts, floors(), func(what string) bool { return excuses(waited, what, behind[what]) })
 		if lack == "" || n.ctx.Err() != nil {
 			return
 		}
@@ -45,9 +50,9 @@ func (n *nemesis) extend(p *plan, config Config) {
 
 // reasonToGoOn names a count of versions that is not yet well over its floor, or returns "". Only a wait that rule 8 calls
 // for excuses one that is under the floor itself. Otherwise a bug may have starved a namespace, and more time would hide that.
-func reasonToGoOn(counts map[string]int, floors check.Floors, waited bool) (lack string) {
+func reasonToGoOn(counts map[string]int, floors check.Floors, waited func(what string) bool) (lack string) {
 	for _, what := range []string{check.FewestVersions, versions, check.Expiring + versions} {
-		if counts[what] < floors[what] && !waited {
+		if counts[what] < floors[what] && !waited(what) {
 			return ""
 		}
 		if counts[what] < floorMargin*floors[what] && lack == "" {
@@ -57,13 +62,20 @@ func reasonToGoOn(counts map[string]int, floors check.Floors, waited bool) (lack
 	return lack
 }
 
+// excuses reports whether some groups' waits explain a count that is under its floor. A sum needs one of its namespaces to have waited,
+// and the fewest versions all that have too few.
+func excuses(waited []string, what string, namespaces []string) bool {
+	others := without(namespaces, waited...)
+	return slices.Contains(waited, root) || len(others) == 0 || what != check.FewestVersions && len(others) < len(namespaces)
+}
+
 // versions is the name of that count in a verdict.
 const versions = "versions"
 
-// countVersions gives what a verdict would count if the load ended now.
-func (n *nemesis) countVersions() (map[string]int, error) {
-	counts := map[string]int{check.FewestVersions: math.MaxInt}
-	return counts, n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) error {
+// countVersions gives what a verdict would count if the load ended now, and the namespaces behind each count.
+func (n *nemesis) countVersions(fewest int) (counts map[string]int, behind map[string][]string, err error) {
+	counts, behind = map[string]int{check.FewestVersions: math.MaxInt}, map[string][]string{}
+	return counts, behind, n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) error {
 		for _, rec := range n.watch.Recorders() {
 			ns, err := c.GetNamespace(ctx, rec.Name)
 			if err != nil {
@@ -73,7 +85,10 @@ func (n *nemesis) countVersions() (map[string]int, error) {
 			if rec.KeepVersions != 0 {
 				what = check.Expiring + versions
 			}
-			counts[what] += int(ns.Head)
+			counts[what], behind[what] = counts[what]+int(ns.Head), append(behind[what], rec.Name)
+			if int(ns.Head) < fewest {
+				behind[check.FewestVersions] = append(behind[check.FewestVersions], rec.Name)
+			}
 			counts[check.FewestVersions] = min(counts[check.FewestVersions], int(ns.Head))
 		}
 		return nil

@@ -112,15 +112,34 @@ func (n *nemesis) noteWaitsForGone() (awaited []string) {
 	}
 	awaited = n.where(func(m *member) bool { return m.gone && names(status, "GROUP_WAITING", "rm "+m.Name) })
 	for _, node := range awaited {
+		alsoLost, cause := without(n.where(func(m *member) bool { return m.since.lostReplicas }), node), waitUnexplained
+		for _, group := range groupsThatWait(status, n.allGroups(), node) {
+			var voters []string
+			n.locked(func() { voters = n.groups[group] })
+			restarted := n.where(func(m *member) bool { return present(m) && m.since.restarted })
+			if its := causeOfWait(len(n.where(present)), alsoLost, restarted, voters); its != waitUnexplained {
+				cause = its
+				n.noteWaited(group)
+			}
+		}
 		if !n.look(node).awaited {
-			alsoLost := without(n.where(func(m *member) bool { return m.since.lostReplicas }), node)
-			cause := causeOfWait(len(n.where(present)), alsoLost, n.where(func(m *member) bool { return present(m) && m.since.restarted }))
 			n.say(operator, "a group waits for %s, which was destroyed (%s)", node, cause)
 			n.edit(node, func(m *member) { m.awaited = true })
 			n.locked(func() { n.result.Waits[cause]++ })
 		}
 	}
 	return awaited
+}
+
+func groupsThatWait(status client.Status, groups []string, node string) []string {
+	return slices.DeleteFunc(groups, func(group string) bool {
+		words := regexp.MustCompile(` ` + regexp.QuoteMeta(group) + ` for (\S+ and )*` + regexp.QuoteMeta(node) + `\b`)
+		return !slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Code == "GROUP_WAITING" && words.MatchString(p.Message) })
+	})
+}
+
+func (n *nemesis) noteWaited(group string) {
+	n.locked(func() { n.waited = append(without(n.waited, group), group) })
 }
 
 // A group waits for a destroyed node only if it lacks its majority or its notaries too, or if a restart bears no silence. Any other wait excuses nothing.
@@ -131,14 +150,14 @@ const (
 	waitUnexplained       = "unexplained"
 )
 
-// causeOfWait takes how many nodes are left, and the others that have lost their disks or restarted since the cluster was whole.
-func causeOfWait(nodesLeft int, alsoLost, restarted []string) string {
+// causeOfWait takes how many nodes are left, and the others that have lost their disks or restarted since the cluster was whole, and the group's voters.
+func causeOfWait(nodesLeft int, alsoLost, restarted, voters []string) string {
 	switch {
 	case len(alsoLost) > 0:
 		return waitBesideAnotherLoss
 	case nodesLeft < 4:
 		return waitAmongFewNodes
-	case nodesLeft+1 < 8 && len(restarted) > 0:
+	case nodesLeft+1 < 8 && len(without(voters, restarted...)) < len(voters):
 		return waitAfterARestart
 	}
 	return waitUnexplained

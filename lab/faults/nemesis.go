@@ -38,8 +38,8 @@ type nemesis struct {
 	groups  map[string][]string
 	strains []*strain
 	result  *Result
-	// waitedForTheAbsent says that a scene has accepted the wait of a namespace for a node that was to return.
-	waitedForTheAbsent bool
+	// waited are the groups that were seen to wait for a node, as rule 8 called for.
+	waited []string
 	// rewiring is held, as a lock that may wait, while links are set.
 	rewiring chan struct{}
 	links    map[[2]string]rig.Link

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/lab/check"
 )
 
@@ -80,18 +81,37 @@ func TestOnlyAWaitExcusesARunThatIsUnderAFloor(t *testing.T) {
 		{6, 30, false, false}, {6, 30, true, false}, {2, 30, false, true}, {6, 10, false, true}, {6, 29, false, true},
 		{1, 30, false, false}, {1, 10, false, false}, {2, 9, false, false}, {1, 30, true, true}, {2, 9, true, true},
 	} {
-		if lack := reasonToGoOn(map[string]int{check.FewestVersions: c.fewest, versions: c.all}, floors, c.waited); (lack != "") != c.goesOn {
+		if lack := reasonToGoOn(map[string]int{check.FewestVersions: c.fewest, versions: c.all}, floors, func(string) bool { return c.waited }); (lack != "") != c.goesOn {
 			t.Errorf("%+v gives %q", c, lack)
 		}
 	}
 }
 
 func TestOneDestroyedNodeOfFiveExplainsNoWait(t *testing.T) {
-	if causeOfWait(4, nil, nil) != waitUnexplained || causeOfWait(3, nil, nil) != waitAmongFewNodes || causeOfWait(7, []string{"b"}, nil) != waitBesideAnotherLoss {
+	if causeOfWait(4, nil, nil, nil) != waitUnexplained || causeOfWait(3, nil, nil, nil) != waitAmongFewNodes || causeOfWait(7, []string{"b"}, nil, nil) != waitBesideAnotherLoss {
 		t.Error("with no restart, a wait is explained only by a second lost disk, or by a cluster of four nodes at most")
 	}
-	if restarted := []string{"b"}; causeOfWait(6, nil, restarted) != waitAfterARestart || causeOfWait(7, nil, restarted) != waitUnexplained {
+	if restarted := []string{"b"}; causeOfWait(6, nil, restarted, restarted) != waitAfterARestart || causeOfWait(7, nil, restarted, restarted) != waitUnexplained {
 		t.Error("a restart explains a wait on seven machines, and not on eight")
+	}
+	if causeOfWait(6, nil, []string{"b"}, []string{"a", "c", "d"}) != waitUnexplained {
+		t.Error("the restart of a bystander explains a wait")
+	}
+}
+
+func TestAWaitExcusesOnlyTheGroupsThatWaited(t *testing.T) {
+	status := client.Status{Problems: []client.Problem{{Code: "GROUP_WAITING", Message: "these wait: (root) for n12, brief for n3 and n1, lasting for n2"}}}
+	for node, want := range map[string][]string{"n1": {"brief"}, "n12": {root}, "n4": {}} {
+		if got := groupsThatWait(status, []string{"brief", "lasting", root}, node); !slices.Equal(got, want) {
+			t.Errorf("%v wait for %s", got, node)
+		}
+	}
+	both := []string{"brief", "lasting"}
+	if excuses(both[:1], check.FewestVersions, both) || excuses(both[:1], versions, both[1:]) || excuses(nil, versions, both) {
+		t.Error("the wait of one namespace excuses another")
+	}
+	if !excuses(both, check.FewestVersions, both) || !excuses(both[:1], versions, both) || !excuses([]string{root}, check.FewestVersions, both) {
+		t.Error("a wait does not excuse those that it held up")
 	}
 }
 

@@ -67,7 +67,9 @@ func (s *scene) waitsFor(namespace, node string) (waits bool) {
 		}
 		return errors.Join(err, fmt.Errorf("the problems are %v", status.Problems))
 	})
-	s.locked(func() { s.waitedForTheAbsent = s.waitedForTheAbsent || waits })
+	if waits {
+		s.noteWaited(namespace)
+	}
 	return waits
 }
 
