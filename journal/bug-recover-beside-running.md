@@ -12,6 +12,11 @@ No replica may be left to name the set, so notes carry it. That new field covers
 A group that has its majority and waits is still not recovered: `node rm` ends that wait, and loses nothing.
 
 **What no rule mends.** With `--force`, and on three machines, the old replicas may have all the holders that they need. They see just what they would if the other machines had died, when they must go on.
+Nothing that they hear changes when the recovery runs, so this covers what they acknowledge after the cut and before it, too. Only a lease could end that, and it would stop a group whose other machines had truly died (P36).
+
+**Seed 3000700108 of the disaster drill** is this bug. It replays at c74f7473, and keeps its course if the drill only records when each snapshot was acknowledged.
+Of seven machines, three were cut off at about 42.1 s, with all of the namespace's voters and the root's majority. One of them acknowledged the lost snapshot at 45.3 s.
+The unforced recovery was refused at 62.9 s, since those replicas "may only be cut off". The forced one kept version 683, and did not say that nothing was lost. The snapshot was of version 684.
 
 **Test.** `TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery`.
 

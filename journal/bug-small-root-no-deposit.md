@@ -9,6 +9,7 @@ Found by: a reader (a model) of the journal.
 **Fix.** Such a cluster waits until every node that answers has synced the map. A root of five has each change on three disks anyway. Beside a root of three, a third disk is now insisted on, wherever the loss of one machine leaves three nodes, and below level 2 that of one zone. One that is full counts, so that `ns rm` works.
 
 **Open, with a proof.** On three machines one loss leaves two disks, and the cluster must go on (P36). If both are then destroyed, what is left is the same whether or not they made a change. The report of `root recover` says that one may be lost.
+Below level 2 the same goes for four machines in three zones, which must go on without their zone of two. From level 2 on they stop then, so a third disk is insisted on.
 
 **Other ways, and wrong guesses.** To insist on one node outside the root, unless all are marked down, was built. A change then failed after 15 s whenever that node had just died, and once it was marked the hole was the same. To insist always would let one dead node stop every revocation in a cluster of four or six.
 

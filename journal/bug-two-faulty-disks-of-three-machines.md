@@ -7,5 +7,6 @@
 **Why no rule mends it.** Three machines must commit without one, so a commit can lie on two disks. When both are faulty, every disk holds just what it would if C had been away, nothing had been committed, B had restarted, and A had lost its disk.
 That is the loss of one replica, after which the first promise has the newest version read. Whatever the group does, it does in both cases.
 To ask for `--force` there would put the same loss behind a flag that every such restart needs.
+With `node rm` the operator's word takes the place of A's empty disk. It says that A is gone, which is true in both cases, so it cannot tell them apart.
 
 On four or more machines [strict sets](bug-old-voter-old-notary.md) mend both.
