@@ -136,15 +136,21 @@ func (c *Client) List(ctx context.Context, prefix Address, options ListOptions) 
 }
 
 // Pages yields a whole listing, all of it at the version of its first page. An error ends it.
+// If the ref moves with the head, it holds that version meanwhile, unless Limit is 1, as it is for a look at the first file.
 func (c *Client) Pages(ctx context.Context, prefix Address, options ListOptions) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
 		prefix, options := prefix, options
-		for {
-			page, err := c.List(ctx, prefix, options)
-			if !yield(page, err) || err != nil || len(page.Next) == 0 {
-				return
+		page, err := c.List(ctx, prefix, options)
+		if err == nil && len(page.Next) > 0 && names.IsMoving(prefix.Ref) && options.Limit != 1 {
+			held, release := c.HoldVersion(ctx, prefix, "")
+			defer release()
+			if held.Ref != prefix.Ref && held.Ref != VersionRef(page.At) {
+				page, err = c.List(ctx, held, options)
 			}
+		}
+		for yield(page, err) && err == nil && len(page.Next) > 0 {
 			prefix, options.From = prefix.Pin(page.At), page.Next
+			page, err = c.List(ctx, prefix, options)
 		}
 	}
 }

@@ -40,6 +40,11 @@ func (c *Client) ReadFiles(ctx context.Context, at Address, paths []string) ([]C
 	}
 	ctx = WithSameNamespaces(ctx)
 	contents, pinned := make([]Content, 0, len(paths)), at
+	if names.IsMoving(at.Ref) && len(firstPaths(paths)) < len(paths) {
+		var release func()
+		pinned, release = c.HoldVersion(ctx, at, "")
+		defer release()
+	}
 	for len(contents) < len(paths) {
 		out := batchReply{paths: firstPaths(paths[len(contents):])}
 		in := &varvepb.ReadFilesRequest{Namespace: at.Namespace, Ref: pinned.Ref, Paths: out.paths}

@@ -75,7 +75,7 @@ func (a *app) confirmRetention(ctx context.Context, c *client.Client, name strin
 	}
 	old := ns.Settings
 	asked.KeepVersions, asked.KeepFor = cmp.Or(asked.KeepVersions, old.KeepVersions), cmp.Or(asked.KeepFor, old.KeepFor)
-	if !expires(asked) || expires(old) && *asked.KeepVersions >= *old.KeepVersions && *asked.KeepFor >= *old.KeepFor {
+	if !asked.Expire() || old.Expire() && *asked.KeepVersions >= *old.KeepVersions && *asked.KeepFor >= *old.KeepFor {
 		return &old, nil
 	}
 	return &old, a.confirm(ctx, fmt.Sprintf("%s keeps %s, and would keep only %s; other versions are lost for good, unless a snapshot names them",

@@ -92,8 +92,10 @@ func (d ClientDoor) stat(ctx context.Context, file client.Address, call *Call) e
 	return err
 }
 
+// list asks for each page itself. Pages would hold the version, and so keep the listing from racing with its expiry.
 func (d ClientDoor) list(ctx context.Context, root client.Address, pageSize int, call *Call) error {
-	for page, err := range d.Pages(ctx, root, client.ListOptions{Recursive: true, Limit: pageSize}) {
+	for options := (client.ListOptions{Recursive: true, Limit: pageSize}); ; {
+		page, err := d.List(ctx, root, options)
 		if err == nil {
 			err = call.addPage(page.At)
 		}
@@ -105,8 +107,10 @@ func (d ClientDoor) list(ctx context.Context, root client.Address, pageSize int,
 				return nil
 			}
 		}
+		if root, options.From = root.Pin(page.At), page.Next; len(page.Next) == 0 {
+			return nil
+		}
 	}
-	return nil
 }
 
 func (d ClientDoor) diff(ctx context.Context, from client.Address, call *Call) error {
