@@ -177,6 +177,10 @@ func (s *Server) secondMaps(ctx context.Context) {
 		} else if !s.moveChanges(ctx, status, changes, since, index) && s.mayAnswerAlone(cluster.RootGroup) && s.mapIsUnopposed() {
 			s.release(changes, index)
 		}
+		// A node that has promised a later era takes none of this, however often it is offered.
+		if newest.Era() < s.maps.Era() {
+			background.Sleep(ctx, route.LongestPause)
+		}
 	}
 }
 

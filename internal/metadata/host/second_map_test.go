@@ -225,3 +225,14 @@ func TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap(t *testing.T) {
 		}
 	})
 }
+
+// Simulated time passes only while every goroutine waits, so the start does not return if one spins.
+func TestAReplicaOfTheRootRestsWhileItsNodeHasPromisedALaterEra(t *testing.T) {
+	withTrio(t, func(g *trio) {
+		g.maps[2].Promise(1)
+		g.startRoot(entomb, 2, 3)
+		if g.maps[2].Map().Namespace("elsewhere") != nil || g.maps[3].Map().Namespace("elsewhere") == nil {
+			g.t.Error("the fenced node has taken the map, or the other has not")
+		}
+	})
+}
