@@ -8,7 +8,9 @@ Found by: an independent tester (a model) of the clients and connectors.
 
 **Fix.** With a final slash, `info` looks only for the folder, and a read of a file is `NoSuchFile`.
 
-**Left.** `fsspec.open` and the caches still strip it for a read. Programs give the first a folder just to learn its file system, so it must not refuse that.
+That made `mv("model/", …)` move the folder without `recursive`, as the same tester showed; it is refused again (`test_no_folder_is_moved_without_recursive`).
+
+**Still open,** as `fsspec-open-reads-the-file-for-a-folder`, with a script of that name. `fsspec.open` and the caches still strip it for a read. Programs give the first a folder just to learn its file system, so it must not refuse that before the file is opened. No fix was built.
 
 **Cost.** None.
 

@@ -121,3 +121,10 @@ def test_a_pattern_of_namespaces_spares_the_file_too(client: Client, ns: str, mo
     assert fs.find("", maxdepth=1, withdirs=True) == [ns] and fs.find("") == [f"{ns}/model", f"{ns}/model/x"]
     fs.rm(f"{ns}*/model/**")
     assert contents(client, ns) == {"model": b"kept"}
+
+
+def test_no_folder_is_moved_without_recursive(client: Client, ns: str) -> None:
+    client.publish(ns, [Put(path, b"") for path in ("model", "model/x")])
+    with pytest.raises(FileNotFoundError):
+        fsspec.filesystem("varve").mv(f"{ns}/model/", f"{ns}/other")
+    assert client.namespace(ns).head == 1

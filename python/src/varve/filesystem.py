@@ -381,7 +381,8 @@ class VarveFileSystem(AbstractFileSystem):
             if not recursive or not is_one(path1) and not is_one(path2):
                 self._check_no_folder(path1, "moved by itself, with recursive=True")
             named = names_in(self, path1)
-            if is_one(path1) and is_one(path2) and maxdepth is None and pattern_of(self, named[0]) is None and self.isdir(path1):
+            one_tree = recursive and maxdepth is None and is_one(path1) and is_one(path2)
+            if one_tree and pattern_of(self, named[0]) is None and self.isdir(path1):
                 source, to = self._locate(path1, write=True), self._locate(place_of(self, path1, self, path2), write=True)
                 # In a transaction each file moves by itself, since its key compares that with a run by any release.
                 takes_whole = not to.ref or not to.in_transaction and self._may_change(call, to)
