@@ -3,9 +3,9 @@
  *
  * One small block, of commits that each choose a protection and upload or skip it. The owner raises the copies and the stripe,
  * the leader makes its passes and re-codes, and the block's pack may be degraded for a time. A d_step is one entry.
- * The block may be from before level 2, with a row that does not say all that was asked. Its other kind may have been raised
- * before that level, too. It is then named twice, and the settings have never been below their first, by which the upgrade goes.
- * Where either is not so, the upgrade sees no more than with NO_FIRST_SETTINGS. That is the open bug old-blocks-second-protection.
+ * The block may be from before level 2, with a row that does not say all that was asked. If it is copies, the stripe may have been raised
+ * before that level, too. It is then named twice, the stripe takes no more room, and the settings have never been below their first, by which the upgrade goes.
+ * Where that is not so, the upgrade sees no more than with NO_FIRST_SETTINGS. That is the open bug old-blocks-second-protection.
  *
  * check: holds
  * check: weakIsNoticed -DNO_PRESENT_SCHEME
@@ -79,11 +79,11 @@ active proctype gateway() {
 		:: copies == 1 && stripe == 1 ->
 			old = true; parity = 1; forgotten = 1 << REPLICATED | 1 << ERASURE;
 			if :: coded = true; asked = 1 << ERASURE :: asked = 1 << REPLICATED fi;
-			if :: coded -> copies++ :: !coded -> stripe++ :: skip fi;
+			if :: !coded -> stripe++ :: skip fi;
 #ifndef NO_FIRST_SETTINGS
-			copiesRaised = copies > 1; stripeRaised = stripe > 1;
+			stripeRaised = stripe > 1;
 #endif
-			raising = copies > 1 || stripe > 1; surveyed = false
+			raising = stripe > 1; surveyed = false
 		:: skip
 		fi
 	}
