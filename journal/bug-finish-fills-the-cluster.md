@@ -14,6 +14,6 @@ The disks were 95% full in 10 s, and puts to other namespaces failed. One copy a
 
 **Fix.** That mend is undone, with its model. It multiplied the storage of anyone who had changed a setting. The old bug needs equal bytes under two protections and then a raise of the second, and leaves a block as strong as it was when it was put.
 
-**Cost.** `old-blocks-second-protection` was open again, until a narrower mend closed most of it.
+**Cost.** `old-blocks-second-protection` was open again, until a narrower mend closed a part of it.
 
 **Test.** `TestTheUpgradeLeavesTheSizeOfANamespaceAloneWhoseRetentionHasChanged`.

@@ -22,23 +22,22 @@ Every row is then byte for byte what it would be had both puts been `replicated`
 | tried | result |
 | --- | --- |
 | Strengthen every block of each namespace whose settings have ever changed. | It [filled clusters](bug-finish-fills-the-cluster.md), and was undone. |
-| Strengthen a block only on three signs, and only to a stripe. | Kept. |
+| Strengthen a block only on three signs, and only to a stripe: copies become the namespace's stripe, and a stripe gains the parity of the copies. | An independent tester (a model) filled five machines from 60% to 95% with it. Large files had only been moved, the copies had once been raised, and 3+1 became 2+2. I had reckoned only with 6+3, and a ninth more. |
+| The same signs, but only where the result takes no more room. | Kept. That leaves only copies which become the stripe. |
 
 The signs are these:
 
-1. That kind has more parity than at the namespace's birth. The root has the first settings, and the entry that brings level 2 carries them.
+1. The stripe has more parity than at the namespace's birth. The root has the first settings, and the entry that brings level 2 carries them.
 2. The block is named more than once.
-3. Some commit has asked it for at least that kind's first parity, as the row records.
+3. Some commit has asked it for at least the stripe's first parity, as the row records.
 
-Copies then become the namespace's stripe, and a stripe gains the parity of the copies. No copies are ever added, and a change of retention changes nothing.
-
-**Cost.** In such a namespace, blocks that were only copied, or put twice alike, are re-coded too: 6+3 to 6+4 takes a ninth more room. The format gains `Entry.first_settings`, two parities in the header, and two bits of `Block.asked`.
-They cover this fault alone, and replace nothing.
+**Cost.** In such a namespace, copies of files that were only copied or moved become stripes too. The format gains `Entry.first_settings`, a parity in the header, and a bit of `Block.asked`. They cover this fault alone, and replace nothing.
 
 **Tests.** `TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore`, `TestTheFinishMendsBytesWhoseSecondProtectionTheLastReleaseRaisedAndLeavesTheRest` from the real de1d3e55, and `FIRST_SETTINGS` in the model.
 
 ## Still open
 
-A block is still missed if the kind was first lowered, if only one of its files is left, or if the stripe does not fit the cluster or its zones at the finish.
-In the first two cases it looks just like a block of a namespace that never chose a second protection, so only the mend that was undone would reach it. In the last it would take more copies.
-`TestTheUpgradeMendsABlockWhoseSecondProtectionWasLoweredAndRaisedAgain` checks that the rows are equal, and is expected to fail. Any later raise of that kind mends the block, and so does another put.
+A block is still missed if it is a stripe and the copies were raised, if the stripe was first lowered, does not fit or takes more room, or if only one of its files is left.
+Each looks just like a block that is owed nothing, so a mend would take room from namespaces that never chose a second protection, or change their kind. Both attempts that did so filled disks.
+`TestTheUpgradeMendsABlockWhoseSecondProtectionWasLoweredAndRaisedAgain` checks that the rows are equal. It is expected to fail, as is `TestTheUpgradeMendsAStripeThatWasPutAsCopiesWhichWereRaisedBefore`.
+Any later raise of that kind mends the block, and so does another put.

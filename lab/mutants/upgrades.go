@@ -10,7 +10,7 @@ func upgradeClauses() []clause {
 		inFile("forget-that-old-rows-are-silent", "TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind",
 			"metadata/namespace/owed.go", "askedDefault|askedUnknown,", "askedDefault,"),
 		inFile("overlook-a-raise-before-the-upgrade", "TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore",
-			"metadata/namespace/owed.go", "mayHaveChosen(h.OutgrownStripe)", "§ && false"),
+			"metadata/namespace/owed.go", "h.OutgrownStripe != nil", "§ && false"),
 		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
 			"node/formats.go", "found.Level > level.Newest", "§ && false"),
 	}

@@ -181,8 +181,7 @@ type Header struct {
 	// From level 2 they stay set, and say which kinds have been raised over the blocks from before it.
 	RaisesCopies  bool `protobuf:"varint,586,opt,name=raises_copies,json=raisesCopies,proto3" json:"raises_copies,omitempty"`
 	RaisesStripes bool `protobuf:"varint,587,opt,name=raises_stripes,json=raisesStripes,proto3" json:"raises_stripes,omitempty"`
-	// The first parity of the copies, or of the stripe, if that kind had more when the namespace came to level 2 (owed.go).
-	OutgrownCopies *uint32   `protobuf:"varint,610,opt,name=outgrown_copies,json=outgrownCopies,proto3,oneof" json:"outgrown_copies,omitempty"`
+	// The stripe's first parity, if it had more when the namespace came to level 2 (owed.go).
 	OutgrownStripe *uint32   `protobuf:"varint,611,opt,name=outgrown_stripe,json=outgrownStripe,proto3,oneof" json:"outgrown_stripe,omitempty"`
 	Freezes        []*Freeze `protobuf:"bytes,513,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	// Kept from level 1 on, so that a description need not go through the leases.
@@ -668,13 +667,6 @@ func (x *Header) GetRaisesStripes() bool {
 		return x.RaisesStripes
 	}
 	return false
-}
-
-func (x *Header) GetOutgrownCopies() uint32 {
-	if x != nil && x.OutgrownCopies != nil {
-		return *x.OutgrownCopies
-	}
-	return 0
 }
 
 func (x *Header) GetOutgrownStripe() uint32 {
@@ -4114,7 +4106,7 @@ var File_namespacepb_rows_proto protoreflect.FileDescriptor
 
 const file_namespacepb_rows_proto_rawDesc = "" +
 	"\n" +
-	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xa2\x15\n" +
+	"\x16namespacepb/rows.proto\x12\x0fvarve.namespace\x1a\x13blockpb/block.proto\x1a\x19namespacepb/objects.proto\x1a\x13varvepb/varve.proto\"\xdf\x14\n" +
 	"\x06Header\x12\x19\n" +
 	"\aretried\x18\xab\x04 \x01(\fR\aretried\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x16\n" +
@@ -4188,8 +4180,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0edeletion_bytes\x18\xc3\x03 \x01(\x04R\rdeletionBytes\x12$\n" +
 	"\rraises_copies\x18\xca\x04 \x01(\bR\fraisesCopies\x12&\n" +
 	"\x0eraises_stripes\x18\xcb\x04 \x01(\bR\rraisesStripes\x12-\n" +
-	"\x0foutgrown_copies\x18\xe2\x04 \x01(\rH\x00R\x0eoutgrownCopies\x88\x01\x01\x12-\n" +
-	"\x0foutgrown_stripe\x18\xe3\x04 \x01(\rH\x01R\x0eoutgrownStripe\x88\x01\x01\x122\n" +
+	"\x0foutgrown_stripe\x18\xe3\x04 \x01(\rH\x00R\x0eoutgrownStripe\x88\x01\x01\x122\n" +
 	"\afreezes\x18\x81\x04 \x03(\v2\x17.varve.namespace.FreezeR\afreezes\x12/\n" +
 	"\x04open\x18- \x01(\v2\x1b.varve.namespace.OpenCountsR\x04open\x12(\n" +
 	"\x04gaps\x18P \x03(\v2\x14.varve.namespace.GapR\x04gaps\x12(\n" +
@@ -4202,7 +4193,6 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"era_offset\x18\x8f\x02 \x01(\x04R\teraOffset\x12'\n" +
 	"\x0fnoted_deletions\x18. \x01(\x04R\x0enotedDeletions\x12/\n" +
 	"\x13deletions_forgotten\x18/ \x01(\x04R\x12deletionsForgottenB\x12\n" +
-	"\x10_outgrown_copiesB\x12\n" +
 	"\x10_outgrown_stripe\"\x97\x01\n" +
 	"\n" +
 	"OpenCounts\x12\"\n" +

@@ -127,10 +127,6 @@ func (m *Header) CloneVT() *Header {
 		copy(tmpContainer, rhs)
 		r.Committing = tmpContainer
 	}
-	if rhs := m.OutgrownCopies; rhs != nil {
-		tmpVal := *rhs
-		r.OutgrownCopies = &tmpVal
-	}
 	if rhs := m.OutgrownStripe; rhs != nil {
 		tmpVal := *rhs
 		r.OutgrownStripe = &tmpVal
@@ -1327,13 +1323,6 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x26
 		i--
 		dAtA[i] = 0x98
-	}
-	if m.OutgrownCopies != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OutgrownCopies))
-		i--
-		dAtA[i] = 0x26
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.RaisesStripes {
 		i--
@@ -5408,9 +5397,6 @@ func (m *Header) SizeVT() (n int) {
 	if m.RaisesStripes {
 		n += 3
 	}
-	if m.OutgrownCopies != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OutgrownCopies))
-	}
 	if m.OutgrownStripe != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OutgrownStripe))
 	}
@@ -8394,26 +8380,6 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaisesStripes = bool(v != 0)
-		case 610:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutgrownCopies", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OutgrownCopies = &v
 		case 611:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutgrownStripe", wireType)

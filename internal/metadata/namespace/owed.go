@@ -26,8 +26,7 @@ const (
 	askedErasure
 	// askedUnknown is for commits from before level 2, which left no record of what they asked.
 	askedUnknown
-	// These are for such commits that may have chosen a kind which was raised before that level. They add nothing to askedAll.
-	perhapsReplicated
+	// perhapsErasure is for such commits that may have chosen a stripe which was raised before that level. It adds nothing to askedAll.
 	perhapsErasure
 	askedAll = askedUnknown<<1 - 1
 )
@@ -60,7 +59,7 @@ func (s *stores) owed(settings *varvepb.Settings, a asked, blockBytes uint32) (n
 }
 
 // inDoubt raises a block's scheme to the parity of each kind that has been raised since level 2, if an earlier commit may have chosen
-// that. An earlier raise counts only for the blocks that askedOf picks, and only if a stripe will do: the upgrade must not fill the disks.
+// that. An earlier raise counts only for the blocks that askedOf picks, and only if that takes no more room: the upgrade must not fill the disks.
 func (s *stores) inDoubt(h *pb.Header, a asked, scheme *block.Scheme) *block.Scheme {
 	var raised asked
 	if h.RaisesCopies {
@@ -72,15 +71,14 @@ func (s *stores) inDoubt(h *pb.Header, a asked, scheme *block.Scheme) *block.Sch
 	if a&askedUnknown != 0 && raised != 0 {
 		scheme = s.withParityOf(h.Settings, raised, scheme)
 	}
-	if stripe := h.Settings.GetStripe(); a&perhapsErasure != 0 && stripe.GetData() > 1 && s.fit(stripe) && s.improves(scheme, stripe) {
-		scheme = stripe
-	}
-	if a&perhapsReplicated != 0 {
-		if stripe := s.withParityOf(h.Settings, askedReplicated, scheme); stripe.GetData() > 1 {
-			scheme = stripe
-		}
+	if stripe := h.Settings.GetStripe(); a&perhapsErasure != 0 && s.fit(stripe) && s.improves(scheme, stripe) && !takesMoreRoom(stripe, scheme) {
+		return stripe
 	}
 	return scheme
+}
+
+func takesMoreRoom(a, b *block.Scheme) bool {
+	return a.GetParity()*b.GetData() > b.GetParity()*a.GetData()
 }
 
 // withParityOf keeps a scheme's own kind where it can, since copies in place of a stripe would take several times the room. Nobody
@@ -132,12 +130,8 @@ func (s *stores) askedOf(h *pb.Header, row *pb.Block, pack *packRow) asked {
 	case pack.data > 1 || raised && settings.GetStripe().GetData() > 1 && s.fit(settings.Stripe):
 		a |= askedErasure
 	}
-	// A commit that chose the other kind has named the block too, and has asked for no less than that kind's first parity.
-	mayHaveChosen := func(first *uint32) bool { return first != nil && row.References > 1 && row.ParityAsked >= *first }
-	if mayHaveChosen(h.OutgrownCopies) {
-		a |= perhapsReplicated
-	}
-	if mayHaveChosen(h.OutgrownStripe) {
+	// A commit that chose the stripe has named the block too, and has asked for no less than its first parity.
+	if h.OutgrownStripe != nil && row.References > 1 && row.ParityAsked >= *h.OutgrownStripe {
 		a |= perhapsErasure
 	}
 	return a
@@ -194,14 +188,9 @@ func (s step) staysQueued(b *blockpb.Block, to *blockpb.Pack) bool {
 func (s step) takeUpWeakBlocks(first *varvepb.Settings) {
 	h, copies, stripe := s.header, s.header.Settings.GetCopies(), s.header.Settings.GetStripe()
 	changed, copiedBytes, belowStripe := h.SettingsIndex != 0, uint64(0), false
-	outgrown := func(was, is *block.Scheme) *uint32 {
-		if was == nil || was.Parity >= is.GetParity() || h.PackBytes == 0 {
-			return nil
-		}
-		h.RaisedIndex = s.index
-		return new(was.Parity)
+	if was := first.GetStripe(); was != nil && was.Parity < stripe.GetParity() && h.PackBytes > 0 {
+		h.OutgrownStripe, h.RaisedIndex = new(was.Parity), s.index
 	}
-	h.OutgrownCopies, h.OutgrownStripe = outgrown(first.GetCopies(), copies), outgrown(first.GetStripe(), stripe)
 	for l := range layouts(s.rows, nil) {
 		if had := l.sample.Scheme; had.Data == 1 {
 			copiedBytes, belowStripe = copiedBytes+l.ShardBytes, belowStripe || had.Parity < stripe.GetParity()
