@@ -26,3 +26,14 @@ func TestAVoterIsNeededBesideOneThatAnswersOnAFailedDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupHasNoMajorityWithOneVoterDownAndOneOnAFailedDisk(t *testing.T) {
+	m, _, nodes := votersOnThreeOfFour()
+	for failed, want := range map[bool]string{false: "GROUP_DEGRADED", true: "GROUP_NO_MAJORITY"} {
+		r := report{StatusResponse: &varvepb.StatusResponse{}, m: m, unmarked: map[uint32]bool{nodes[2].Id: true}}
+		r.addGroups(nodeReports{{nodes[1], &fleetpb.Report{MetaFailed: failed}}})
+		if r.Problems[0].Code != want {
+			t.Errorf("the disk has failed: %v; status says %v", failed, r.Problems)
+		}
+	}
+}

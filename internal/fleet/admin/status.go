@@ -200,13 +200,16 @@ func (r report) addNodes() {
 
 func (r report) addGroups(reports nodeReports) {
 	var short, stopped []string
-	lacking := reports.lackingNotaries()
-	hosts := countFunc(r.m.Nodes(), func(node *clusterpb.Node) bool { return node.Meta && !r.away(node) && !node.Draining })
+	lacking, failed := reports.lackingNotaries(), map[uint32]bool{}
+	for _, said := range reports {
+		failed[said.node.GetId()] = said.GetMetaFailed()
+	}
+	runs := func(node *clusterpb.Node) bool { return node != nil && !r.away(node) && !failed[node.Id] }
+	hosts := countFunc(r.m.Nodes(), func(node *clusterpb.Node) bool { return node.Meta && runs(node) && !node.Draining })
 	for _, g := range groups(r.m) {
 		recovering := g.id != cluster.RootGroup && (r.m.BetweenEras(g.id) || r.m.Heir(g.id) != 0)
 		present := countFunc(g.replicas, func(replica uint64) bool {
-			node := r.m.Current(peerOf(replica))
-			return node != nil && !r.away(node) && !r.m.Lost(g.id, consensus.ReplicaID(replica)) && !recovering
+			return runs(r.m.Current(peerOf(replica))) && !r.m.Lost(g.id, consensus.ReplicaID(replica)) && !recovering
 		})
 		// A dismissal is carried out even if the voter has come back.
 		leaving := countFunc(g.replicas, func(replica uint64) bool {
