@@ -13,6 +13,9 @@ So the job takes the same path. A folder that is gone is taken from where the fi
 
 A refusal that the transaction's own writes have caused is not listed. Else a job that takes its lock twice would be refused the first time.
 
+A tester (a model) found two faults in the first version. A write's digest had a copy's source version, which the command line takes from the head, so a refused copy was granted to the repeat; that had been replayed before.
+And a folder that is taken again has what the job only later put there, such as `_SUCCESS`, so its condition failed. `Intent.retaken` covers that, and such a path is excused once.
+
 **Cost.** Up to 100 digests of about 13 bytes in a transaction's row, and in its key's. A write that is granted pays nothing, unless it is in a repeat that awaits refusals.
 
 **Test.** `TestARepeatIsRefusedJustWhatItsFirstRunWas`, `TestARepeatThatWasRefusedForItsFirstRunNeverPublishes`, `TestAShellJobThatMovesAFolderIsReplayedPastRetention`.

@@ -3326,8 +3326,10 @@ type Intent struct {
 	Moved bool `protobuf:"varint,121,opt,name=moved,proto3" json:"moved,omitempty"`
 	// For an import: the version that made this change at the source. Its file has that version's time already.
 	ImportedVersion uint64 `protobuf:"varint,270,opt,name=imported_version,json=importedVersion,proto3" json:"imported_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A repeat has taken it from its first run's folder. That run may have written it only later, by itself.
+	Retaken       bool `protobuf:"varint,833,opt,name=retaken,proto3" json:"retaken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -3449,6 +3451,13 @@ func (x *Intent) GetImportedVersion() uint64 {
 		return x.ImportedVersion
 	}
 	return 0
+}
+
+func (x *Intent) GetRetaken() bool {
+	if x != nil {
+		return x.Retaken
+	}
+	return false
 }
 
 // Fate is what a transaction's ref stands for. One that has expired has no row. A branch's row stays for
@@ -4418,7 +4427,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
 	"\x06change\x18\x02 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04call\x18\x03 \x01(\fR\x04call\x12\x1c\n" +
-	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\x95\x03\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\xb0\x03\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +
@@ -4434,7 +4443,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	" \x01(\bR\aimplied\x12\x18\n" +
 	"\awritten\x18x \x01(\x04R\awritten\x12\x14\n" +
 	"\x05moved\x18y \x01(\bR\x05moved\x12*\n" +
-	"\x10imported_version\x18\x8e\x02 \x01(\x04R\x0fimportedVersionB\r\n" +
+	"\x10imported_version\x18\x8e\x02 \x01(\x04R\x0fimportedVersion\x12\x19\n" +
+	"\aretaken\x18\xc1\x06 \x01(\bR\aretakenB\r\n" +
 	"\v_if_version\"\xdc\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +

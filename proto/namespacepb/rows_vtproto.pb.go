@@ -1059,6 +1059,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Written = m.Written
 	r.Moved = m.Moved
 	r.ImportedVersion = m.ImportedVersion
+	r.Retaken = m.Retaken
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
@@ -4425,6 +4426,18 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Retaken {
+		i--
+		if m.Retaken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ImportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedVersion))
 		i--
@@ -6437,6 +6450,9 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.ImportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedVersion))
+	}
+	if m.Retaken {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14829,6 +14845,26 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 833:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retaken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Retaken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -75,6 +75,7 @@ type edit struct {
 	deletes, uploaded bool
 	restored          bool
 	conditional       bool
+	retaken           bool
 	// moved is as in an Intent, and movedAway says that `before` goes to another path.
 	moved, movedAway bool
 }

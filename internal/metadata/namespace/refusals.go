@@ -16,7 +16,7 @@ import (
 // maxRefusals bounds a transaction's row, and its key's.
 const maxRefusals = 100
 
-// digestOfWrite leaves out what the conditions name, since a repeat may have seen newer versions.
+// digestOfWrite leaves out which versions its conditions and its copies name, since a repeat may have seen newer versions.
 func digestOfWrite(changes []*pb.Change) uint64 {
 	var described []byte
 	for _, c := range changes {
@@ -26,6 +26,9 @@ func digestOfWrite(changes []*pb.Change) uint64 {
 		}
 		if !c.Change.GetDelete().GetMissingOk() && !c.Change.GetCopy().GetMissingOk() {
 			needs += "source"
+		}
+		if from := c.Change.GetCopy(); from != nil {
+			c = &pb.Change{Change: &varvepb.Change{Path: c.Change.Path, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: from.From, Move: from.Move}}}}
 		}
 		described = appendFields(described, string(describeChange(c)), needs)
 	}

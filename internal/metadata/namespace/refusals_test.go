@@ -35,6 +35,8 @@ func TestARepeatIsRefusedJustWhatItsFirstRunWas(t *testing.T) {
 		"a second try":            {ifVersion(9, put("config", "mine")), ifVersion(1, put("config", "mine"))},
 		"its own lock":            {ifVersion(0, put("lock", "mine")), ifVersion(0, put("lock", "mine"))},
 		"two folders":             {wholeFolder(cp("none/", "out/", true)), wholeFolder(cp("in/", "out/", true)), put("out/index", "i")},
+		"a folder and its mark":   {wholeFolder(cp("in/", "out/", true)), ifVersion(0, put("out/_SUCCESS", "s")), ifVersion(0, put("out/_SUCCESS", "t"))},
+		"a folder and a rename":   {wholeFolder(cp("in/", "out/", true)), cp("out/a", "out/c", true)},
 		"its own folder":          {put("new/a", "a"), wholeFolder(cp("new/", "out/", true)), wholeFolder(cp("new/", "out/", true))},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,6 +54,25 @@ func TestARepeatIsRefusedJustWhatItsFirstRunWas(t *testing.T) {
 			b.expireAll()
 		})
 	}
+}
+
+// The command line names the newest version by its number.
+func TestARepeatIsRefusedACopyThatItTakesFromALaterVersion(t *testing.T) {
+	b := newRig(t)
+	b.commit(puts("config", "default")...)
+	run := func() *pb.Result {
+		change := ifVersion(0, cp("default", "config", false))
+		change.Change.GetCopy().FromRef = fmt.Sprint("v", b.machine.header.Head)
+		codes, result := b.runOnAfterRefusals(change)
+		if codes[0] != errs.Conflict {
+			t.Errorf("the copy gets %q", codes[0])
+		}
+		return result
+	}
+	b.wantVersion(run(), 2)
+	b.commit(put("config", "edited"))
+	b.keepOnlyTheHead()
+	b.wantReplay(run(), 2)
 }
 
 func TestARepeatThatWasRefusedForItsFirstRunNeverPublishes(t *testing.T) {

@@ -17,8 +17,10 @@ import (
 // excuses reports whether a path may have failed a condition, or be absent, only because of the first run or what came after it.
 func (p *plan) excuses(path string) bool {
 	t := p.leases.open[p.lease].GetTransaction()
-	if !seesFirstRun(t) || p.intentAt(p.lease, path) != nil {
+	if !seesFirstRun(t) {
 		return false
+	} else if intent := p.intentAt(p.lease, path); intent != nil {
+		return intent.Retaken
 	}
 	file := p.base.file(path)
 	if file != nil && file.Birth < t.Repeat.Version {
@@ -55,7 +57,8 @@ func (p *plan) excuseSource(change *varvepb.Change) (excused bool, _ error) {
 		return p.excuses(change.Path), nil
 	}
 	// A copied file counts for the key, and is known only if it still lies where the first run has put it.
-	if made := p.base.file(change.Path); !change.Recursive && made.GetBirth() == t.Repeat.Version && p.excuses(sourcePath(change)) {
+	made := p.base.file(change.Path)
+	if !change.Recursive && (made.GetBirth() == t.Repeat.Version || p.intentAt(p.lease, change.Path).GetRetaken()) && p.excuses(sourcePath(change)) {
 		return true, p.reuse(change.Path, change.Path, made, nil)
 	}
 	if p.excusesFolder(p.leases.open[p.lease], change) {
@@ -94,6 +97,7 @@ func (p *plan) retake(change *varvepb.Change, from string) error {
 			if err := p.reuse(next, next, file, nil); err != nil {
 				return err
 			}
+			p.edits.find(next).retaken = true
 		}
 	}
 	return nil

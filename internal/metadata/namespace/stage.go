@@ -318,7 +318,7 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 	t := lease.Transaction
 	for _, e := range p.inOrder() {
 		path, old := e.path, s.intentAt(lease.Id, e.path)
-		intent := &pb.Intent{File: e.after, IfVersion: e.ifVersion, Uploaded: e.uploaded, ChangeId: e.changeID}
+		intent := &pb.Intent{File: e.after, IfVersion: e.ifVersion, Uploaded: e.uploaded, ChangeId: e.changeID, Retaken: e.retaken}
 		if l := s.header.StagedCommit; t.WatchesCopies && l.GetLease() == lease.Id && l.AskedIndex != 0 {
 			intent.Written = s.index
 		}
