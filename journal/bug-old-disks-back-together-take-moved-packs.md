@@ -11,6 +11,6 @@ Found by: an independent tester (a model) of the core, as a lead.
 | All three together | In one run, one file of 16 was lost. Its bytes were on all three disks that had stood in, and on no other. With one of those back, it read again. |
 | One at a time, 15 s apart | Every file read from the first swap on, and `status` had no problem. |
 
-**Fix.** The advice was at fault, and now says to go one at a time and to keep the disks that stood in. No check at the join could do better: those disks have left by then, and nothing on them is erased.
+**Still open.** No fix was built. The advice now says to go one at a time and to keep the disks that stood in. By the time that a node could object, those disks have left it. Nothing on them is erased.
 
-**Test.** None. Only the words changed.
+**Test.** `TestStoresOwnDisksThatComeBackTogetherCostNoFileOfThoseThatStoodIn` is expected to fail.
