@@ -68,6 +68,12 @@ func TestANodeStartsThoughTheFolderOfItsStoresSegmentsHasRotted(t *testing.T) {
 	}
 }
 
+func TestANodeStartsThoughTheFoldersOfItsStoresSegmentsAndIndexHaveBothRotted(t *testing.T) {
+	if !startsDespite(t, syscall.EBADMSG, "store/segments", "store/index") {
+		t.Fatal("it does not")
+	}
+}
+
 func TestANodeStartsThoughTheFolderOfItsTablesHasRotted(t *testing.T) {
 	if !startsDespite(t, syscall.EBADMSG, "meta/tables") {
 		t.Fatal("it does not")

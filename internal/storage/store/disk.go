@@ -216,7 +216,8 @@ func (d *disk) checkMade() error {
 // while one without any may be the place where a volume belongs.
 func Mounted(files vfs.FS, dir string) bool {
 	for _, path := range []string{folderInUse(files, dir, segmentsDir), folderInUse(files, dir, indexDir)} {
-		if names, _ := files.List(path); slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
+		names, err := files.List(path)
+		if errs.RottenInode(err) || slices.ContainsFunc(names, func(name string) bool { return name != "lost+found" }) {
 			return true
 		}
 	}
