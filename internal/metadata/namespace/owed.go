@@ -119,7 +119,8 @@ func (s *stores) askedOf(h *pb.Header, row *pb.Block, pack *packRow) asked {
 	}
 	settings := h.Settings
 	a, raised := askedDefault|askedUnknown, pack.parity > row.ParityAsked && pack.name.number != 0
-	if pack.data == 1 || raised {
+	// A raise may have made a stripe of copies. But to take every large block for such a one would turn them all into copies.
+	if pack.data == 1 || raised && !block.IsLarge(settings, int(row.Size)) {
 		a |= askedReplicated
 	}
 	switch {

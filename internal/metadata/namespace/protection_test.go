@@ -463,6 +463,21 @@ func TestTheUpgradeLeavesTheSizeOfANamespaceAloneWhoseRetentionHasChanged(t *tes
 	}
 }
 
+func TestALargeOldBlockWhoseStripeWasRaisedIsNotTakenForOneThatWasPutAsCopies(t *testing.T) {
+	b := newOneBlock(t, level.Two, withSchemes(block.Auto, 4, 4, 2), "")
+	h, stores, stripe := b.machine.header, &b.machine.stores, b.packAs(&block.Scheme{Data: 4, Parity: 2})
+	var pack packRow
+	pack.data, pack.parity, pack.name = 4, 2, nameOf(stripe.Id)
+	a := stores.askedOf(h, &pb.Block{References: 1, ParityAsked: 1, Size: block.MaxBytes}, &pack)
+	if got := stronger(h, stores, &pb.Pack{Pack: stripe}, block.MaxBytes, a); got != nil {
+		t.Errorf("the upgrade makes it %v", got)
+	}
+	h.RaisesCopies = true
+	if got := block.FormatScheme(stronger(h, stores, &pb.Pack{Pack: stripe}, block.MaxBytes, a)); got != "4+3" {
+		t.Errorf("a later raise of the copies makes it %s", got)
+	}
+}
+
 func TestAnOldStripeThatFollowsTheCopiesLeavesAStoreToRepairOnto(t *testing.T) {
 	for machines, want := range map[uint32]string{6: "2+3", 7: "3+3", 8: "4+3"} {
 		b := newOneBlock(t, level.One, withSchemes(block.Erasure, 3, 4, 2), "")
