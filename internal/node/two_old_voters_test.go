@@ -1,10 +1,15 @@
 package node_test
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/node"
 	"github.com/tidewater-imaging/varve/proto/witnesspb"
@@ -104,4 +109,19 @@ func TestARootOfThreeGoesOnThoughTwoOfItsDisksSeemOld(t *testing.T) {
 		}
 		return client.Code(err) == client.Conflict
 	})
+}
+
+func TestASingleVoterGoesOnFromItsNewestDiskThoughThatSeemsOld(t *testing.T) {
+	o := newSingleVoter(t, downAfter)
+	o.joinUpTo(3)
+	o.awaitSettled(slices.Collect(maps.Values(o.nodes)))
+	o.awaitNamings(slices.Collect(maps.Values(o.nodes)))
+	o.commit("n1")
+	newest := o.end(true, "n1")[0]
+	must(t, membership.SaveRecord(newest.FS, newest.Dir, "ledger", &witnesspb.Ledger{Behind: "an image has counted further"}))
+	o.start(newest)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	_, err := o.client(o.nodes["n2"]).GetNamespace(ctx, "tiles")
+	knownbug.Expect(t, "lone-voters-newer-disk-is-refused", err != nil, "the only disk with the last commit asks to join for ever")
 }
