@@ -163,6 +163,24 @@ func TestAReadErrorThatAStartMeetsInTheLogErasesNothingAndTheShardsAreBackOnceIt
 	}
 }
 
+func TestAKeptSegmentThatNoLongerReadsAtAllStopsNoStart(t *testing.T) {
+	t.Parallel()
+	fs := newFaultFS()
+	disk := &disktest.BadSector{FS: fs}
+	r := newRig(t, disk)
+	must(t, errors.Join(r.put(0, small), r.put(1, small)))
+	segment, record, _ := r.locate(0)
+	disk.Spoil(segment, int64(record))
+	r = r.restart()
+	must(t, errors.Join(r.put(2, small), r.store.index.flushAndForget()))
+	fs.before(failing("read", segment, syscall.EIO))
+	r = r.restart()
+	must(t, errors.Join(r.read(2, small), r.tidy()))
+	fs.before(nil)
+	disk.Spoil("", 0)
+	r.restart().readAll([]int{0, 1, 2}, small)
+}
+
 func TestAStoreWhoseFolderCannotBeReadOpensDeadAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	for folder, errno := range map[string]syscall.Errno{"": syscall.EBADMSG, segmentsDir: syscall.EIO, largeDir: syscall.EIO} {

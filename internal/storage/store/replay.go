@@ -39,7 +39,12 @@ func replay(d *disk, x *index, found func(block.ShardName)) (segmentID, error) {
 		} else if !unseen {
 			continue
 		}
-		if data, err = d.readSegment(from, data); errors.Is(err, errUnopened) {
+		// An earlier start has done without this one, so its damage must not stop a later one, however that grows.
+		if data, err = d.readSegment(from, data); unreadable(err) && (!unseen || slices.Contains(skipped, id)) {
+			d.accounts.change(id, func(a *account) { a.unread = true })
+			err = errUnopened
+		}
+		if errors.Is(err, errUnopened) {
 			if unseen {
 				end.pass(from)
 			}
