@@ -378,7 +378,7 @@ func TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore(t *testing.T)
 		"copies that were put once":       {withSchemes(block.Replicated, 2, 2, 1), withSchemes(block.Replicated, 2, 6, 3), "", "2x"},
 		"copies below the first stripe":   {withSchemes(block.Replicated, 2, 4, 2), withSchemes(block.Replicated, 2, 6, 3), block.Replicated, "2x"},
 		"no raise":                        {withSchemes(block.Replicated, 3, 6, 3), &varvepb.Settings{KeepVersions: new(uint64(5))}, block.Replicated, "3x"},
-		"a stripe that does not fit":      {withSchemes(block.Replicated, 2, 2, 1), withSchemes(block.Replicated, 2, 9, 3), block.Erasure, "2x"},
+		"a stripe that does not fit":      {withSchemes(block.Replicated, 2, 2, 1), withSchemes(block.Replicated, 2, 9, 3), block.Replicated, "2x"},
 	} {
 		b := newOneBlock(t, level.One, c.first, "")
 		first := b.settings()
@@ -408,6 +408,19 @@ func TestAnUploadDuringTheUpgradesPassDoesNotKeepABlockFromItsSecondProtection(t
 	b.passAround(func() { b.upload("", nil) })
 	if got := block.FormatScheme(b.atRest()); got != "6+3" {
 		t.Fatalf("it ends as %s", got)
+	}
+}
+
+func TestTheUpgradeMendsCopiesThatWerePutAsErasureThoughTheStripeIsLargerOrDoesNotFit(t *testing.T) {
+	for _, data := range []uint32{2, 9} {
+		b := newOneBlock(t, level.One, withSchemes(block.Replicated, 2, 2, 1), "")
+		first := b.settings()
+		b.skip(block.Erasure)
+		b.set(withSchemes(block.Replicated, 2, data, 3))
+		b.passAround(func() {})
+		b.news(12, func(s *pb.Store) { s.Absent, s.Incarnation = true, 2 })
+		b.upgrade(first)
+		knownbug.Expect(t, "old-blocks-second-protection", b.atRest().Parity < 3, "a block that was once put as erasure stays two copies")
 	}
 }
 
