@@ -11,6 +11,9 @@ The checker now asks for each page itself, so that its listings still race with 
 
 **Not changed.** `DiffPages` holds nothing. Nor does a listing with a `Limit` of 1, which is how callers look at the first file, or a `ReadFiles` that is cut only by its bytes. Each then fails, and never mixes versions.
 
+**Still open**, as `anonymous-listing-loses-its-version`, which the same tester showed. A reader with no access key may begin no transaction, and so holds nothing. No fix was tried.
+`TestAListingOfAPublicNamespaceKeepsItsVersionWithoutAKey` expects it.
+
 **Cost.** One more request for a listing of several pages. Where versions expire, two log entries, and the first page again if the head has moved.
 
 **Test.** `TestTheLibrarysCallsOfSeveralRequestsOutlastTheExpiryOfTheirVersion`.

@@ -15,6 +15,8 @@ A refusal that the transaction's own writes have caused is not listed. Else a jo
 
 A tester (a model) found two faults in the first version. A write's digest had a copy's source version, which the command line takes from the head, so a refused copy was granted to the repeat; that had been replayed before.
 And a folder that is taken again has what the job only later put there, such as `_SUCCESS`, so its condition failed. `Intent.retaken` covers that, and such a path is excused once.
+Another found that each mend went too far. Only a version's number is now left out, and not a snapshot's name; and a refusal by a file that the job has moved there is listed.
+Two copies that differ only in that number are still taken for one, and the repeat may then be refused.
 
 **Cost.** Up to 100 digests of about 13 bytes in a transaction's row, and in its key's. A write that is granted pays nothing, unless it is in a repeat that awaits refusals.
 

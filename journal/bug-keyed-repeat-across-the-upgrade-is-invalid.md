@@ -10,7 +10,7 @@ In the third, this build has the key compare the addresses, and de1d3e55 the fil
 **Fix.**
 
 - Claims count only in a transaction that began at level 2. `Transaction.counts_absences` covers that one rise, and replaces nothing.
-- In a transaction, `fs.mv` moves each file again, as it did. Elsewhere it moves the folder.
+- In a transaction that may have a key, `fs.mv` moves each file again, as it did. Elsewhere it moves the folder.
 - From level 2 on, a key that compares a caller's digest also keeps the fingerprint of the changes, and a request with no digest is compared with that. `Key.changes` covers a repeat by the released command, and replaces nothing.
   Below level 2 a key can keep only one, so `cp` gives no digest there.
 
@@ -22,3 +22,7 @@ In the third, this build has the key compare the addresses, and de1d3e55 the fil
 To move each file there too was tried. `test_a_move_takes_no_half_of_a_commit` then failed: beside another writer of the branch, the move is a conflict.
 The log could sum up a folder's move in both forms, but only from level 2 on, which is after most such repeats; that was not built.
 `TestABranchThatMovesAFolderRepeatsOneThatMovedItsFiles` expects it.
+
+A tester (a model) showed what the two fixes give up. Both are as in de1d3e55, and are less harm than its programs' repeats being refused.
+Below level 2, a `cp` whose source has changed is told to use a new key, which `TestAKeyedCopyBelowLevelTwoIsReplayedThoughItsSourceHasChanged` expects.
+And a move of each file leaves S3's folder markers behind. An `fs.transaction` with no key now moves the folder again; the rest is `move-in-a-transaction-leaves-folder-markers`, which its script expects.

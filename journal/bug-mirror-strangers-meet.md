@@ -30,6 +30,6 @@ That strands data, to spare a chance of about 1 in 10,000 for a pair. So beyond 
 **No other tree avoids the choice.** A source may give 100 places to one key, and P192 gives each 10^10 numbers. Three generations of that need 10^16 numbers, and there are 2^53, which is less.
 Mirrors that hear nothing of each other cannot know which of them will be asked. So some must be refused, or share. Blocks of eras only add a factor of 900, which is in the 2^53 already.
 
-**Still open.** Chance alone parts these: a mirror beyond its source's own places; one whose place was given below level 2, or whose source was made by de1d3e55's command; and two mirrors of an earlier release, which share no party that could choose.
+**Still open.** Chance alone parts these: a mirror beyond its source's own places; one of a source that has been recovered, whose lost log may have given the next of its own (a tester, a model, read that this came again for certain); one whose place was given below level 2, or whose source was made by de1d3e55's command; and two mirrors of an earlier release, which share no party that could choose.
 Cousins may be neighbours, 10^8 numbers apart, and nothing stops a mirror that has used its numbers up.
 `TestAMirrorThatHasGivenAllItsOwnPlacesGivesNoneOfItsSources` expects it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -46,6 +47,24 @@ func TestTheLibrarysCallsOfSeveralRequestsOutlastTheExpiryOfTheirVersion(t *test
 	if contents, err := overtaken.ReadFiles(t.Context(), head, paths); err != nil || len(contents) != len(paths) {
 		t.Errorf("%d files are read: %v", len(contents), err)
 	}
+}
+
+func TestAListingOfAPublicNamespaceKeepsItsVersionWithoutAKey(t *testing.T) {
+	s := newShell(t)
+	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--public", "--yes")
+	for _, path := range []string{"a", "b", "c"} {
+		s.put(path, "1")
+	}
+	config, err := client.LoadConfig(s.config)
+	must(t, err)
+	config.AccessKey, config.SecretKey = "", ""
+	reader, err := client.New(config)
+	must(t, err)
+	defer reader.Close()
+	for _, err = range reader.Pages(t.Context(), client.Address{Namespace: "tiles"}, client.ListOptions{Limit: 2}) {
+		s.passOverAllVersions()
+	}
+	knownbug.Expect(t, "anonymous-listing-loses-its-version", client.Code(err) == client.NotFound, "the listing ends after its first page")
 }
 
 func (s shell) passOverAllVersions() {

@@ -1,8 +1,11 @@
 package upgrade
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 func TestAKeyedCopyBetweenNamespacesIsReplayedByEitherReleasesCommandLine(t *testing.T) {
@@ -25,4 +28,19 @@ func TestAKeyedCopyBetweenNamespacesIsReplayedByEitherReleasesCommandLine(t *tes
 			}
 		})
 	}
+}
+
+func TestAKeyedCopyBelowLevelTwoIsReplayedThoughItsSourceHasChanged(t *testing.T) {
+	t.Parallel()
+	s := start(t, format5, 1)
+	raw := s.create("raw", object{})
+	raw.commit(put("a", "1"))
+	s.create("tiles", object{})
+	operator := *s
+	operator.build = thisBuild
+	cp := []string{"cp", "varve://raw/a", "varve://tiles/a", "--key", "job"}
+	operator.command(cp...)
+	raw.commit(put("a", "2"))
+	output, _ := operator.commandLine(cp).CombinedOutput()
+	knownbug.Expect(t, "keyed-repeat-across-the-upgrade-is-invalid", bytes.Contains(output, []byte("use a new key")), "a true repeat is told to use a new key")
 }

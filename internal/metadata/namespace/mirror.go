@@ -204,9 +204,12 @@ func (s step) givePlace(begin *pb.Begin) *uint32 {
 		places.Takers = append(places.Takers, taker)
 	}
 	var heirs []uint32
-	if h := s.header; h.Level >= level.Two && begin.Family != nil && (h.Mirror != nil || h.EraOffset != 0) {
+	switch h := s.header; {
+	case h.Level < level.Two || begin.Family == nil:
+	case era.Of(s.index) > 0: // A lost log may have given its next own place.
+	case h.Mirror != nil || h.EraOffset != 0:
 		heirs = era.Heirs(*begin.Family, own)
-	} else if h.Level >= level.Two && begin.Family != nil {
+	default:
 		heirs = era.Founders(*begin.Family, random)
 	}
 	place, found := era.FreePlace(append(slices.Clone(places.Given), own), heirs, random)

@@ -79,3 +79,15 @@ func TestAMirrorsMirrorKeepsApartFromTheOtherMirrorsOfTheFirstSource(t *testing.
 		}
 	}
 }
+
+func TestARecoveredMirrorDoesNotGiveThePlaceThatItsLostLogGaveNext(t *testing.T) {
+	take := func(index uint64) uint32 {
+		b := newRig(t)
+		b.machine.header.EraOffset, b.index = era.Offset(era.AfterMirror(0, 5)), max(b.index, index)
+		begin := &pb.Begin{Kind: pb.Transaction_KIND_READ_ONLY, LifeMs: 1000, OwnPlace: new(uint32(5)), Family: new(uint32(5))}
+		return b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: begin}}).Outcome.GetMirrorPlace()
+	}
+	if lost, next := take(0), take(era.Start(1)); lost == next {
+		t.Errorf("both give place %d", lost)
+	}
+}

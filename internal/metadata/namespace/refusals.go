@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/names"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -16,7 +17,7 @@ import (
 // maxRefusals bounds a transaction's row, and its key's.
 const maxRefusals = 100
 
-// digestOfWrite leaves out which versions its conditions and its copies name, since a repeat may have seen newer versions.
+// digestOfWrite leaves out the numbers of the versions that its conditions and its copies name, since a repeat may have seen newer versions.
 func digestOfWrite(changes []*pb.Change) uint64 {
 	var described []byte
 	for _, c := range changes {
@@ -27,7 +28,8 @@ func digestOfWrite(changes []*pb.Change) uint64 {
 		if !c.Change.GetDelete().GetMissingOk() && !c.Change.GetCopy().GetMissingOk() {
 			needs += "source"
 		}
-		if from := c.Change.GetCopy(); from != nil {
+		if ref, _ := names.ParseRef(c.Change.GetCopy().GetFromRef()); ref.Numbered && c.DatedRef == "" {
+			from := c.Change.GetCopy()
 			c = &pb.Change{Change: &varvepb.Change{Path: c.Change.Path, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: from.From, Move: from.Move}}}}
 		}
 		described = appendFields(described, string(describeChange(c)), needs)
@@ -36,6 +38,7 @@ func digestOfWrite(changes []*pb.Change) uint64 {
 }
 
 // noteRefusal passes over one that the transaction's own writes have caused, which a repeat meets by itself.
+// It may not meet a file that it has moved there, which it takes for one that it has yet to write (retake).
 func (s step) noteRefusal(lease *pb.Lease, changes []*pb.Change, err *errs.Error) {
 	t, absent := lease.Transaction, err.GetCode() == errs.NotFound
 	if t.Refusals == nil || len(err.GetPaths()) == 0 || !absent && err.Code != errs.Conflict {
@@ -46,7 +49,8 @@ func (s step) noteRefusal(lease *pb.Lease, changes []*pb.Change, err *errs.Error
 		return absent && sourcePath(c.Change) == path || !absent && c.Change.IfVersion != nil && c.Change.Path == path
 	})
 	switch {
-	case refused < 0 || s.hasWritten(lease.Id, path):
+	case refused < 0:
+	case s.hasWritten(lease.Id, path) && (absent || !s.intentAt(lease.Id, path).GetMoved() || changes[refused].Change.GetCopy().GetMove()):
 	case len(t.Refusals.Listed) == maxRefusals:
 		t.Refusals = nil
 	default:

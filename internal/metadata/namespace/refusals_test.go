@@ -26,18 +26,19 @@ func (b *rig) runOnAfterRefusals(changes ...*pb.Change) (codes []string, _ *pb.R
 
 func TestARepeatIsRefusedJustWhatItsFirstRunWas(t *testing.T) {
 	for name, job := range map[string][]*pb.Change{
-		"two deletions":           {del("absent"), del("tmp")},
-		"a deletion and a create": {del("absent"), ifVersion(0, put("state", "s"))},
-		"two creates":             {ifVersion(0, put("config", "default")), ifVersion(0, put("state", "s"))},
-		"two copies":              {ifVersion(0, cp("tmp", "config", false)), ifVersion(0, cp("tmp", "state", false))},
-		"a file that comes later": {del("state"), put("out", "o")},
-		"a file that goes later":  {ifVersion(0, put("doomed", "d"))},
-		"a second try":            {ifVersion(9, put("config", "mine")), ifVersion(1, put("config", "mine"))},
-		"its own lock":            {ifVersion(0, put("lock", "mine")), ifVersion(0, put("lock", "mine"))},
-		"two folders":             {wholeFolder(cp("none/", "out/", true)), wholeFolder(cp("in/", "out/", true)), put("out/index", "i")},
-		"a folder and its mark":   {wholeFolder(cp("in/", "out/", true)), ifVersion(0, put("out/_SUCCESS", "s")), ifVersion(0, put("out/_SUCCESS", "t"))},
-		"a folder and a rename":   {wholeFolder(cp("in/", "out/", true)), cp("out/a", "out/c", true)},
-		"its own folder":          {put("new/a", "a"), wholeFolder(cp("new/", "out/", true)), wholeFolder(cp("new/", "out/", true))},
+		"two deletions":            {del("absent"), del("tmp")},
+		"a deletion and a create":  {del("absent"), ifVersion(0, put("state", "s"))},
+		"two creates":              {ifVersion(0, put("config", "default")), ifVersion(0, put("state", "s"))},
+		"two copies":               {ifVersion(0, cp("tmp", "config", false)), ifVersion(0, cp("tmp", "state", false))},
+		"a file that comes later":  {del("state"), put("out", "o")},
+		"a file that goes later":   {ifVersion(0, put("doomed", "d"))},
+		"a second try":             {ifVersion(9, put("config", "mine")), ifVersion(1, put("config", "mine"))},
+		"its own lock":             {ifVersion(0, put("lock", "mine")), ifVersion(0, put("lock", "mine"))},
+		"two folders":              {wholeFolder(cp("none/", "out/", true)), wholeFolder(cp("in/", "out/", true)), put("out/index", "i")},
+		"a folder and its mark":    {wholeFolder(cp("in/", "out/", true)), ifVersion(0, put("out/_SUCCESS", "s")), ifVersion(0, put("out/_SUCCESS", "t"))},
+		"a folder and a rename":    {wholeFolder(cp("in/", "out/", true)), cp("out/a", "out/c", true)},
+		"a file that it has moved": {wholeFolder(cp("in/", "out/", true)), ifVersion(0, put("out/a", "default"))},
+		"its own folder":           {put("new/a", "a"), wholeFolder(cp("new/", "out/", true)), wholeFolder(cp("new/", "out/", true))},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newRig(t)

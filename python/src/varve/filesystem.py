@@ -384,8 +384,9 @@ class VarveFileSystem(AbstractFileSystem):
             one_tree = recursive and maxdepth is None and is_one(path1) and is_one(path2)
             if one_tree and pattern_of(self, named[0]) is None and self.isdir(path1):
                 source, to = self._locate(path1, write=True), self._locate(place_of(self, path1, self, path2), write=True)
-                # In a transaction each file moves by itself, since its key compares that with a run by any release.
-                takes_whole = not to.ref or not to.in_transaction and self._may_change(call, to)
+                # Under a key each file moves by itself, since that is compared with a run by any release.
+                may_have_key = to.in_transaction and (not self._intrans or bool(self.transaction.key))
+                takes_whole = not to.ref or not may_have_key and self._may_change(call, to)
                 if source.host == to.host and takes_whole and not source.covers(to.path):
                     whole = Copy(source.as_folder().path, to.as_folder().path, recursive=True, move=True)
                     return call.changes[to.with_path("")].append(whole)
