@@ -9,7 +9,7 @@ Found by: an independent tester (a model) of the clients.
 **Fix.** The command line's hold is now the library's `HoldVersion`. `Pages` takes it once a first page has a next, and `ReadFiles` if its paths need several requests. Both only do so for a ref that moves with the head.
 The checker now asks for each page itself, so that its listings still race with expiry, and its requests are what they were.
 
-**Not changed.** `DiffPages` holds nothing. Nor does a listing with a `Limit` of 1, which is how callers look at the first file, or a `ReadFiles` that is cut only by its bytes. Each then fails, and never mixes versions.
+**Not changed.** `DiffPages` holds nothing, which is open as `go-diff-loses-its-version`. Nor does a listing with a `Limit` of 1, which is how callers look at the first file, or a `ReadFiles` that is cut only by its bytes. Each then fails, and never mixes versions.
 
 **Still open**, as `anonymous-listing-loses-its-version`, which the same tester showed. A reader with no access key may begin no transaction, and so holds nothing. No fix was tried.
 `TestAListingOfAPublicNamespaceKeepsItsVersionWithoutAKey` expects it.

@@ -67,6 +67,23 @@ func TestAListingOfAPublicNamespaceKeepsItsVersionWithoutAKey(t *testing.T) {
 	knownbug.Expect(t, "anonymous-listing-loses-its-version", client.Code(err) == client.NotFound, "the listing ends after its first page")
 }
 
+func TestTheLibrarysDiffOutlastsTheExpiryOfItsVersion(t *testing.T) {
+	s := newShell(t)
+	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--yes")
+	s.put("a", "1")
+	s.want(0, "snapshot", "create", "varve://tiles", "paper")
+	for _, path := range []string{"a", "b", "c"} {
+		s.put(path, "2")
+	}
+	var err error
+	pages := 0
+	for _, err = range s.client.DiffPages(t.Context(), "tiles", client.DiffOptions{FromRef: "paper", Limit: 2}) {
+		pages++
+		s.passOverAllVersions()
+	}
+	knownbug.Expect(t, "go-diff-loses-its-version", pages == 2 && client.Code(err) == client.NotFound, "the diff ends after its first page")
+}
+
 func (s shell) passOverAllVersions() {
 	last := s.put("other", "1")
 	harness.Eventually(s.t, "the versions to expire", func() error {
