@@ -8,6 +8,6 @@ Found by: an independent tester (a model) of the clients and connectors, as a le
 
 **Fix.** A key's long jobs in all namespaces together get 14. At that limit its next place goes to the namespace with the fewest, so that its own quiet ones do not wait for the backlog.
 
-**Cost.** One key has 14 such reads under way on a node, where it had 16. Two keys together can still take all. Queries name their key only from level 2 on.
+**Cost.** One key has 14 such reads under way on a node, where it had 16. Two keys together can still take all, which is open as `two-keys-take-every-read-worker`, and which `TestTwoKeysLongJobsInManyGroupsLeaveWorkersForOthers` expects. Queries name their key only from level 2 on.
 
 **Test.** `TestOneKeysLongJobsInManyGroupsLeaveWorkersForOthers`.

@@ -6,7 +6,7 @@ Found by: an independent tester (a model) of the clients and connectors.
 
 **Cause.** It went on at the first page's version, and held nothing.
 
-**Fix.** A side that moves is held, as for `ls`. If both move, as from `~5` to the newest, neither is: two holds would count from different heads. That diff can still meet an expired version, and says so.
+**Fix.** A side that moves is held, as for `ls`. If both move, as from `~5` to the newest, neither is: two holds would count from different heads. That diff can still meet an expired version, and says so. It is open as `python-diff-of-two-moving-refs`, with a script of that name.
 
 **Cost.** One more request, and a hold where versions expire.
 

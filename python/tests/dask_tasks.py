@@ -120,6 +120,8 @@ if __name__ == "__main__":
         actor.go_on(f"{ns}/second").result()
         dask.submit(write, f"{ns}/9", True).result()
         actor.end().result()
+        print("kept by a coroutine:", dask.submit(in_a_coroutine, keep_open, f"{ns}/held").exception())
+        dask.run(lambda: worker().kept.discard())
         print("kept by a thread:", dask.submit(in_a_thread, keep_open, f"{ns}/held").exception())
     assert errors[1::2] == [None] * 4, errors
     assert all(isinstance(errors[n], varve.Invalid) and f"{ns}/{n} " in str(errors[n]) for n in range(0, 8, 2)), errors

@@ -19,8 +19,8 @@ func TestOtherLibrariesHideNoFailure(t *testing.T) {
 	installed := install(t, harness.Start(t, harness.Options{Nodes: 1}))
 	for name, expect := range map[string]func(*testing.T, string){
 		"dask_tasks": func(t *testing.T, output string) {
-			shows := strings.Contains(output, "kept by a thread: None")
-			knownbug.Expect(t, "dask-task-with-a-thread-loses-its-file", shows, "a task succeeds, though its thread has opened a file that is still held and never closed")
+			shows := strings.Contains(output, "kept by a thread: None") && strings.Contains(output, "kept by a coroutine: None")
+			knownbug.Expect(t, "dask-task-with-a-thread-loses-its-file", shows, "a task succeeds, though its thread or coroutine has opened a file that is still held and never closed")
 		},
 		"zarr_2_over_s3fs": func(t *testing.T, output string) {
 			knownbug.Expect(t, "zarr-2-cache-reads-zeros", strings.Contains(output, "cached [0, 0,"), "through LRUStoreCache, chunks that have gone read as zeros")

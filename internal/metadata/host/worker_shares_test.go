@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 // stuckJobs run until they are let go.
@@ -106,5 +108,25 @@ func TestOneKeysLongJobsInManyGroupsLeaveWorkersForOthers(t *testing.T) {
 		if synctest.Wait(); busy.began.Load() != groups*each || len(shares.groups)+len(shares.byKey)+shares.passed+shares.waiting != 0 {
 			t.Errorf("%d began; %d groups, %d keys, %d passed and %d waiting are left", busy.began.Load(), len(shares.groups), len(shares.byKey), shares.passed, shares.waiting)
 		}
+	})
+}
+
+func TestTwoKeysLongJobsInManyGroupsLeaveWorkersForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shares := newWorkerShares(newWorkers())
+		for range queryWorkers {
+			go shares.workers.work()
+		}
+		defer shares.workers.close()
+		letGo := make(chan struct{})
+		busy, quiet := &stuckJobs{letGo: letGo}, &stuckJobs{letGo: letGo}
+		for group := range uint64(queryWorkers) {
+			shares.add(sharer{group, 1 + group%2}, busy, false, time.Hour)
+		}
+		shares.add(sharer{queryWorkers, 3}, quiet, true, time.Second)
+		time.Sleep(time.Minute)
+		knownbug.Expect(t, "two-keys-take-every-read-worker", quiet.began.Load() == 0, "a third key's lookup finds no worker")
+		close(letGo)
+		synctest.Wait()
 	})
 }
