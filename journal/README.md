@@ -775,3 +775,43 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [waiting-snapshots-fail-with-two-nodes-a-machine](bug-waiting-snapshots-fail-with-two-nodes-a-machine.md)
 - [Zarr 2 over s3fs read zeros without the right, or when its retries ended early](bug-zarr-2-reads-zeros-without-the-right.md)
 - [A zone's outage, on 36 nodes of one machine](bug-zone-cut-never-catches-up.md)
+- [An append was not found beside another path's writer](bug-append-is-not-found-beside-another-writer.md)
+- [bad-sector-in-the-ledger-stops-a-start](bug-bad-sector-in-the-ledger-stops-a-start.md)
+- [Finishing the upgrade widened moved files until the disks were full](bug-finish-widens-moved-files-until-the-disks-are-full.md)
+- [A write to `model/` through `fsspec.open` or a layer replaced the file `model`](bug-fsspec-open-drops-a-final-slash.md)
+- [Writes ended in `unknown` beside one full voter and one that was down](bug-full-beside-down.md)
+- [Go's listing lost its version](bug-go-listing-loses-its-version.md)
+- [Half a file was published where `close` could not see the failure](bug-half-closed-without-its-exception.md)
+- [A mirror denied a keyed transaction of its source](bug-keyed-commit-of-a-transaction-is-not-found-in-a-mirror.md)
+- [Past retention, a keyed `fs.transaction` that looked first was not replayed](bug-keyed-job-that-looks-is-not-replayed.md)
+- [A keyed job that had gone on after a refusal was not replayed](bug-keyed-job-with-two-excuses-is-not-replayed.md)
+- [Removing what a folder's listing gave deleted the file of its name](bug-listing-of-a-folder-names-the-file.md)
+- [A mirror that was never finished kept its name from the next](bug-mirror-rm-keeps-name.md)
+- [A mirrored branch forgot its deletions, for its key](bug-mirrored-branch-forgets-its-deletions-for-its-key.md)
+- [A full voter was deaf to peers that had restarted](bug-no-room-for-starts.md)
+- [Putting three stores' own disks back at once made other files unreadable](bug-old-disks-back-together-take-moved-packs.md)
+- [old-notary-proves-that-nothing-was-lost](bug-old-notary-proves-that-nothing-was-lost.md)
+- [one-death-at-the-finish-stops-every-group](bug-one-death-at-the-finish-stops-every-group.md)
+- [One key's listings of many namespaces took every read worker](bug-one-key-takes-every-read-worker.md)
+- [A root that a later recovery had overtaken kept a core busy](bug-overtaken-root-spins.md)
+- [A read error that passed made a store erase sound shards](bug-passing-read-error-at-a-start-erases-shards.md)
+- [A pattern in a list dropped the folders that it matched](bug-pattern-in-a-list-drops-its-folders.md)
+- [A pattern of all folders still took nothing unless it went deep](bug-pattern-of-all-folders-still-takes-nothing.md)
+- [A job that paused looked abandoned](bug-paused-job-looks-dead.md)
+- [Python's `diff` lost the newest version between its pages](bug-python-diff-loses-its-version.md)
+- [A full voter with a long queue answered no vote](bug-queue-fills-last-segment.md)
+- [A read of `model/` took the file `model`](bug-read-with-a-final-slash-gets-the-file.md)
+- [`aws s3 rm --recursive` can expire its own listing](bug-s3-removal-expires-its-listing.md)
+- [Over s3fs, `exists` of a number in an absent bucket raises](bug-s3fs-exists-raises-for-a-number.md)
+- [A second mirror forgot a branch's first ID](bug-second-mirror-forgets-a-branchs-first-id.md)
+- [An inconclusive seed, and four fixes without a model](bug-seed-53002659-proves-too-little.md)
+- [A store erased the segment that an fsck had brought back](bug-segment-that-fsck-brings-back-is-erased.md)
+- [slow-notaries-leave-commits-unknown](bug-slow-notaries-leave-commits-unknown.md)
+- [A large file that nobody had written again was said to be overwritten](bug-stat-of-a-large-file-says-it-was-overwritten.md)
+- [`status` advised removing the voter that the root needed](bug-status-advises-removing-the-roots-last-chance.md)
+- [`status` counted the replicas of a node whose disk had failed](bug-status-counts-the-replicas-of-a-rotten-folder.md)
+- [`status` said that a group which could not commit needed nothing](bug-status-misses-an-idle-groups-wait.md)
+- [`status` said that writes were refused for a leader that was low on room](bug-status-says-a-low-leader-refuses-writes.md)
+- [Two gateways on old disks took the revoked first key](bug-two-old-gateways-take-the-first-key.md)
+- [A node did not start while the name of its `formats` file gave an I/O error](bug-unreadable-formats-stops-a-start.md)
+- [Zarr 2's cache over s3fs reads zeros after any error](bug-zarr-2-cache-reads-zeros.md)
