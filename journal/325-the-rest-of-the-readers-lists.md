@@ -29,6 +29,7 @@ They were judged by reading the code and the journal at daffa6cd. None was run f
 | waits-for-an-operator | [root-never-shrinks](bug-root-never-shrinks.md), [empty-while-root-down](bug-empty-while-root-down.md) |
 | window-trap, zone-cut-40s | [a-short-cut-shuts-the-windows-for-good](bug-a-short-cut-shuts-the-windows-for-good.md) |
 | zarr-metadata-only | [zarr-grid-overwrite](bug-zarr-grid-overwrite.md) |
+| full-beside-down, paused-job-looks-dead, mirror-rm-keeps-name | [the first](bug-full-beside-down.md), [the second](bug-paused-job-looks-dead.md), [the third](bug-mirror-rm-keeps-name.md) |
 | ok-to-stop-two-voters, uploads-take-the-room, node-tests-crowded | [journal 322](322-checking-the-fixes-of-level-2.md#tests-that-fail-now-and-then) |
 
 ## Settled here
@@ -56,10 +57,7 @@ A gateway could hold the listing's version. But S3's clients never say that they
 
 | item | what is left |
 | --- | --- |
-| full-beside-down | Writes end `unknown`, and not `full`. |
-| paused-job-looks-dead | The libraries renew less often than every 15 s, and no reply says when they should not. |
 | held-writers-unordered, slow-judge-garbage, fixed-rate-backlog, four-voters-four-machines, two-old-disks-of-the-root | Work waits, as the lists say. |
-| mirror-rm-keeps-name | It was not checked again. |
 | slow-followers-unavailable, election-storm-309, seed 7322363 | Each was seen once, and never explained. |
 | uncaught-consensus-bugs, lending-unmodelled, erasure-mutant-survives, checker-blind-spots, no-verdict-at-400 | They are holes in the checks. Mirrors are in neither the simulation nor the promise check. |
 | absent-folder-test, consensus-time-outs, drill-no-backup, endtoend-stalls, starved-packages, unproven-flakes | They failed on starved machines, and were not repeated. |

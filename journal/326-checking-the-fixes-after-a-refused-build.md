@@ -37,7 +37,9 @@ Three fixes were undone, and one narrowed, since each did more harm in plain use
 Of 3,000 seeds from 53000001, at a09bd6d5, 2,999 passed and none broke a promise. Seed 53002659 proved too little: one namespace made a single version, since its group waited about 20 s beside an old disk, for which `extend` adds no round. Sixteen waits for `node rm` were counted as unexplained, before 390c8e6e.
 At daffa6cd, 157 of 160 mutants were caught. At 96eb50e9 the other three were, and so were eight new or changed ones; the rest did not run again.
 
-## Leads that nobody has followed
+## Leads
+
+[Journal 327](327-checking-the-last-fixes.md) has those that are still not followed. Most of the others have entries of their own.
 
 - Seed 3000700108 of the disaster drill lost a snapshot after forced recoveries beside cut-off replicas. It looks like `recover-beside-running`; that is not proved.
 - `rm(fs.glob("model/**"))`, `rm("model/**/**")` and `rm(fs.find("old/"))` delete a file that has the folder's name. simplecache's `open` or `pipe` of `old/` replaces it.
@@ -48,7 +50,7 @@ At daffa6cd, 157 of 160 mutants were caught. At 96eb50e9 the other three were, a
 - After a restart of every node, a store that is back empty at a new address left the root waiting, once.
 - A key with over 16 namespaces on a node may take every read worker. `longestHoldMs` may starve a large commit behind busy stores.
 
-## Not checked
+## Not checked at 57c086af
 
 The fixes to verdicts (10d24ba4) and to a mirror's place (1e8d85f1) were only read. No tester has had 9f684bbd, ab863c71, da3849d1, e75dc85f, 8af2881a or 85c15285.
 10d24ba4, 515647e9, b23ffdbb and da3849d1 changed no model. A reader has checked the changed tests up to 992bc64a, and none after.

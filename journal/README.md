@@ -262,6 +262,7 @@ One entry for each key decision: the problem, the options and their numbers, the
 - [324](324-the-contradictions.md) The 23 contradictions
 - [325](325-the-rest-of-the-readers-lists.md) The rest of the readers' lists
 - [326](326-checking-the-fixes-after-a-refused-build.md) Checking the fixes after a refused build
+- [327](327-checking-the-last-fixes.md) Checking the last fixes
 
 ## Bugs
 
@@ -815,3 +816,6 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [Two gateways on old disks took the revoked first key](bug-two-old-gateways-take-the-first-key.md)
 - [A node did not start while the name of its `formats` file gave an I/O error](bug-unreadable-formats-stops-a-start.md)
 - [Zarr 2's cache over s3fs reads zeros after any error](bug-zarr-2-cache-reads-zeros.md)
+- [The upgrade turned large files into full copies](bug-large-files-of-a-raised-stripe-become-full-copies.md)
+- [lone-voters-newer-disk-is-refused](bug-lone-voters-newer-disk-is-refused.md)
+- [Two rotten folders of a store stopped a start](bug-two-rotten-folders-of-a-store-stop-a-start.md)
