@@ -819,3 +819,6 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [The upgrade turned large files into full copies](bug-large-files-of-a-raised-stripe-become-full-copies.md)
 - [lone-voters-newer-disk-is-refused](bug-lone-voters-newer-disk-is-refused.md)
 - [Two rotten folders of a store stopped a start](bug-two-rotten-folders-of-a-store-stop-a-start.md)
+- [A keyed job is granted what its own copy had refused](bug-keyed-job-is-granted-what-its-own-copy-refused.md)
+- [A keyed job is refused the copy from another version](bug-keyed-job-is-refused-the-copy-from-another-version.md)
+- [`status` counts the replicas of a node that damage has stopped](bug-status-counts-the-replicas-of-a-damaged-node.md)
