@@ -7,10 +7,17 @@ All testers and readers named here are models that wrote none of the code that t
 Three testers of 57c086af found 19 bugs: five in the core, nine in the clients and five in mirrors. Two were losses, both of a store that erased what its start could not read
 ([a passing error](bug-passing-read-error-at-a-start-erases-shards.md), [an `fsck`](bug-segment-that-fsck-brings-back-is-erased.md)). Random faults showed none of the 19: about 490,000 recorded requests under faults had no breach, nor had 160,000 through rolling upgrades.
 
-Five testers of the fixes found as many again, and about half of those were a fix's own harm. The worst were [an upgrade that filled the disks](bug-finish-widens-moved-files-until-the-disks-are-full.md), for the second time, and forked workers of a keyed job that read old bytes.
+Five testers of the fixes found 22 more, and about half of those were a fix's own harm. The worst were [an upgrade that filled the disks](bug-finish-widens-moved-files-until-the-disks-are-full.md), for the second time, and forked workers of a keyed job that read old bytes.
 Each fix to the replay of keyed jobs past retention broke another such job, three times running. The last mends of that, and the store's last three, have had no tester or a short one.
 
-A reader of the changed tests found one that demanded a bad outcome, and four that had been eased: two in `lab/faults`, one in `lab/disaster`, and the histories across the upgrade. All were made strict again.
+A reader of the changed tests found one that demanded a bad outcome, and four that had been eased: two in `lab/faults`, one in `lab/disaster`, and the histories across the upgrade. All were made strict again. A second read up to 539c3806, and found one more that demanded a bad outcome, which is now an expected failure.
+
+## Simulation, and tests on an overloaded machine
+
+Of the seeds from 54000001, 2,617 ran at efc017e2 and all passed. The rest of 3,000 ran on the product's last change, and [one failed](bug-slow-leader-cannot-hand-over.md).
+
+`test/` ran once at aca8f4ba beside those seeds, at a load of up to 880. Four tests failed, all on time: `TestReadersNeverSeePartOfACommit` made too few commits, a busy folder's writers waited up to 5.4 s,
+a refused `init` ended `unknown` after 7.8 s, and `TestPromisesHoldWhileNodesFailUnderLoad` had six answers take too long. `TestPromisesHoldWhileDisksAreLostAgedAndDamaged` timed out once on five busy cores. Starvation is inferred, and no test was changed.
 
 ## The promise check
 
