@@ -12,9 +12,12 @@ Each fix to the replay of keyed jobs past retention broke another such job, thre
 
 A reader of the changed tests found one that demanded a bad outcome, and four that had been eased: two in `lab/faults`, one in `lab/disaster`, and the histories across the upgrade. All were made strict again. A second read up to 539c3806, and found one more that demanded a bad outcome, which is now an expected failure.
 
-## Simulation, and tests on an overloaded machine
+## Simulation, mutants, and tests on an overloaded machine
 
 Of the seeds from 54000001, 2,617 ran at efc017e2 and all passed. The rest of 3,000 ran on the product's last change, and [one failed](bug-slow-leader-cannot-hand-over.md).
+
+At 12d35970, 182 of 185 mutants were caught. `found-without-a-set`, `trust-a-survivor-of-an-earlier-era` and `checkpoint-passes-a-new-segment` survived, each since a new rule makes up for it in its test.
+They now take out that rule too, and are caught. So no test shows that the first rule is needed by itself. The 121 cases of the list ran on the product's last change, and all passed but `majority-without-notaries`.
 
 `test/` ran once at aca8f4ba beside those seeds, at a load of up to 880. Four tests failed, all on time: `TestReadersNeverSeePartOfACommit` made too few commits, a busy folder's writers waited up to 5.4 s,
 a refused `init` ended `unknown` after 7.8 s, and `TestPromisesHoldWhileNodesFailUnderLoad` had six answers take too long. `TestPromisesHoldWhileDisksAreLostAgedAndDamaged` timed out once on five busy cores. Starvation is inferred, and no test was changed.

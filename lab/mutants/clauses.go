@@ -86,7 +86,8 @@ func notaryClauses() []clause {
 		without("write-twice-on-a-slow-disk", "TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds", "notary.go", ">= slowSave &&", ">= 9*slowSave &&"),
 		without("look-at-no-starts", "TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken", "look.go", ", Starts: n.laterThan(note.Starts)}", "}"),
 		without("read-behind-a-note", "TestAFreshReadWaitsForNoNotarysDisk", "backing.go", "\tr.lookPastSlowNote(most.read)\n", ""),
-		without("found-without-a-set", "TestAGroupThatIsFoundedWithItsSetAsksThatWhateverItWouldPresume", "lifecycle.go", ", Notaries: set.ToWire()}", "}"),
+		without("found-without-a-set", "TestAGroupThatIsFoundedWithItsSetAsksThatWhateverItWouldPresume", "lifecycle.go", ", Notaries: set.ToWire()}", "}").
+			and("metadata/consensus/passover.go", "len(r.presumedFor(r.members().Voters)) == 0", "true"),
 		without("bear-one-faulty-disk", "TestEvenAllVotersDecideNothingOnTooFewDisksAndNameThoseThatTheyLack",
 			"notary_quorum.go", "FaultyDisks = 2", "FaultyDisks = 1"),
 		without("take-a-notary-for-its-voter", "TestTwoOldVotersOfFiveOnFiveMachinesHideNoCommit",
@@ -160,6 +161,12 @@ func (c clause) caught(ctx context.Context, dir string) (bool, error) {
 	return failed, os.WriteFile(filepath.Join(dir, c.name, "test.txt"), output, 0o600)
 }
 
+// and also takes out a second rule that would make up for the first.
+func (c clause) and(file, find, with string) clause {
+	c.edits = append(c.edits, edit{"internal/" + file, find, with})
+	return c
+}
+
 // storeClauses are those of a store's start. A simulated store seldom has a checkpoint.
 func storeClauses() []clause {
 	skip := edit{"internal/storage/store/replay.go", "return at, true", "return at, at == c[0]"}
@@ -168,7 +175,8 @@ func storeClauses() []clause {
 	return []clause{
 		inFile("believe-the-map-about-a-failed-store", "TestAFailedStoreCountsBeforeTheRootHasHeardOfIt", "fleet/admin/failed_stores.go", "if !news {", "if !news || true {"),
 		{mutant: mutant{name: "start-skips-the-older-tail", edits: []edit{skip}}, test: "TestPowerLossKeepsWhatAllEndsOfTheLogHaveTakenSinceAnyCheckpoint"},
-		{mutant: mutant{name: "checkpoint-passes-a-new-segment", edits: []edit{pass}}, test: "TestACheckpointDoesNotPassASegmentThatAnotherEndHasJustBegun"},
+		clause{mutant: mutant{name: "checkpoint-passes-a-new-segment", edits: []edit{pass}}, test: "TestACheckpointDoesNotPassASegmentThatAnotherEndHasJustBegun"}.
+			and("storage/store/replay.go", " || d.accounts.liveBytes(id) == 0", ""),
 		{mutant: mutant{name: "edit-forgets-a-saved-run", edits: []edit{forget}}, test: "TestTheShardsOfARunComeAndGoInAnyOrderWhereverTheRunIs"},
 	}
 }

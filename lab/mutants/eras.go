@@ -32,7 +32,8 @@ func eraClauses() []clause {
 		inCluster("read-in-recovery-past-a-removal", "TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved",
 			"metadata/host/recovering.go", "status.Applied >= round.index", "status.Applied > 0"),
 		inCluster("trust-a-survivor-of-an-earlier-era", "TestAReplicaDoesNotSayThatNothingIsLostThoughItsNotariesHaveMissedTheSameEra",
-			"metadata/host/eras.go", "OnlyCommitted: outlived", "OnlyCommitted: outlived && false"),
+			"metadata/host/eras.go", "OnlyCommitted: outlived", "OnlyCommitted: outlived && false").
+			and("metadata/consensus/refound_notaries.go", "loss.None = proved && ", "loss.None = (proved || true) && "),
 		inCluster("drop-a-retired-replica-on-a-map", "TestTheLastRetiredReplicaOutlastsTheWordOfALostRoot",
 			"metadata/host/eras.go", "group == cluster.RootGroup || !m.Retired(group, id)", "group != 0"),
 		inFile("obey-an-ended-era", "TestAStoreErasesNothingOnTheWordOfAnEraThatHasEnded",
