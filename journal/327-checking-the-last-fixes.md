@@ -22,6 +22,9 @@ They now take out that rule too, and are caught. So no test shows that the first
 `test/` ran once at aca8f4ba beside those seeds, at a load of up to 880. Four tests failed, all on time: `TestReadersNeverSeePartOfACommit` made too few commits, a busy folder's writers waited up to 5.4 s,
 a refused `init` ended `unknown` after 7.8 s, and `TestPromisesHoldWhileNodesFailUnderLoad` had six answers take too long. `TestPromisesHoldWhileDisksAreLostAgedAndDamaged` timed out once on five busy cores. Starvation is inferred, and no test was changed.
 
+A rehearsal of 736139d2 failed in `TestARunThatDidTooLittleGoesOnForABoundedTimeAndMayStillBeInconclusive`, for a certain cause. It told its runs of a wait through a count that the stricter `extend` no longer reads.
+It now tells them through `noteWaited`, and demands the same. Nobody else has checked that line.
+
 ## The promise check
 
 At 57c086af six parts ran beside builds and other tests, at a load of up to 437 on 32 cores. Parts 51731 and 51735 passed. The others broke only bounds of time: P127 19 times, P36 twice, and P38, P185 and P187 once each.

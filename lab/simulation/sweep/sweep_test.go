@@ -104,7 +104,7 @@ func TestARunThatDidTooLittleGoesOnForABoundedTimeAndMayStillBeInconclusive(t *t
 		return check.Floors{"versions": 1e6}
 	}
 	if config.Seed != 1 {
-		n.result.Waits["told"]++
+		n.noteWaited(root)
 	}
 `
 	source := read(t, path)
