@@ -823,3 +823,4 @@ The numbered ones were found by independent review and fault tests of c3c69dd. I
 - [A keyed job is refused the copy from another version](bug-keyed-job-is-refused-the-copy-from-another-version.md)
 - [`status` counts the replicas of a node that damage has stopped](bug-status-counts-the-replicas-of-a-damaged-node.md)
 - [A leader behind a slow link cannot hand over](bug-slow-leader-cannot-hand-over.md)
+- [Two full voters elect a leader that cannot read](bug-full-voters-elect-and-cannot-read.md)

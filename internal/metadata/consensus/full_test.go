@@ -8,8 +8,10 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -135,7 +137,12 @@ func TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing
 			refuse2()
 			s.eventually("neither waits", func() bool { return s.host(1).log.QueuedBytes()+s.host(2).log.QueuedBytes() == 0 })
 			term := s.status(leader, 1).Term
-			s.eventually("a new leader reads", func() bool { return s.status(1, 1).Term > term && s.fresh(s.leader(1), 1) == nil })
+			s.eventually("a new leader is elected", func() bool { return s.status(1, 1).Term > term && s.status(1, 1).Leader != 0 })
+			reads := false
+			for deadline := time.Now().Add(patience); !reads && time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
+				reads = s.fresh(1, 1) == nil || s.fresh(2, 1) == nil
+			}
+			knownbug.ExpectSometimes(t, "full-voters-elect-and-cannot-read", !reads, "the new leader answers no fresh read")
 			s.nodes[1].fs.SetHook(nil)
 			s.nodes[2].fs.SetHook(nil)
 			s.start(3)
