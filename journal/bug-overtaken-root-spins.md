@@ -12,3 +12,6 @@ Found by: the author of [another fix](bug-spoiled-map-spreads.md), in seed 20005
 
 **That seed still fails,** with or without the other fix. Two voters of a namespace are on old images and the third comes back empty.
 The group then rightly waits, and `status` advises `ns recover`. The drill's operator gives that only before the victims return, and so finds the cluster not whole. The drill was not changed.
+
+**The test failed now and then.** With only the fenced voter and one other, the root had no leader in 129 of 772 runs under the race detector. With no promise, it had one in 322 of 322. Presumably the promise, which races the founding, then stops that voter, as it should.
+The test now founds all three, with the same demands, and passed 318 runs of 318.

@@ -230,7 +230,7 @@ func TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap(t *testing.T) {
 func TestAReplicaOfTheRootRestsWhileItsNodeHasPromisedALaterEra(t *testing.T) {
 	withTrio(t, func(g *trio) {
 		g.maps[2].Promise(1)
-		g.startRoot(entomb, 2, 3)
+		g.startRoot(func(*clusterpb.Namespace) {}, 1, 2, 3) // The other two are a majority without it.
 		if g.maps[2].Map().Namespace("elsewhere") != nil || g.maps[3].Map().Namespace("elsewhere") == nil {
 			g.t.Error("the fenced node has taken the map, or the other has not")
 		}
