@@ -17,13 +17,15 @@ A reader of the changed tests found one that demanded a bad outcome, and four th
 Of the seeds from 54000001, 2,617 ran at efc017e2 and all passed. The rest of 3,000 ran on the product's last change, and [one failed](bug-slow-leader-cannot-hand-over.md).
 
 At 12d35970, 182 of 185 mutants were caught. `found-without-a-set`, `trust-a-survivor-of-an-earlier-era` and `checkpoint-passes-a-new-segment` survived, each since a new rule makes up for it in its test.
-They now take out that rule too, and are caught. So no test shows that the first rule is needed by itself. The 121 cases of the list ran on the product's last change, and all passed but `majority-without-notaries`.
+They now take out that rule too, and are caught. So no test shows that the first rule is needed by itself, and a reader judged that less strict. The second edits were not tried alone. Each wants a sharper test. The 121 cases of the list ran on the product's last change, and all passed but `majority-without-notaries`.
 
 `test/` ran once at aca8f4ba beside those seeds, at a load of up to 880. Four tests failed, all on time: `TestReadersNeverSeePartOfACommit` made too few commits, a busy folder's writers waited up to 5.4 s,
 a refused `init` ended `unknown` after 7.8 s, and `TestPromisesHoldWhileNodesFailUnderLoad` had six answers take too long. `TestPromisesHoldWhileDisksAreLostAgedAndDamaged` timed out once on five busy cores. Starvation is inferred, and no test was changed.
 
 A rehearsal of 736139d2 failed in `TestARunThatDidTooLittleGoesOnForABoundedTimeAndMayStillBeInconclusive`, for a certain cause. It told its runs of a wait through a count that the stricter `extend` no longer reads.
-It now tells them through `noteWaited`, and demands the same. Nobody else has checked that line.
+It now tells them through `noteWaited`, and demands the same. A reader found it as strict.
+
+On the product's last change, seeds 51741 to 51744 of the promise check met 23 faults with 195,279 calls, and all passed. That is a part of its 89 faults.
 
 ## The promise check
 

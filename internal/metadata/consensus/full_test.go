@@ -142,6 +142,9 @@ func TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing
 			for deadline := time.Now().Add(patience); !reads && time.Now().Before(deadline); time.Sleep(2 * time.Millisecond) {
 				reads = s.fresh(1, 1) == nil || s.fresh(2, 1) == nil
 			}
+			if !reads && len(s.status(1, 1).CaughtUp)+len(s.status(2, 1).CaughtUp) != 1 {
+				t.Fatal("no fresh read is answered, and not for want of a follower that has caught up")
+			}
 			knownbug.ExpectSometimes(t, "full-voters-elect-and-cannot-read", !reads, "the new leader answers no fresh read")
 			s.nodes[1].fs.SetHook(nil)
 			s.nodes[2].fs.SetHook(nil)
