@@ -7,8 +7,8 @@ mkdir -p .tools/old
 exec 9>.tools/old/lock
 flock 9
 
-# They wrote the data formats 1, 2.10, 3.10, 4.10 and 5.10.
-for commit in c3c69dd ac70e00 8a9f8f0 f68191e de1d3e55; do
+# They wrote the data formats 1, 2.10, 3.10, 4.10, 5.10 at level 1, and 5.10 at level 2.
+for commit in c3c69dd ac70e00 8a9f8f0 f68191e de1d3e55 120cca21; do
 	built=$PWD/.tools/old/$commit
 	if [ -x "$built/varve" ]; then
 		continue
