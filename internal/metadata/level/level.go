@@ -17,13 +17,16 @@ const (
 	Zero = iota
 	// One has those of de1d3e55, the first release of data format 5.10.
 	One
-	// Two has those of this build.
+	// Two has those of 120cca21.
 	Two
+	// Three has those of this build.
+	Three
 
 	// Newest is the highest that this build can apply.
-	Newest = Two
-	// Oldest is the lowest at which it serves a cluster. It applies the logs of all levels, since each begins at level 0.
-	Oldest = max(One, Newest-1)
+	Newest = Three
+	// Oldest is the lowest at which it serves a cluster. It applies the logs of all levels: each namespace begins at level 0,
+	// a sealed or empty one never rises, and an idle one's backup keeps its old entries.
+	Oldest = Two
 )
 
 // Check fails for a level whose rules this build lacks. A replica must stop there: to guess would make it differ from the others.
