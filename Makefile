@@ -131,7 +131,7 @@ faults: SEEDS = 50
 faults: build
 	CGO_ENABLED=$(if $(findstring --race,$(FLAGS)),1,0) bin/varve-lab faults --first $(FIRST) --seeds $(SEEDS) --minutes $(MINUTES) --at-once $(JOBS) $(FLAGS)
 
-# Twelve processes against docs/promise-list.md, from outside. The kinds of fault are dealt out to PARTS runs side by side, with the
+# Twelve processes against lab/promise-check/promise-list.md, from outside. The kinds of fault are dealt out to PARTS runs side by side, with the
 # seeds from FIRST on, and each is met once. A run needs root, four cores and 6 GiB of memory. FLAGS go to check.py.
 # The underscore keeps Go from taking the overlay of the shiftable build for a package.
 PARTS ?= 1

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// The promises, by their names in docs/promises.md.
+// The promises, by their names in lab/check/promises.md.
 const (
 	linearizable   = "linearizable"
 	searchedOrder  = "linearizable-by-search"

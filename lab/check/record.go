@@ -1,5 +1,5 @@
 // Package check records what clients send to a cluster and get back while its nodes fail, and checks that
-// record against docs/promises.md.
+// record against lab/check/promises.md.
 //
 // It knows Varve only as a user does, through the HTTP API, the metrics and the Go client. It opens no socket but through its
 // transport and no file until a record is kept, so it runs unchanged on simulated time. The check is exact and needs no

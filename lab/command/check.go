@@ -17,7 +17,7 @@ import (
 
 const (
 	progressEvery = 5 * time.Second
-	checkHelp     = `Load a running cluster, record all that is sent and answered, and hold the record against docs/promises.md.
+	checkHelp     = `Load a running cluster, record all that is sent and answered, and hold the record against lab/check/promises.md.
 
 Faults may fall from outside while the load runs. The load ends after --for, after --max-calls, or at the first SIGINT or SIGTERM.
 The faults must then be over, and nodes that are gone for good removed. The command waits for full protection and for collection,

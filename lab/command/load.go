@@ -65,7 +65,7 @@ func (a *app) loadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "load FILE",
 		Short: "Run a workload, check every answer, and report",
-		Long: "Run a workload, check every answer, and report. docs/testing.md#workloads-and-their-reports describes the file and the report.\n\n" +
+		Long: "Run a workload, check every answer, and report. lab/load/README.md describes the file and the report.\n\n" +
 			"The exit status is 0 whether or not the run holds, 1 if an answer was wrong, 2 for bad usage, and 5 if the run could not be made.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

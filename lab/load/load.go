@@ -2,7 +2,7 @@
 // reads the result back, and can search for the highest load that holds.
 //
 // Its figures err against the store. Every operation that was due is counted, from when it was due, and
-// every answer is judged by package ledger. docs/testing.md#workloads-and-their-reports has the whole account.
+// every answer is judged by package ledger. lab/load/README.md has the whole account.
 package load
 
 import (

@@ -13,7 +13,7 @@ func lostCommit() []sign {
 	return []sign{{"durable", "beyond the head"}, {"durable", "acknowledged"}, {"linearizable", ""}, {"linearizable-by-search", ""}}
 }
 
-// catalogue lists the mutants, by the rule of docs/design.md that each breaks.
+// catalogue lists the mutants, by the rule of docs/architecture.md that each breaks.
 func catalogue() []mutant {
 	return []mutant{
 		nameByHash(),                                     // 1

@@ -25,7 +25,7 @@ type mutant struct {
 	edits []edit
 }
 
-// sign is a promise of docs/promises.md, and words that its breach or the evidence for it must contain.
+// sign is a promise of lab/check/promises.md, and words that its breach or the evidence for it must contain.
 type sign struct{ promise, words string }
 
 // edit replaces text that occurs once in a file. In `with`, "§" stands for that text.

@@ -19,7 +19,7 @@ func TestEveryMutantStillAppliesAndCompiles(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	promises, err := os.ReadFile(filepath.Join(root, "docs", "promises.md"))
+	promises, err := os.ReadFile(filepath.Join(root, "lab", "check", "promises.md"))
 	if err != nil {
 		t.Fatal(err)
 	}

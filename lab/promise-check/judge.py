@@ -1,4 +1,4 @@
-"""Holds a record against the promises, by their numbers in docs/promise-list.md."""
+"""Holds a record against the promises, by their numbers in lab/promise-check/promise-list.md."""
 import bisect
 import collections
 import itertools
@@ -9,7 +9,7 @@ from pathlib import Path
 from model import NEVER, SPACES, TXN_LIFE, Model, expected
 from wire import DOUBT, NO_ANSWER, REFUSALS, is_pending
 
-PROMISES = sorted(re.findall(r"^\| (P\d+) \|", (Path(__file__).resolve().parents[2] / "docs" / "promise-list.md").read_text(), re.M), key=lambda p: int(p[1:]))
+PROMISES = sorted(re.findall(r"^\| (P\d+) \|", Path(__file__).with_name("promise-list.md").read_text(), re.M), key=lambda p: int(p[1:]))
 REFUSE_WITHIN, ANSWER_WITHIN, MEMORY = 20, 75, 1536 << 20
 OLD_DISK_BREACHES = {"P1", "P12", "P13", "P15", "P33"}
 POWER_BREACHES = {"P1", "P2", "P3", "P6", "P13", "P16"}

@@ -21,7 +21,7 @@ const (
 	MaxExamples = 10
 )
 
-// Report is the result of one run. docs/testing.md#workloads-and-their-reports explains each field.
+// Report is the result of one run. lab/load/README.md explains each field.
 type Report struct {
 	Format         int     `json:"format"`
 	CommitsPerS    float64 `json:"commits_per_s"`

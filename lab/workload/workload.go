@@ -1,6 +1,6 @@
 // Package workload owns the format of a workload file, its distributions and its tree of paths.
 // A Workload that Parse returns is complete and consistent, so whoever runs it has nothing left to check.
-// docs/testing.md#workloads-and-their-reports describes the format.
+// lab/load/README.md describes the format.
 package workload
 
 import (
