@@ -34,6 +34,12 @@ const (
 // Code returns the code within err, or "" if it has none.
 func Code(err error) string { return errs.Code(err) }
 
+// AlreadyCommitted returns the version that a job's idempotency key has made, if err is Begin's refusal to run that job again because
+// the version that it began at has expired. For any other error it returns 0.
+func AlreadyCommitted(err error) (version uint64) {
+	return errs.From(err, Unknown).GetCommittedVersion()
+}
+
 func isCode(code string) bool {
 	switch code {
 	case Invalid, Conflict, NotFound, Unavailable, Overloaded, Full, Unknown, Denied, Damaged:

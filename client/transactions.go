@@ -46,7 +46,7 @@ type BeginOptions struct {
 	// retained Ref. It takes neither TTL nor Bytes. To commit it is to merge it, and to abort it is to delete it.
 	Branch string
 	// Key is the idempotency key that it will commit with. A job that runs again then begins where its first run did, and so asks for
-	// the same changes. It is Invalid below level 2, where only Commit takes a key.
+	// the same changes. Once that version has expired, Begin is Invalid: see AlreadyCommitted.
 	Key string
 }
 
@@ -93,7 +93,7 @@ func (c *Client) Begin(ctx context.Context, namespace string, options BeginOptio
 		begun = out // Settle answers into the same.
 		return c.call(ctx, gateway, "BeginTransaction", &varvepb.BeginTransactionRequest{
 			Namespace: namespace, TtlMs: encodeMs(options.TTL), RequestId: id, ReadOnly: options.ReadOnly, Ref: options.Ref, Author: options.Author,
-			Bytes: options.Bytes, Branch: options.Branch, IdempotencyKey: options.Key, KeepKey: options.Key != "",
+			Bytes: options.Bytes, Branch: options.Branch, IdempotencyKey: options.Key,
 		}, out)
 	}
 	outcome, err := w.run(ctx)

@@ -1,5 +1,7 @@
 # A keyed job that had deleted a file was not replayed
 
+**Superseded.** From level 3 on, a repeat whose base has expired is [refused at its beginning](338-a-late-repeat-is-refused-at-its-beginning.md). What this entry says of such a repeat is level 2's.
+
 Found by: an independent tester (a model) of Python and fsspec.
 
 **How it showed.** The second run got `NoSuchFile`, or was told to use a new key.

@@ -1,5 +1,7 @@
 # Past retention, a keyed `fs.transaction` that looked first was not replayed
 
+**Superseded.** From level 3 on, a repeat whose base has expired is [refused at its beginning](338-a-late-repeat-is-refused-at-its-beginning.md). What this entry says of such a repeat is level 2's.
+
 Found by: an independent tester (a model) of the clients and connectors, as `keyed-fs-transaction-that-reads-first-is-not-replayed` and a part of `keyed-job-that-moves-is-not-replayed`. **A part is still open.**
 
 **How it showed.** Once the version that its first run began at had expired, the repeat got `NoSuchFile` or `FileExistsError`, if it read before it wrote, or moved a file.

@@ -1,5 +1,7 @@
 # A keyed job that had gone on after a refusal was not replayed
 
+**Superseded.** From level 3 on, a repeat whose base has expired is [refused at its beginning](338-a-late-repeat-is-refused-at-its-beginning.md). What this entry says of such a repeat is level 2's.
+
 Found by: independent testers (models) of the clients.
 
 **How it showed.** The version that a job began at had expired. It had deleted one file and been refused another, or had done something else on a refusal. Its repeat was `invalid`; de1d3e55 replayed some such jobs.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -26,31 +27,59 @@ func TestAShellJobThatSyncsIntoATransactionIsReplayed(t *testing.T) {
 	}
 }
 
-func TestAShellJobThatMovesAFolderIsReplayedPastRetention(t *testing.T) {
-	s := newShell(t)
-	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--yes")
+func TestAShellJobIsReplayedWhileItsBaseIsKeptAndThenToldItsVersion(t *testing.T) {
 	for _, files := range []int{2, 5000} { // The second takes several entries.
-		changes := []client.Change{client.Put("pub/old", client.Bytes(nil))}
-		for i := range files {
-			changes = append(changes, client.Put(fmt.Sprint("stage/", i), client.Bytes(nil)))
-		}
-		if _, err := s.client.Publish(t.Context(), "tiles", changes, client.PublishOptions{}); err != nil {
-			t.Fatal(err)
-		}
-		job := func() client.Outcome {
-			txn := "varve://tiles@" + strings.TrimSpace(s.want(0, "txn", "begin", "tiles", "-q", "--key", fmt.Sprint("move-", files)))
-			s.want(0, "mv", "-r", txn+"/stage/", txn+"/pub/")
-			return result[client.Outcome](s, "txn", "commit", txn)
-		}
-		first := job()
-		harness.Eventually(t, "the job's base to expire", func() error {
-			if ns, err := s.client.GetNamespace(t.Context(), "tiles"); err != nil || ns.Oldest < first.Version {
-				return fmt.Errorf("the oldest version is %d: %w", ns.Oldest, err)
+		t.Run(fmt.Sprint(files), func(t *testing.T) {
+			s := newShell(t)
+			changes := []client.Change{client.Put("pub/old", client.Bytes(nil))}
+			for i := range files {
+				changes = append(changes, client.Put(fmt.Sprint("stage/", i), client.Bytes(nil)))
 			}
-			return nil
+			_, err := s.client.Publish(t.Context(), "tiles", changes, client.PublishOptions{})
+			must(t, err)
+			job := func() client.Outcome {
+				txn := "varve://tiles@" + strings.TrimSpace(s.want(0, "txn", "begin", "tiles", "-q", "--key", "move"))
+				s.want(0, "mv", "-r", txn+"/stage/", txn+"/pub/")
+				return result[client.Outcome](s, "txn", "commit", txn)
+			}
+			first, again := job(), job()
+			if !again.Replayed || again.Version != first.Version {
+				t.Errorf("the first run gave %+v, and the second %+v", first, again)
+			}
+
+			s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--keep-for", "0", "--yes")
+			harness.Eventually(t, "the job's base to expire", func() error {
+				ns, err := s.client.GetNamespace(t.Context(), "tiles")
+				if err == nil && ns.Oldest < first.Version {
+					return fmt.Errorf("the oldest version is %d", ns.Oldest)
+				}
+				return err
+			})
+			var printed struct{ Error errorJSON }
+			must(t, json.Unmarshal([]byte(s.want(2, "txn", "begin", "tiles", "--key", "move", "--json")), &printed))
+			if printed.Error.CommittedVersion != first.Version || !strings.Contains(printed.Error.Message, fmt.Sprint("has made version ", first.Version)) {
+				t.Errorf("the command line says %+v", printed.Error)
+			}
+			_, err = s.client.Begin(t.Context(), "tiles", client.BeginOptions{Key: "move"})
+			if client.Code(err) != client.Invalid || client.AlreadyCommitted(err) != first.Version {
+				t.Errorf("Go says %v", err)
+			}
 		})
-		if again := job(); !again.Replayed || again.Version != first.Version {
-			t.Errorf("the first run gave %+v, and the second %+v", first, again)
+	}
+}
+
+func TestAUsedKeySaysThatOnlyAnotherJobNeedsANewOne(t *testing.T) {
+	s := newShell(t)
+	s.want(0, "put", "-r", folderOf(t, map[string]string{"a": "1"}), "varve://tiles/", "--key", "job")
+	txn := "varve://tiles@" + strings.TrimSpace(s.want(0, "txn", "begin", "tiles", "-q", "--key", "job"))
+	for _, other := range [][]string{
+		{"put", "-r", folderOf(t, map[string]string{"a": "2"}), "varve://tiles/", "--key", "job"},
+		{"rm", "varve://tiles/a", "--key", "job"},
+		{"txn", "commit", txn},
+	} {
+		refusal := s.want(2, append(other, "--json")...)
+		if !strings.Contains(refusal, "use a new key only if this is another job. If it is the same job, that is done") {
+			t.Errorf("%q is told %s", other, refusal)
 		}
 	}
 }

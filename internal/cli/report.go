@@ -45,6 +45,8 @@ type errorJSON struct {
 	RequestID    string     `json:"request_id,omitempty"`
 	// UnheardBy is set if a removal is pending.
 	UnheardBy []string `json:"unheard_by,omitempty"`
+	// CommittedVersion is what an idempotency key has made, if it is too late to replay its job.
+	CommittedVersion uint64 `json:"committed_version,omitempty"`
 }
 
 type pathJSON struct {
@@ -56,7 +58,8 @@ type pathJSON struct {
 func (a *app) report(err error) int {
 	e := errs.From(err, codeFailed)
 	out := errorJSON{Code: e.Code, Message: e.Message, Advice: a.advice(e), Head: e.Head, RetryAfterMs: e.RetryAfterMs, RequestID: e.RequestId}
-	switch out.UnheardBy = e.UnheardBy; {
+	out.UnheardBy, out.CommittedVersion = e.UnheardBy, e.CommittedVersion
+	switch {
 	case len(e.UnheardBy) > 0:
 	case a.interrupted && e.Code == errs.Unknown:
 		out.Message = "interrupted: " + e.Message

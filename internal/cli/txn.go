@@ -48,7 +48,7 @@ func (a *app) txnBeginCommand() *cobra.Command {
 	command.Flags().BoolVarP(&quiet, "quiet", "q", false, "print only the transaction's ref")
 	command.Flags().Var(valueFlag("DURATION", &options.TTL, parseDuration), "ttl", "how long it may go unused, from 1s to 30d (default: the gateway's --txn-ttl)")
 	command.Flags().Var(valueFlag("SIZE", &options.Bytes, positive[uint64](parseSize)), "size", "the most that it will upload; that much staging room is set aside now")
-	command.Flags().StringVar(&options.Key, "key", "", "the idempotency key that it will commit with; a job that is run again then begins where its first run did (needs level 2)")
+	command.Flags().StringVar(&options.Key, "key", "", "the idempotency key that it will commit with; a job that is run again then begins where its first run did, or is refused once that version has expired")
 	addAuthor(command, &options.Author)
 	return command
 }

@@ -271,9 +271,11 @@ type Error struct {
 	// removed. Repeat it until it succeeds.
 	UnheardBy []string `protobuf:"bytes,108,rep,name=unheard_by,json=unheardBy,proto3" json:"unheard_by,omitempty"`
 	// With `damaged`: the version is one that a recovery stepped over. If it was ever made, it is lost.
-	LostVersion   bool `protobuf:"varint,80,opt,name=lost_version,json=lostVersion,proto3" json:"lost_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostVersion bool `protobuf:"varint,80,opt,name=lost_version,json=lostVersion,proto3" json:"lost_version,omitempty"`
+	// With `invalid`, from BeginTransaction: the idempotency key has made this version, and it is too late to replay its job.
+	CommittedVersion uint64 `protobuf:"varint,70,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -395,6 +397,13 @@ func (x *Error) GetLostVersion() bool {
 		return x.LostVersion
 	}
 	return false
+}
+
+func (x *Error) GetCommittedVersion() uint64 {
+	if x != nil {
+		return x.CommittedVersion
+	}
+	return 0
 }
 
 type PathVersion struct {
@@ -6604,10 +6613,11 @@ type BeginTransactionRequest struct {
 	ForMirror bool `protobuf:"varint,290,opt,name=for_mirror,json=forMirror,proto3" json:"for_mirror,omitempty"`
 	// With that: gives back this place instead, which the same access key took for a mirror that was not made. It is invalid below level 2.
 	UnusedPlace *uint32 `protobuf:"varint,640,opt,name=unused_place,json=unusedPlace,proto3,oneof" json:"unused_place,omitempty"`
-	// The key that it will commit with, unless the commit names another. If that has made a version, it begins where that run did, while
-	// that is retained. So a job that runs again finds what its first run did, and asks for the same changes. It has no effect below level 2.
+	// The key that it will commit with, unless the commit names another. If that has made a version, it begins where that run did.
+	// So a job that runs again finds what its first run did, and asks for the same changes. Once that base has expired, the request is
+	// `invalid`, and the error's `committed_version` is the version that the key has made.
 	IdempotencyKey string `protobuf:"bytes,9,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The commit may rely on that, and name no key. It is invalid below level 2.
+	// It has no effect: the transaction always keeps the key.
 	KeepKey       bool `protobuf:"varint,641,opt,name=keep_key,json=keepKey,proto3" json:"keep_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -9214,7 +9224,7 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\n" +
 	"\x13varvepb/varve.proto\x12\bvarve.v1\"0\n" +
 	"\aFailure\x12%\n" +
-	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\x9b\x03\n" +
+	"\x05error\x18\x01 \x01(\v2\x0f.varve.v1.ErrorR\x05error\"\xc8\x03\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -9234,7 +9244,8 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"request_id\x18\x14 \x01(\tR\trequestId\x12\x1d\n" +
 	"\n" +
 	"unheard_by\x18l \x03(\tR\tunheardBy\x12!\n" +
-	"\flost_version\x18P \x01(\bR\vlostVersion\";\n" +
+	"\flost_version\x18P \x01(\bR\vlostVersion\x12+\n" +
+	"\x11committed_version\x18F \x01(\x04R\x10committedVersion\";\n" +
 	"\vPathVersion\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"_\n" +

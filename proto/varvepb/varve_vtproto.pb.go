@@ -54,6 +54,7 @@ func (m *Error) CloneVT() *Error {
 	r.SendAlone = m.SendAlone
 	r.RequestId = m.RequestId
 	r.LostVersion = m.LostVersion
+	r.CommittedVersion = m.CommittedVersion
 	if rhs := m.Paths; rhs != nil {
 		tmpContainer := make([]*PathVersion, len(rhs))
 		for k, v := range rhs {
@@ -3275,6 +3276,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.CommittedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedVersion))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -11597,6 +11605,9 @@ func (m *Error) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommittedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedVersion))
+	}
 	if m.LostVersion {
 		n += 3
 	}
@@ -15274,6 +15285,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedVersion", wireType)
+			}
+			m.CommittedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostVersion", wireType)

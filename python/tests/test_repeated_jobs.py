@@ -1,5 +1,6 @@
 """A job that runs again with its key is replayed, whatever its first run has taken away."""
 
+import pickle
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -9,7 +10,7 @@ import pytest
 import zarr
 from conftest import eventually, new_namespace
 
-from varve import ABSENT, Client, Copy, Put, Transaction
+from varve import ABSENT, AlreadyCommitted, Client, Copy, Put, Transaction
 
 
 def assign(fs: Any, txn: Transaction) -> None:
@@ -89,35 +90,53 @@ def test_so_is_one_that_begins_with_a_look(client: Client, ns: str, tmp_path: Pa
         assert txn.version == 2
 
 
-def test_so_is_one_that_reads_first_once_its_first_version_has_expired(client: Client) -> None:
-    ns, fs = new_namespace(client, keep_versions=1), fsspec.filesystem("varve")
-    fs.pipe({f"{ns}/config": b"rows", f"{ns}/draft": b""})
-    for _ in range(2):
-        with fs.transaction as txn:
-            txn.key = "job"
-            fs.pipe(f"{ns}/result", fs.cat(f"{ns}/config"), mode="create")
-            fs.rm(f"{ns}/draft")
-        assert txn.version == 2
-        eventually(lambda: client.namespace(ns).oldest == 2)
+def read_first(client: Client, fs: Any, ns: str) -> None:
+    config = fs.cat(f"{ns}/config")
+    client.put(f"{ns}/other", b"")
+    fs.pipe(f"{ns}/result", config, mode="create")
+    fs.rm(f"{ns}/drafts/a")
 
 
-@pytest.mark.parametrize("job", ["mv", "mv into a folder", "cp and rm"])
-def test_so_is_one_that_moves_a_file(client: Client, job: str) -> None:
-    ns, fs = new_namespace(client, keep_versions=1), fsspec.filesystem("varve")
-    fs.pipe(f"{ns}/draft", b"draft")
-    for _ in range(2):
+def go_on_after_a_refusal(client: Client, fs: Any, ns: str) -> None:
+    with pytest.raises(FileNotFoundError):
+        fs.mv(f"{ns}/absent", f"{ns}/elsewhere")
+    fs.mv(f"{ns}/drafts/a", f"{ns}/final")
+
+
+JOBS_OF_FSSPEC: dict[str, Callable[[Client, Any, str], None]] = {
+    "read first": read_first,
+    "go on after a refusal": go_on_after_a_refusal,
+    "rm a file recursively": lambda client, fs, ns: fs.rm(f"{ns}/config", recursive=True),
+    "mv a pattern": lambda client, fs, ns: fs.mv(f"{ns}/drafts/*", f"{ns}/final/"),
+    "mv a folder": lambda client, fs, ns: fs.mv(f"{ns}/drafts", f"{ns}/final", recursive=True),
+    "mv into a folder": lambda client, fs, ns: fs.mv(f"{ns}/drafts/a", f"{ns}/final/"),
+    "cp_file": lambda client, fs, ns: fs.cp_file(f"{ns}/drafts/a", f"{ns}/final"),
+    "touch": lambda client, fs, ns: fs.touch(f"{ns}/done"),
+}
+
+
+@pytest.mark.parametrize("job", JOBS_OF_FSSPEC)
+def test_a_job_is_replayed_until_its_base_expires_and_is_then_told_its_version(client: Client, job: str) -> None:
+    ns, fs = new_namespace(client, keep_versions=5), fsspec.filesystem("varve")
+    fs.pipe({f"{ns}/config": b"rows", f"{ns}/drafts/a": b""})
+
+    def run() -> int:
         with fs.transaction as txn:
             txn.key = "job"
-            with pytest.raises(FileNotFoundError):
-                fs.mv(f"{ns}/absent", f"{ns}/elsewhere")
-            if job == "cp and rm":
-                fs.cp(f"{ns}/draft", f"{ns}/final")
-                fs.rm(f"{ns}/draft")
-            else:
-                fs.mv(f"{ns}/draft", f"{ns}/final" + "/" * ("folder" in job))
-        assert txn.version == 2
-        eventually(lambda: client.namespace(ns).oldest == 2)
-    assert fs.find(ns) == [f"{ns}/final" + "/draft" * ("folder" in job)]
+            JOBS_OF_FSSPEC[job](client, fs, ns)
+        return txn.version
+
+    made = run()
+    assert run() == made
+    for _ in range(5):
+        client.put(f"{ns}/later", b"")
+    eventually(lambda: client.namespace(ns).oldest > made)
+    files = fs.find(ns)
+    for late in run, lambda: client.transaction(ns, key="job"):
+        with pytest.raises(AlreadyCommitted, match=f"has made version {made}") as refusal:
+            late()
+        assert refusal.value.version == pickle.loads(pickle.dumps(refusal.value)).version == made
+    assert (fs.find(ns), fs._intrans) == (files, False)
 
 
 def test_a_folder_is_moved_as_the_last_release_moved_it(client: Client, ns: str) -> None:

@@ -496,7 +496,7 @@ func (r *request) conclude(ctx context.Context, result *pb.Result, err error) (*
 		return result.Outcome, nil
 	}
 	if err == nil {
-		err = r.pl.namespaces.CheckSuccessor(ctx, r.ns, result.Error)
+		err = r.pl.namespaces.CheckSuccessor(ctx, r.ns, explainUsedKey(result.Error))
 	}
 	return nil, r.doubt.Explain(err)
 }

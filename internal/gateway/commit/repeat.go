@@ -4,7 +4,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -63,7 +62,7 @@ func (p *Publish) storeFile(change *varvepb.Change, content upload.Content) ([]*
 func (p *Publish) beginUpload() (err error) {
 	p.upload, err = p.pl.uploads.Begin(p.uploading, p.ns, upload.Target{Transaction: p.to.Transaction, Protection: p.to.Protection}, p.mostBytes)
 	mayLackRoom := errs.Is(err, errs.Full) || err == nil && p.mostBytes == upload.UnknownSize
-	if mayLackRoom && !p.to.Hold && names.IsTransaction(p.to.Transaction) && p.pl.namespaces.CheckLevel(level.Two, "") == nil {
+	if mayLackRoom && !p.to.Hold && names.IsTransaction(p.to.Transaction) {
 		if asked := p.findRepeat(p.to.Transaction); asked != nil {
 			return asked
 		}

@@ -1,9 +1,10 @@
 package commit
 
 import (
+	"strings"
+
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -19,8 +20,8 @@ type rerun struct {
 
 // LookUp may come before the first Add, with the idempotency key that Commit will be given.
 func (p *Publish) LookUp(key string) error {
-	if key == "" || p.to.Transaction != "" || p.pl.namespaces.CheckLevel(level.Two, "") != nil {
-		return nil //nolint:nilerr // Below that level the log alone looks at keys.
+	if key == "" || p.to.Transaction != "" {
+		return nil
 	}
 	if err := namespace.CheckOptions(&varvepb.CommitOptions{IdempotencyKey: key}); err != nil {
 		return err
@@ -50,7 +51,18 @@ func (r *rerun) answer(options *varvepb.CommitOptions) (*varvepb.Outcome, error)
 	}
 	result := r.Result(options)
 	if result.Error != nil {
-		return nil, result.Error
+		return nil, explainUsedKey(result.Error)
 	}
 	return result.Outcome, nil
+}
+
+// explainUsedKey adds to the log's refusal of a used key, whose text cannot change since replicas compare it. One job can ask for other
+// changes in its second run, as when its client has been upgraded in between. With a new key it would be applied twice.
+func explainUsedKey(refusal *errs.Error) *errs.Error {
+	if refusal.Code != errs.Invalid || !strings.HasSuffix(refusal.Message, "with other paths or contents; use a new key") {
+		return refusal
+	}
+	explained := refusal.CloneVT()
+	explained.Message += " only if this is another job. If it is the same job, that is done"
+	return explained
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -27,18 +26,13 @@ func (pl *Pipeline) BeginTransaction(ctx context.Context, r *varvepb.BeginTransa
 	if r.ReadOnly {
 		begin.Kind = pb.Transaction_KIND_READ_ONLY
 	}
-	belowLevel := pl.namespaces.CheckLevel(level.Two, "a key at a transaction's beginning, and not at its commit,")
-	switch err := namespace.CheckOptions(&varvepb.CommitOptions{IdempotencyKey: r.IdempotencyKey}); {
-	case err != nil:
+	if err := namespace.CheckOptions(&varvepb.CommitOptions{IdempotencyKey: r.IdempotencyKey}); err != nil {
 		return nil, err
-	case r.IdempotencyKey == "":
-	case r.ReadOnly || r.Branch != "":
-		return nil, errs.New(errs.Invalid, "a branch or a read-only transaction begins without an idempotency key")
-	case belowLevel == nil:
-		begin.IdempotencyKey = r.IdempotencyKey
-	case r.KeepKey:
-		return nil, belowLevel
 	}
+	if r.IdempotencyKey != "" && (r.ReadOnly || r.Branch != "") {
+		return nil, errs.New(errs.Invalid, "a branch or a read-only transaction begins without an idempotency key")
+	}
+	begin.IdempotencyKey = r.IdempotencyKey
 	command := &pb.Command{Request: r.RequestId, Op: &pb.Command_Begin{Begin: begin}}
 	if r.ForMirror {
 		begin.UnusedPlace = r.UnusedPlace

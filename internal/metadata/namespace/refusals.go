@@ -13,6 +13,7 @@ import (
 
 // A job may go on after a refusal. Once the version that it began at has expired, no row says which of its writes that version would
 // refuse. So its key keeps those that were, and a repeat is refused the same ones, and excused the others (repeated_jobs.go).
+// These are level 2's rules. A transaction that begins at level 3 lists nothing, since such a repeat is refused at its beginning.
 
 // maxRefusals bounds a transaction's row, and its key's.
 const maxRefusals = 100

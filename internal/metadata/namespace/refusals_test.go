@@ -3,11 +3,10 @@ package namespace
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -41,7 +40,7 @@ func TestARepeatIsRefusedJustWhatItsFirstRunWas(t *testing.T) {
 		"its own folder":           {put("new/a", "a"), wholeFolder(cp("new/", "out/", true)), wholeFolder(cp("new/", "out/", true))},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newRig(t)
+			b := newRigAt(t, level.Two)
 			b.commit(puts("config", "tmp", "doomed", "in/a", "in/b", "out/old")...)
 			first, made := b.runOnAfterRefusals(job...)
 			b.wantVersion(made, 2)
@@ -59,7 +58,7 @@ func TestARepeatIsRefusedJustWhatItsFirstRunWas(t *testing.T) {
 
 // The command line names the newest version by its number.
 func TestARepeatIsRefusedACopyThatItTakesFromALaterVersion(t *testing.T) {
-	b := newRig(t)
+	b := newRigAt(t, level.Two)
 	b.commit(puts("config", "default")...)
 	run := func() *pb.Result {
 		change := ifVersion(0, cp("default", "config", false))
@@ -77,7 +76,7 @@ func TestARepeatIsRefusedACopyThatItTakesFromALaterVersion(t *testing.T) {
 }
 
 func TestARepeatThatWasRefusedForItsFirstRunNeverPublishes(t *testing.T) {
-	b := newRig(t)
+	b := newRigAt(t, level.Two)
 	b.runOnAfterRefusals(del("late"))
 	b.commit(put("late", "1"))
 	b.keepOnlyTheHead()
@@ -87,7 +86,7 @@ func TestARepeatThatWasRefusedForItsFirstRunNeverPublishes(t *testing.T) {
 	b.wantCode(b.commitUnderKey(ref, "another").Error, errs.Invalid)
 }
 
-func TestAJobWithMoreRefusalsThanAKeyListsIsReplayed(t *testing.T) {
+func TestAJobThatWentOnAfterManyRefusalsIsReplayedWhileItsBaseIsKept(t *testing.T) {
 	b := newRig(t)
 	b.commit(put("tmp", "1"))
 	var job []*pb.Change
@@ -95,22 +94,12 @@ func TestAJobWithMoreRefusalsThanAKeyListsIsReplayed(t *testing.T) {
 		job = append(job, del(fmt.Sprint("absent/", i)))
 	}
 	job = append(job, del("tmp"))
-	b.runOnAfterRefusals(job...)
-	b.keepOnlyTheHead()
-	_, again := b.runOnAfterRefusals(job...)
-	knownbug.Expect(t, "keyed-job-with-two-excuses-is-not-replayed", strings.Contains(again.Error.GetMessage(), "that is done"), "the repeat is refused, and not replayed")
-}
-
-// They are what de1d3e55's `fs.mv` asks of a branch, and what this release's does.
-func TestABranchThatMovesAFolderRepeatsOneThatMovedItsFiles(t *testing.T) {
-	b := newRig(t)
-	run := func(branch string, move *pb.Change) *pb.Result {
-		b.beginWith(&pb.Begin{Branch: branch})
-		b.wantCode(b.writeInto(branch, put("tmp/a", "1")).Error, "")
-		b.wantCode(b.writeInto(branch, move).Error, "")
-		return b.commitUnderKey(branch, "job")
+	first, _ := b.runOnAfterRefusals(job...)
+	again, result := b.runOnAfterRefusals(job...)
+	if !slices.Equal(first, again) {
+		t.Errorf("the writes got %q, and then %q", first, again)
 	}
-	b.wantVersion(run("first", cp("tmp/a", "final/a", true)), 1)
-	again := run("second", wholeFolder(cp("tmp/", "final/", true)))
-	knownbug.Expect(t, "keyed-repeat-across-the-upgrade-is-invalid", strings.Contains(again.Error.GetMessage(), "use a new key"), "a true repeat is told to use a new key")
+	b.wantReplay(result, 2)
+	b.keepOnlyTheHead()
+	b.wantAlreadyCommitted(2)
 }

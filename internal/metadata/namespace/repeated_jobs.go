@@ -11,8 +11,9 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A job that runs again begins where its first run did (baseOf). If that version has expired, or the job names its key only at the
-// commit, it sees what its first run has done. This file keeps that from counting against it.
+// A job that runs again begins where its first run did (baseOf). If that version has expired, level 3 refuses it there (journal 338).
+// Level 2 let it begin at the head, where it sees what its first run has done, and this file keeps that from counting against it.
+// Only judgeRepeat also serves a transaction that begins at level 3: one that names its key no sooner than at the commit.
 
 // excuses reports whether a path may have failed a condition, or be absent, only because of the first run or what came after it.
 func (p *plan) excuses(path string) bool {

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -33,8 +34,62 @@ func (b *rig) keepOnlyTheHead() {
 	b.expireAll()
 }
 
-func TestAJobIsReplayedThoughTheVersionThatItBeganAtHasExpired(t *testing.T) {
+func (b *rig) beginAgain() *pb.Result {
+	return b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"}}})
+}
+
+func (b *rig) wantAlreadyCommitted(version uint64) {
+	b.t.Helper()
+	leases := len(b.machine.leases.open)
+	err := b.beginAgain().Error
+	if err.GetCode() != errs.Invalid || err.CommittedVersion != version || !strings.Contains(err.Message, fmt.Sprint("has made version ", version)) {
+		b.t.Fatalf("the beginning of a late repeat gets %v", err)
+	}
+	if len(b.machine.leases.open) > leases {
+		b.t.Fatalf("the refusal has left a transaction open")
+	}
+}
+
+func TestALateRepeatIsRefusedAtItsBeginning(t *testing.T) {
+	for _, firstRunAt := range []uint32{level.Two, level.Three} {
+		b := newRigAt(t, firstRunAt)
+		b.commit(put("draft"))
+		b.wantVersion(b.runKeyedJob(del("draft")), 2)
+		b.level = level.Three
+		b.commit(put("other"))
+		b.wantReplay(b.runKeyedJob(del("draft")), 2)
+		b.keepOnlyTheHead()
+		b.wantAlreadyCommitted(2)
+	}
+}
+
+// There the job would find the file that came during its first run.
+func TestARepeatDoesNotBeginBetweenItsExpiredBaseAndItsVersion(t *testing.T) {
 	b := newRig(t)
+	b.commit(put("inbox/a"))
+	first := b.beginWith(&pb.Begin{LifeMs: 60_000, IdempotencyKey: "job"})
+	b.commit(put("inbox/b"))
+	b.wantCode(b.writeInto(first, del("inbox/a")).Error, "")
+	b.wantVersion(b.commitUnderKey(first, "job"), 3)
+	b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(2))}}}).Error, "")
+	b.expireAll()
+	b.wantCode(b.locate("v2", "inbox/b").Error, "")
+	b.wantAlreadyCommitted(3)
+}
+
+func TestARepeatThatIsOpenAtTheRiseToLevelThreeIsStillReplayed(t *testing.T) {
+	b := newRigAt(t, level.Two)
+	b.commit(put("draft"))
+	b.wantVersion(b.runKeyedJob(del("draft")), 2)
+	b.keepOnlyTheHead()
+	ref := b.beginAgain().Outcome.GetTransaction()
+	b.level = level.Three
+	b.wantCode(b.writeInto(ref, del("draft")).Error, "")
+	b.wantReplay(b.commitUnderKey(ref, "job"), 2)
+}
+
+func TestAJobIsReplayedThoughTheVersionThatItBeganAtHasExpired(t *testing.T) {
+	b := newRigAt(t, level.Two)
 	b.commit(puts("deleted", "d/a", "moved", "rewritten", "kept")...)
 	job := func() *pb.Result {
 		folder := del("d/")
@@ -54,7 +109,7 @@ func TestAJobIsReplayedThoughTheVersionThatItBeganAtHasExpired(t *testing.T) {
 }
 
 func TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes(t *testing.T) {
-	b := newRig(t)
+	b := newRigAt(t, level.Two)
 	b.commit(put("old", "1"))
 	b.wantVersion(b.runKeyedJob(put("lock", "mine")), 2)
 	b.keepOnlyTheHead()
@@ -69,7 +124,7 @@ func TestARepeatIsExcusedOnlyWhatItsFirstRunMayHaveCausedAndThenNeverPublishes(t
 }
 
 func TestAJobWhoseFirstRunWentOnAfterAConflictIsReplayed(t *testing.T) {
-	b := newRig(t)
+	b := newRigAt(t, level.Two)
 	b.commit(put("config", "first"))
 	b.wantVersion(b.runKeyedJob(put("lock", "mine")), 2)
 	b.commit(put("config", "edited"))

@@ -125,20 +125,42 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	return result
 }
 
-// baseOf takes a job that runs again back to before its own commit. At the head it would miss what it has deleted or moved.
+// baseOf takes a job that runs again back to where its first run began. At the head it would miss what it has deleted or moved,
+// and at any version between it would find what came during that run. Either way it may ask for other changes than its key has made.
 func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
-	for _, base := range []*uint64{firstRun.Base, new(versionsBack(s.header, firstRun.Version, 1))} {
-		if firstRun.Version != 0 && base != nil && *base >= max(s.header.Oldest, s.header.Origin) && *base <= s.header.Head {
-			return *base, nil
-		}
+	if firstRun.Version == 0 {
+		return resolve(s.rows, s.header, begin.Ref)
+	}
+	retained := func(version uint64) bool {
+		return version >= max(s.header.Oldest, s.header.Origin) && version <= s.header.Head
+	}
+	previous := versionsBack(s.header, firstRun.Version, 1)
+	base := previous
+	if firstRun.Base != nil { // A plain commit has none.
+		base = *firstRun.Base
+	}
+	switch {
+	case retained(base):
+		return base, nil
+	case s.header.Level >= level.Three:
+		return 0, errAlreadyCommitted(begin.IdempotencyKey, firstRun.Version)
+	case retained(previous):
+		return previous, nil
 	}
 	return resolve(s.rows, s.header, begin.Ref)
+}
+
+func errAlreadyCommitted(key string, version uint64) error {
+	err := errs.New(errs.Invalid, "the idempotency key %q has made version %d. The version that its job began at is no longer kept, "+
+		"so the job cannot be replayed. If this is the same job, that is done. If it is another, use a new key", key, version)
+	err.CommittedVersion = version
+	return err
 }
 
 func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
 	t := lease.Transaction
 	lease.Id, t.CountsAbsences = s.index, s.header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG
-	if t.CountsAbsences && !t.Branch {
+	if t.CountsAbsences && !t.Branch && s.header.Level < level.Three {
 		t.Refusals = &pb.Refusals{}
 	}
 	s.leases.renew(lease, s.header.LoggedMs)

@@ -11,6 +11,7 @@ from .changes import ABSENT, Change, Content, Copy, Delete, Put, Restore
 from .client import Client
 from .config import Config
 from .errors import (
+    AlreadyCommitted,
     Conflict,
     Damaged,
     Denied,
@@ -29,9 +30,9 @@ from .transactions import OnConflict, Transaction
 from .transfers import Progress
 
 __all__ = [
-    "ABSENT", "Address", "Branch", "Change", "Client", "Config", "Conflict", "Content", "Copy", "Damaged", "Delete", "Denied",
-    "Difference", "File", "Full", "Invalid", "LogEntry", "Namespace", "NoSuchFile", "NotFound", "OnConflict", "Outcome",
-    "Overloaded", "Pending", "Progress", "Put", "Restore", "Snapshot", "Transaction", "Unavailable", "Unknown",
+    "ABSENT", "Address", "AlreadyCommitted", "Branch", "Change", "Client", "Config", "Conflict", "Content", "Copy", "Damaged",
+    "Delete", "Denied", "Difference", "File", "Full", "Invalid", "LogEntry", "Namespace", "NoSuchFile", "NotFound", "OnConflict",
+    "Outcome", "Overloaded", "Pending", "Progress", "Put", "Restore", "Snapshot", "Transaction", "Unavailable", "Unknown",
     "Usage", "VarveError", "transaction",
 ]  # fmt: skip
 

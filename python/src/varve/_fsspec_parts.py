@@ -23,17 +23,6 @@ from .transactions import OnConflict, Transaction
 #: What a copy of the file system needs of its transaction: that of each namespace, and the one which is written to.
 Shared = tuple[dict[str, Transaction | None], Transaction | None]
 
-_forks = 0
-
-
-def _count_fork() -> None:
-    global _forks
-    _forks += 1
-
-
-if hasattr(os, "register_at_fork"):
-    os.register_at_fork(before=_count_fork)
-
 
 def describe(address: Address, file: Any) -> dict[str, Any]:
     name = f"{address.host}/{file.path}".rstrip("/")
@@ -131,7 +120,6 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._open: dict[str, Transaction | None] = {}
         self._written: Transaction | None = None
         self._told_the_key: set[str] = set()
-        self._shared, self._forks = False, _forks
         self._renewals, self._started, self._ending = ExitStack(), False, False
         #: These go into the commit. Set the key before the first write, so that a repeat finds what the first run did.
         self.message = self.key = ""
@@ -147,7 +135,6 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
 
     def share(self) -> Shared:
         with self._lock:
-            self._shared = True
             return dict(self._open), self._written
 
     def join(self, shared: Shared) -> None:
@@ -201,17 +188,12 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
                 return
             keyed, plain = self._client.transaction(namespace, key=self.key), self._open.get(namespace)
             self._told_the_key.add(namespace)
-            if plain is not None and not self._may_replace(plain, keyed):
+            # A first run keeps the transaction that it has read from, which its workers may have been given too.
+            if plain is not None and (keyed.base or 0) >= (plain.base or 0):
                 return keyed.abandon()
             self._open[namespace] = self._renewals.enter_context(keyed)
             if plain is not None:
                 self._renewals.callback(plain.abandon)  # A file that is open may still be read from it.
-
-    def _may_replace(self, plain: Transaction, keyed: Transaction) -> bool:
-        """With equal bases it may be a first run, whose guests would go on reading the plain one, and miss its writes."""
-        if keyed.base == plain.base:
-            return not self._shared and self._forks == _forks
-        return (keyed.base or 0) < (plain.base or 0)
 
     def _begin(self, namespace: str, write: bool) -> Transaction | None:
         # It begins at the first read, or a write that depends on that read could undo somebody else's.

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from .config import Config, is_endpoint
-from .errors import BY_CODE, Invalid, NoSuchFile, NotFound, Pending, Unavailable, VarveError
+from .errors import BY_CODE, AlreadyCommitted, Invalid, NoSuchFile, NotFound, Pending, Unavailable, VarveError
 
 # Jobs seed the random module. Drawing from it would upset their sequence, and make them all retry in step.
 chance = random.SystemRandom()
@@ -47,6 +47,9 @@ class Failure(Exception):
         if unheard_by := fields.get("unheard_by"):
             error = Pending(fields["message"])
             error.unheard_by = tuple(unheard_by)
+        if committed := int(fields.get("committed_version", 0)):
+            error = AlreadyCommitted(fields["message"])
+            error.version = committed
         error.paths, error.head, error.retry_after = paths, int(fields["head"]), fields["retry_after_ms"] / 1000
         doubt = error.code == "unknown" and not fields["stale_request"]
         flags = fields["settled"], fields["stale_request"], fields["in_progress"], fields.get("send_bytes", False)

@@ -163,13 +163,10 @@ class Client:
 
         `size` is the most that it will upload. That much room is set aside now, so that a refusal comes before the work.
         If `key` has made a version, it begins where the first run did, so that the job finds the same.
+        Once that version has expired, it raises AlreadyCommitted.
         """
-        fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size}
-        at, options = _whole(namespace), commit_options(message, author, key, if_head)
-        if key:
-            with suppress(Invalid):  # A gateway of an earlier release takes no key here.
-                return self._begin(at, fields | {"idempotency_key": key}, options, on_conflict)
-        return self._begin(at, fields, options, on_conflict)
+        fields = {"ttl_ms": math.ceil(ttl * 1000), "author": author, "bytes": size, "idempotency_key": key}
+        return self._begin(_whole(namespace), fields, commit_options(message, author, key, if_head), on_conflict)
 
     def join(self, address: Where, *, message: str = "", author: str = "", key: str = "", branch_id: int = 0) -> Transaction:
         """Returns a handle on a transaction or a branch that any process began. A `with` block around it commits it."""

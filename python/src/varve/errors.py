@@ -22,6 +22,16 @@ class Invalid(VarveError, ValueError):
     code = "invalid"
 
 
+class AlreadyCommitted(Invalid):
+    """A job's idempotency key has made a version, and it is too late to replay the job, since its base has expired.
+
+    If this is the same job, it is done. Another job needs a new key. It is no Conflict, which a loop would try again for ever.
+    """
+
+    #: The version that the key has made.
+    version: int = 0
+
+
 class Conflict(VarveError):
     """A condition failed, another commit won, or a name is taken."""
 

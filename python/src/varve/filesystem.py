@@ -347,27 +347,9 @@ class VarveFileSystem(AbstractFileSystem):
         self._expect_write(names_in(self, path2))
         with self._bulk() as call:
             reach = Reach.NOTHING if options.get("move") else Reach.LOOSE
-            try:
-                sources, targets = pair(self, path1, self, path2, recursive, maxdepth, reach)
-                call.sources = list(map(self._strip_protocol, sources))
-                super().copy(sources, targets, on_error=on_error or "raise", **options)
-            except NoSuchFile:
-                if not self._leave_to_the_log(call, path1, path2, options):
-                    raise
-
-    def _leave_to_the_log(self, call: _Call, path1: Any, path2: Any, options: dict[str, Any]) -> bool:
-        """A file that a transaction lacks may have been moved by its key's first run. Only the log can excuse that."""
-        if not is_one(path1) or not is_one(path2) or means_folder(path1) or has_magic(self._strip_protocol(path1)):
-            return False
-        if options.keys() - {"move"} or not (source := self._locate(path1)).in_transaction or not source.path:
-            return False
-        if self._locate(path2).host != source.host or self.exists(path1):
-            return False
-        to = self._locate(place_of(self, path1, self, path2), write=True)
-        if to.path in ("", source.path):
-            return False
-        call.changes[to.with_path("")].append(Copy(source.path, to.path, move=bool(options.get("move"))))
-        return True
+            sources, targets = pair(self, path1, self, path2, recursive, maxdepth, reach)
+            call.sources = list(map(self._strip_protocol, sources))
+            super().copy(sources, targets, on_error=on_error or "raise", **options)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         refuse_those_of_a_copy(options)
