@@ -171,7 +171,7 @@ func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
 				defer k.disk.Take(hurryAt)()
 			}
 			if answer.Holdings[i], err = k.take(item, parcel.Verify, noRoom); err != nil {
-				answer.Holdings[i] = &backuppb.Holding{Failure: err.Error(), Full: errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)}
+				answer.Holdings[i] = &backuppb.Holding{Failure: err.Error(), Full: errs.NoRoom(err)}
 			}
 			return nil
 		})

@@ -2,11 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -152,7 +150,7 @@ func localError(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, syscall.ENOSPC):
+	case errs.NoRoom(err):
 		return errs.From(err, errs.Full)
 	}
 	return errs.From(err, errs.Invalid)

@@ -64,9 +64,10 @@ func (n *node) watchDisks(ctx context.Context) error {
 }
 
 // mayResume follows the close of a life that ended with errDiskBack. The process has not died, so nobody has put an
-// older disk in the place of this one, and the next life needs no recovery unless this one still did.
+// older disk in the place of this one, and the next life needs no recovery unless this one still did,
+// or a sync has failed.
 func (n *node) mayResume() bool {
-	return !n.metaFS.failed.Load() && n.server.Host().Resumable()
+	return !n.metaFS.failed.Load() && !n.metaFS.lackedRoom.Load() && n.server.Host().Resumable()
 }
 
 // unhung returns a function, for one goroutine, that gives the last measure when a new one is late. Whoever asks

@@ -222,3 +222,18 @@ func TestADiskThatHangsAndThenFailsIsNotTakenBack(t *testing.T) {
 		t.Errorf("the failed disk was opened %d times", lives)
 	}
 }
+
+// A full thin volume holds its writes for a minute, and then fails them.
+func TestADiskThatHangsAndThenHasNoRoomIsTakenBack(t *testing.T) {
+	s := newSite(t)
+	nodes, disks, c := s.foundOnDisks()
+	full := s.leaderOfTiles(c, nodes)
+	c = s.client(without(nodes, full)[0])
+	disks[full].outcome = syscall.ENOSPC
+	disks[full].hang("/node/meta")
+	s.awaitReplaced(c, full)
+	s.await("its replicas have stopped", func() bool { return s.hasProblem(c, "META_DISK_FAILED", full.Name) })
+	disks[full].release()
+	s.await("they are opened again", func() bool { return disks[full].lives.Load() > 1 })
+	s.awaitBack(c, full)
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
@@ -38,7 +39,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return cannotStart(err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	for err = checkFormats(config); byFullDisk(err); err = checkFormats(config) {
+	for err = checkFormats(config); errs.QuotesNoRoom(err); err = checkFormats(config) {
 		config.Log.Error("the node waits for room on its disk", "error", err)
 		if background.Sleep(ctx, reopenPause); ctx.Err() != nil {
 			return nil
@@ -68,9 +69,10 @@ func Run(ctx context.Context, config Config) (err error) {
 		err := n.run(ctx)
 		resumed, served = n.resumable, served || n.served
 		found, renew := errors.AsType[membership.RolledBack](err)
-		if (errors.Is(err, host.ErrSetAside) || errors.Is(err, host.ErrReadable) || errors.Is(err, errDiskBack) || errors.Is(err, store.ErrPassed)) && !renew {
-			// The incarnation goes on, with its shards. The meta role, or HungAfter, bounds how often this can happen.
-			if rolledBack, renewals = nil, renewals-1; ctx.Err() != nil {
+		if asksToReopen(err) && !renew {
+			// The incarnation goes on, with its shards. Each cause bounds how often this can happen.
+			rolledBack, renewals = nil, renewals-1
+			if ctx.Err() != nil {
 				return nil
 			}
 			continue
@@ -86,7 +88,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		// Nobody asked for this start, so nobody is there to read a refusal. Lack of room is waited out at any start.
 		// The next try is as a new process's would be.
-		if !n.served && !n.stopping && !renew && (served && byFailingDisk(err) || byFullDisk(err)) {
+		if !n.served && !n.stopping && !renew && (served && byFailingDisk(err) || errs.QuotesNoRoom(err)) {
 			config.Log.Error("the node cannot open its disk anew, and goes on trying", "error", err)
 			if rolledBack, resumed, renewals = nil, false, renewals-1; !port.refuseFor(ctx, reopenPause) {
 				return nil
@@ -105,16 +107,18 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 }
 
+// asksToReopen reports whether a life has ended because a role's trouble is over, and it must be opened anew.
+func asksToReopen(err error) bool {
+	causes := []error{host.ErrSetAside, host.ErrReadable, errDiskBack, errRoomBack, store.ErrPassed}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+}
+
 // cannotStart tells a node that refused to begin a life from one that gave up while it served.
 func cannotStart(err error) error { return fmt.Errorf("cannot start: %w", err) }
 
 // byFailingDisk goes by the words, which outlast the errors that only quote their cause.
 func byFailingDisk(err error) bool {
 	return err != nil && strings.Contains(err.Error(), syscall.EIO.Error())
-}
-
-func byFullDisk(err error) bool {
-	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
 }
 
 // run is one life.
@@ -128,7 +132,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		err = errors.Join(err, closing)
 	}()
 	// The last life may have ended between the renaming of a record and the sync of that, and this one vouches for what it reads.
-	if err := syncDirectory(n.FS, n.Dir); err != nil && !byFullDisk(err) {
+	if err := syncDirectory(n.FS, n.Dir); err != nil && !errs.QuotesNoRoom(err) {
 		return err
 	}
 	identity, err := n.prepare()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/limp"
 )
 
@@ -15,9 +16,9 @@ import (
 // leave out reads, and go by the clock, which runs on while the process is paused.
 type watchedFS struct {
 	vfs.FS
-	// failed says that a sync, or a call that had hung, has ended with an error.
-	failed atomic.Bool
-	syncs  atomic.Uint64
+	// failed says that a sync, or a call that had hung, has ended with an error. Lack of room sets lackedRoom instead.
+	failed, lackedRoom atomic.Bool
+	syncs              atomic.Uint64
 	// logSyncs are those of Raft's log.
 	logSyncs limp.Delays
 
@@ -51,10 +52,19 @@ func (w *watchedFS) do(call func() error) (err error) {
 			delete(w.calls, began)
 		}
 		if err != nil && w.ticks-began >= hungTicks {
-			w.failed.Store(true)
+			w.noteFailure(err)
 		}
 	}()
 	return call()
+}
+
+// noteFailure tells a full disk from a bad one also after a hang: a full thin volume holds its writes for a minute before it fails them.
+func (w *watchedFS) noteFailure(err error) {
+	if errs.NoRoom(err) {
+		w.lackedRoom.Store(true)
+	} else {
+		w.failed.Store(true)
+	}
 }
 
 func (w *watchedFS) sync(call func() error) error {
@@ -62,7 +72,7 @@ func (w *watchedFS) sync(call func() error) error {
 	return w.do(func() error {
 		err := call()
 		if err != nil {
-			w.failed.Store(true)
+			w.noteFailure(err)
 		}
 		return err
 	})

@@ -5,10 +5,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
@@ -153,7 +151,7 @@ func Offer(ctx context.Context, net *transport.Net, m *cluster.Map, peer transpo
 		return false
 	}
 	_, err := net.Call(ctx, peer, transport.Control, kindSave, &membershippb.Ping{Epoch: m.Epoch()})
-	return err == nil || strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error())
+	return err == nil || errs.QuotesNoRoom(err)
 }
 
 func depositAt(ctx context.Context, net *transport.Net, m *cluster.Map, peer transport.Peer) bool {

@@ -54,7 +54,7 @@ func (h *Host) openDisk() error {
 		}
 	}
 	// Written now, the file needs no room at the stop. A start must succeed on a full disk.
-	if err := h.writeEnd(); !vfs.IsNoSpaceError(err) {
+	if err := h.writeEnd(); !errs.NoRoom(err) {
 		return err
 	}
 	return nil

@@ -6,8 +6,7 @@ import (
 	"maps"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -84,7 +83,8 @@ func (h *Host) saveStarts() {
 	}
 	body, err := saved.MarshalVT()
 	for file := 0; file < 2 && err == nil; file++ {
-		if err = s.file.save(body); vfs.IsNoSpaceError(err) {
+		err = s.file.save(body)
+		if errs.NoRoom(err) {
 			err = s.file.saveAnew(body)
 		}
 	}

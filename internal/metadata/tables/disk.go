@@ -102,7 +102,7 @@ func (d *disk) backgroundError(err error) {
 		d.log.Warn("the tables could not flush or compact", "error", err)
 	}
 	// A compaction that cannot read meets no other pause. Pebble's lock is held here, but reads do not need it.
-	if !vfs.IsNoSpaceError(err) {
+	if !errs.NoRoom(err) {
 		time.Sleep(retryPause)
 	}
 }
@@ -129,7 +129,7 @@ func (d *disk) attempt(name string, step func() error) error {
 		if err == nil {
 			return nil
 		}
-		noRoom := vfs.IsNoSpaceError(err) && d.failure() == nil
+		noRoom := errs.NoRoom(err) && d.failure() == nil
 		if noRoom {
 			d.fullAt.Store(new(time.Now()))
 			if !isTable(name) && d.Remove(d.ballast) == nil {

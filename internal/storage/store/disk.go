@@ -159,16 +159,12 @@ func (d *disk) admitShards(bytes int, makeRoom bool) error {
 	return nil
 }
 
-func outOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
 // coded gives a file system's error its code. That is never errs.NotFound, whichever file was missing.
 func coded(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case outOfSpace(err):
+	case errs.NoRoom(err):
 		return errs.New(errs.Full, "the store's disk is full: %v", err)
 	}
 	return errs.From(err, errs.Unavailable)

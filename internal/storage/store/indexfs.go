@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // roomPoll is how often a write of the index tries a full disk again.
@@ -43,7 +44,7 @@ func (x *indexFS) write(step func() error) error {
 	}
 	err := step()
 	for starved := false; transient(err); err = step() {
-		if outOfSpace(err) && !starved {
+		if errs.NoRoom(err) && !starved {
 			starved = true
 			x.disk.starved.Add(1)
 			defer x.disk.starved.Add(-1)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 const bulkyBytes = 64 << 10
@@ -63,7 +65,7 @@ func (t *tail) write(ended []byte) error {
 	}
 	if _, err := t.file.WriteAt(ended[:min(len(ended), t.room())], int64(t.end.offset)); err != nil {
 		t.closeSegment()
-		if !outOfSpace(err) {
+		if !errs.NoRoom(err) {
 			t.disk.fail(err)
 		}
 		return err

@@ -20,7 +20,7 @@ const (
 
 // transient reports whether an error speaks of the process or of room, and so says nothing against the disk.
 func transient(err error) bool {
-	return outOfSpace(err) || slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EINTR},
+	return errs.NoRoom(err) || slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, syscall.EINTR},
 		func(known error) bool { return errors.Is(err, known) })
 }
 

@@ -6,8 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // More may be queued than the disk turns out to have room for. Votes and trimming would wait behind that for as long as
@@ -77,7 +78,7 @@ func (l *Log) makeRoom(bytes int64) (fits bool, err error) {
 			return true, err
 		}
 	}
-	return l.hasSpare() && !vfs.IsNoSpaceError(l.current().file.Preallocate(0, l.tail.end+bytes+3*frameHeaderBytes)), nil
+	return l.hasSpare() && !errs.NoRoom(l.current().file.Preallocate(0, l.tail.end+bytes+3*frameHeaderBytes)), nil
 }
 
 // hasSpare waits for one, and reports false only if the disk has been too full for that for Config.RoomPatience.

@@ -131,7 +131,7 @@ func (l *Log) makeSpare() (again bool, err error) {
 	}
 	// Some file systems find that they are full only now. The file holds nothing, and is not used.
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return vfs.IsNoSpaceError(err), errors.Join(err, fs.Remove(path))
+		return errs.NoRoom(err), errors.Join(err, fs.Remove(path))
 	}
 	l.spares.add(path)
 	return false, nil
@@ -164,7 +164,7 @@ func (l *Log) rotate() error {
 	// The seal exposes the loss of the newest file. It is not worth a sync, nor a wait on a full disk.
 	seal := make([]byte, frameHeaderBytes)
 	frameHeader{salt: old.salt, kind: frameSeal, synced: end, floor: l.tail.floor}.put(seal)
-	if _, err := old.file.WriteAt(seal, end); err != nil && !vfs.IsNoSpaceError(err) {
+	if _, err := old.file.WriteAt(seal, end); err != nil && !errs.NoRoom(err) {
 		return err
 	}
 	return nil

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
@@ -188,10 +186,10 @@ func (l *Log) withRoom(step func() error) error {
 	defer l.tail.full.Store(false)
 	for {
 		err := step()
-		if !vfs.IsNoSpaceError(err) && !errs.OutOfFiles(err) {
+		if !errs.NoRoom(err) && !errs.OutOfFiles(err) {
 			return err
 		}
-		l.tail.full.Store(vfs.IsNoSpaceError(err))
+		l.tail.full.Store(errs.NoRoom(err))
 		select {
 		case <-time.After(roomPause):
 			if !l.hasty.Load() {
