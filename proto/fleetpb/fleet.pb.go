@@ -318,8 +318,9 @@ type Report struct {
 	Build string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	// Its log or tables are damaged, and it has not yet begun to have its replicas replaced.
 	MetaDamaged bool `protobuf:"varint,2,opt,name=meta_damaged,json=metaDamaged,proto3" json:"meta_damaged,omitempty"`
-	MetaFailed  bool `protobuf:"varint,3,opt,name=meta_failed,json=metaFailed,proto3" json:"meta_failed,omitempty"`
-	MetaFull    bool `protobuf:"varint,4,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
+	// It runs no replica, since its disk has failed, is damaged, or had no room for a sync.
+	MetaFailed bool `protobuf:"varint,3,opt,name=meta_failed,json=metaFailed,proto3" json:"meta_failed,omitempty"`
+	MetaFull   bool `protobuf:"varint,4,opt,name=meta_full,json=metaFull,proto3" json:"meta_full,omitempty"`
 	// Groups whose replica there differs from another, with no majority for either.
 	Disputed []uint64 `protobuf:"fixed64,5,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`
 	// These are of the namespaces that it leads.
@@ -332,7 +333,7 @@ type Report struct {
 	RefusalsPerSecond map[string]float64 `protobuf:"bytes,11,rep,name=refusals_per_second,json=refusalsPerSecond,proto3" json:"refusals_per_second,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The writes that succeeded at its gateway, by the most that they took in milliseconds.
 	WritesPerSecond map[uint32]float64 `protobuf:"bytes,12,rep,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// Its replicas that take themselves to lead, with no more than their groups, IDs and terms.
+	// Its replicas that take themselves to lead, with their groups, IDs and terms. One with a voter that lags adds voters and caught_up.
 	Leading []*Replica `protobuf:"bytes,235,rep,name=leading,proto3" json:"leading,omitempty"`
 	// The disk under its log and tables has only the room that is kept for deleting.
 	MetaLow bool `protobuf:"varint,571,opt,name=meta_low,json=metaLow,proto3" json:"meta_low,omitempty"`

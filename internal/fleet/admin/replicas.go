@@ -136,11 +136,11 @@ func (t turnout) leader(group uint64) (leader *fleetpb.Replica) {
 // on the nodes that stay.
 func (t turnout) keepsMajority(group uint64, leaves func(node uint32) bool) bool {
 	leader := t.leader(group)
-	working := countFunc(t.replicas[group], func(replica *fleetpb.Replica) bool {
-		return !leaves(peerOf(replica.Id).Node) &&
-			slices.Contains(leader.GetVoters(), replica.Id) && slices.Contains(leader.GetCaughtUp(), replica.Id)
+	losses, _ := voterMargin(leader.GetVoters(), leader.GetCaughtUp(), func(voter uint64) bool {
+		answered := slices.ContainsFunc(t.replicas[group], func(replica *fleetpb.Replica) bool { return replica.Id == voter })
+		return answered && !leaves(peerOf(voter).Node)
 	})
-	return 2*working > len(leader.GetVoters())
+	return losses >= 0
 }
 
 // jammedNotaries returns those that answer, but cannot save a note.

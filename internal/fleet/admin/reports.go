@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -143,14 +144,17 @@ func withSoundness(report *fleetpb.Report, host *consensus.Host) *fleetpb.Report
 		return report
 	}
 	disk := host.Soundness()
-	report.MetaDamaged, report.MetaFailed, report.MetaFull = disk.Damage != nil || disk.Blank, disk.Failure != nil && disk.Damage == nil, host.DiskFull()
+	// A blank host has set its damaged replicas aside, and has none until it has told the root.
+	report.MetaFailed = disk.Failure != nil || disk.Blank
+	report.MetaDamaged = disk.Damage != nil || disk.Blank && disk.Failure == nil
+	report.MetaFull = host.DiskFull() || errs.QuotesNoRoom(disk.Failure)
 	for _, group := range host.Groups() {
 		status, _ := host.Status(group)
 		if status.Disputed && status.Stopped == nil {
 			report.Disputed = append(report.Disputed, group)
 		}
 		if status.Leader != 0 && status.Leader == status.Self {
-			report.Leading = append(report.Leading, &fleetpb.Replica{Group: group, Id: uint64(status.Self), Term: status.Term})
+			report.Leading = append(report.Leading, leading(group, status))
 		}
 	}
 	return report
@@ -166,7 +170,9 @@ func (r report) addReports(reports nodeReports) {
 			continue
 		}
 		r.Builds[said.Build]++
-		damaged, failed, full = appendIf(said.MetaDamaged, damaged, name), appendIf(said.MetaFailed, failed, name), appendIf(said.MetaFull, full, name)
+		damaged, full = appendIf(said.MetaDamaged, damaged, name), appendIf(said.MetaFull, full, name)
+		// Replicas that damage or lack of room has stopped need no restart.
+		failed = appendIf(said.MetaFailed && !said.MetaDamaged && !said.MetaFull, failed, name)
 		low = appendIf(said.MetaLow && !said.MetaFull, low, name)
 		for _, group := range said.BackupsBehind {
 			unbacked = append(unbacked, r.groupName(group))

@@ -200,7 +200,7 @@ func (r report) addNodes() {
 
 func (r report) addGroups(reports nodeReports) {
 	var short, stopped []string
-	lacking, failed := reports.lackingNotaries(), map[uint32]bool{}
+	lacking, leaders, failed := reports.lackingNotaries(), reports.leaders(), map[uint32]bool{}
 	for _, said := range reports {
 		failed[said.node.GetId()] = said.GetMetaFailed()
 	}
@@ -208,26 +208,34 @@ func (r report) addGroups(reports nodeReports) {
 	hosts := countFunc(r.m.Nodes(), func(node *clusterpb.Node) bool { return node.Meta && runs(node) && !node.Draining })
 	for _, g := range groups(r.m) {
 		recovering := g.id != cluster.RootGroup && (r.m.BetweenEras(g.id) || r.m.Heir(g.id) != 0)
-		present := countFunc(g.replicas, func(replica uint64) bool {
+		isPresent := func(replica uint64) bool {
 			return runs(r.m.Current(peerOf(replica))) && !r.m.Lost(g.id, consensus.ReplicaID(replica)) && !recovering
-		})
+		}
+		present := countFunc(g.replicas, isPresent)
+		voters, keepPace := g.replicas, g.replicas
+		if leader := leaders[g.id]; len(leader.GetVoters()) > 0 {
+			voters, keepPace = leader.Voters, leader.CaughtUp
+		}
+		losses, whole := voterMargin(voters, keepPace, isPresent)
 		// A dismissal is carried out even if the voter has come back.
 		leaving := countFunc(g.replicas, func(replica uint64) bool {
 			return r.m.Replica(g.id, consensus.ReplicaID(replica)).GetStage() == cluster.Leaving
 		})
 		// One on a full disk confirms reads, but takes no commit.
 		full := countFunc(g.replicas, func(replica uint64) bool { return r.m.Current(peerOf(replica)).GetMetaFull() })
-		r.WeakestGroup = weaker(r.WeakestGroup, int32(present-len(g.replicas)/2-1), g.name)
-		switch size := r.m.WantedVoters(g.id); {
+		r.WeakestGroup = weaker(r.WeakestGroup, int32(losses), g.name)
+		size := r.m.WantedVoters(g.id)
+		undersized := present-leaving < size && size <= hosts
+		switch {
 		case recovering:
 			stopped = append(stopped, fmt.Sprintf("%[1]s (until `varve ns recover %[1]s` has finished; run it again if it has ended)", g.name))
-		case 2*present <= len(g.replicas):
+		case losses < 0:
 			stopped = append(stopped, g.name)
-		case present < len(g.replicas) || full > 0 || lacking[g.id] || present-leaving < size && size <= hosts:
+		case !whole || full > 0 || lacking[g.id] || undersized:
 			short = append(short, g.name)
 		}
 	}
-	r.addIfAny(healthWarn, "GROUP_DEGRADED", "groups are short of a replica or a notary", short)
+	r.addIfAny(healthWarn, "GROUP_DEGRADED", "groups are short of a replica or a notary, or have a replica that lags", short)
 	r.addIfAny(healthError, "GROUP_NO_MAJORITY", "groups have lost their majority, and refuse writes and fresh reads", stopped)
 }
 
