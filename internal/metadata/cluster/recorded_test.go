@@ -22,6 +22,14 @@ func TestTheRootsLogsOfLevel1ApplyAsTheyDid(t *testing.T) {
 	recorded.Replay(t, "testdata/level1.logs", foundedAt(level.One))
 }
 
+// These have every command. Some were founded at a lower level, and rise.
+func TestTheRootsLogsOfLevel2ApplyAsTheyDid(t *testing.T) {
+	t.Parallel()
+	recorded.Replay(t, "testdata/level2.logs", func(batch *tables.Batch, log recorded.Log) (recorded.Apply, error) {
+		return foundedAt(uint32(log.Origin))(batch, log)
+	})
+}
+
 func foundedAt(atLevel uint32) recorded.Found {
 	return func(batch *tables.Batch, log recorded.Log) (recorded.Apply, error) {
 		first := &clusterpb.Node{}

@@ -26,6 +26,12 @@ func TestTheLogsOfLevel1ApplyAsTheyDid(t *testing.T) {
 	recorded.Replay(t, "testdata/level1.logs", foundRecorded)
 }
 
+// These have every command and every query, and some rise from the levels below.
+func TestTheLogsOfLevel2ApplyAsTheyDid(t *testing.T) {
+	t.Parallel()
+	recorded.Replay(t, "testdata/level2.logs", foundRecorded)
+}
+
 func foundRecorded(batch *tables.Batch, log recorded.Log) (recorded.Apply, error) {
 	settings := &varvepb.Settings{}
 	if err := settings.UnmarshalVT(log.Seed); err != nil {

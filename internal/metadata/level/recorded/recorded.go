@@ -23,7 +23,7 @@ var otherFile = flag.String("recorded", "", "replay this recording in place of t
 type Log struct {
 	// Seed is the message from which the machine's package makes the first rows.
 	Seed []byte
-	// Origin and MirrorOf go with a namespace's Seed.
+	// Origin and MirrorOf go with a namespace's Seed. In the root's logs of level 2, Origin is the level at which it was founded.
 	Origin, MirrorOf uint64
 	Entries          []Entry
 	// Rows is the hash of all rows after the last entry.
