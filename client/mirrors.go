@@ -49,7 +49,7 @@ func (c *Client) TakeMirrorPlace(ctx context.Context, namespace string) (*uint32
 	return c.tradePlace(ctx, namespace, nil)
 }
 
-// ReturnMirrorPlace gives back one that the same access key has taken, and that no mirror has. It is Invalid below level 2.
+// ReturnMirrorPlace gives back one that the same access key has taken, and that no mirror has.
 func (c *Client) ReturnMirrorPlace(ctx context.Context, namespace string, place uint32) error {
 	_, err := c.tradePlace(ctx, namespace, &place)
 	return err

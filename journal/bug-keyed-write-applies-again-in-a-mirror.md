@@ -27,3 +27,16 @@ So the mirror must treat a repeat and a new write alike: apply both, or refuse e
 `TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell` expects it.
 
 **A lead that was no bug.** A fingerprint leaves out `recursive`. But a folder's path is empty or ends in a slash, and a file's does neither: `TestNoPathServesBothAChangeToAFileAndOneToAFolder`.
+
+## Closed, after 120cca21
+
+The refusal is back, since what it cost has gone. This build runs only at level 2 or above, so a roll never takes either side below that, and an older source still has 120cca21's command.
+
+- `mirror create` asks both clusters before it makes anything, and refuses one below level 2.
+- The gateway refuses a finish that has no witness, which only de1d3e55's command sends. This build's command goes on with such a mirror, and brings the keys. The state machine keeps its rule for that finish, since logs hold it.
+- A repeat fails for a finished mirror that lacks its source's keys. It is the check before a source is given up, and a note let that pass.
+
+`old_feed.go` and every branch for older sources are deleted. A source that is itself an unfinished mirror is still taken: to mirror it is the only way to write again to what it has, once the original is gone. The new mirror has all that this source has, and the command says what that may lack.
+
+**Tests.** `TestNoMirrorIsMadeFromOrIntoAClusterBelowLevelTwo`, `TestACommandThatBringsNoIdempotencyKeysCannotFinishAMirror` and `TestARepeatFailsForAMirrorThatAnOlderCommandFinishedWithoutIdempotencyKeys`, each with the real releases.
+`TestMirrorsGoFromAndIntoTheLastReleaseByEitherCommand` shows what still works.

@@ -31,3 +31,8 @@ A mirror that is never wrong must then refuse every name that it has not asked a
 | Take only names that hold their version's number, which no source has reached | No such namespace could ever have a `paper-2028`. |
 
 `TestAMirrorOfAnEarlierReleaseMisleadsNobodyByWhatThatCannotTell` expects it.
+
+## Closed, after 120cca21
+
+`mirror create` [refuses a source below level 2](bug-keyed-write-applies-again-in-a-mirror.md#closed-after-120cca21), and every other lists its removed snapshots. So `--removed-snapshots` is deleted.
+An older source goes through 120cca21, whose command keeps that flag and its limit. `TestNoMirrorIsMadeFromOrIntoAClusterBelowLevelTwo` has format 1.

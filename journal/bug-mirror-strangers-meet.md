@@ -33,3 +33,20 @@ Mirrors that hear nothing of each other cannot know which of them will be asked.
 **Still open.** Chance alone parts these: a mirror beyond its source's own places; one of a source that has been recovered, whose lost log may have given the next of its own (a tester, a model, read that this came again for certain); one whose place was given below level 2, or whose source was made by de1d3e55's command; and two mirrors of an earlier release, which share no party that could choose.
 Cousins may be neighbours, 10^8 numbers apart, and nothing stops a mirror that has used its numbers up.
 `TestAMirrorThatHasGivenAllItsOwnPlacesGivesNoneOfItsSources` expects it.
+
+## Closed, after 120cca21
+
+Some mirrors must be refused or share, so the operator now chooses: a place that was drawn by chance takes `--force`. Nothing is stranded, and no two mirrors of this build meet unless one of them, or one before it, was forced.
+
+| where to decide | result |
+| --- | --- |
+| In `givePlace`, with a flag in the command and the result | Not built. It needs two fields and level 3, and a source that runs 120cca21 would not tell. |
+| In the command, by the same tree (`mirror/place.go`) | Chosen. It takes the place, looks whether that is one of the source's own, and gives it back if not. |
+
+A recovered source draws by chance, and may hit a place of its own that its lost log gave. So any recovery of its own needs the flag too.
+A mirror lists its source's recoveries as well. Its own are those that leave no gap, or that go on at its own place.
+I had guessed that a forced mirror's own mirrors would need no flag. A test showed that they often do: a drawn place is mostly a leaf of the tree.
+
+The command does not ask how the source came by its own place. One that an earlier release drew by chance stays so, with its heirs.
+
+**Tests.** `TestAMirrorNeedsForceExactlyBeyondThePlacesThatAreItsSourcesOwn` (the 6th move and the 15th copy, as in the table above), and `TestAMirrorOfARecoveredSourceIsItselfRecovered`.

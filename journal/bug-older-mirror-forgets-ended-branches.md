@@ -21,3 +21,9 @@ A tester (a model) showed that a mirror's own mirror marked its branches too, th
 `TestARepeatMeetsNoLaterBranchThatCameFromTheLastRelease` expects it. So can a removal or a merge in a mirror in a cluster that is itself below level 2, whose log cannot take that. To refuse it [was tried, and undone](bug-keyed-write-applies-again-in-a-mirror.md). `TestARepeatedRemovalMeetsNoLaterBranchInAMirrorBelowLevelTwo` expects it.
 
 **Test.** `TestTheNameOfABranchThatEndedBelowLevelTwoRestsInItsMirror`, `TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches`, `TestARemovalThatAnEarlierReleaseHasAnsweredMeetsNoLaterBranchInItsMirror`, `TestABranchThatNeedsItsIDInAMirrorNeedsItInTheNext`, and the rolling drill.
+
+## Closed, after 120cca21
+
+Both open parts took a cluster below level 2, which `mirror create` [now refuses](bug-keyed-write-applies-again-in-a-mirror.md#closed-after-120cca21) on either side.
+The rest of every name for a day stays, for a source that is an unfinished mirror, and for what 120cca21's command brings from older ones.
+`TestMirrorsGoFromAndIntoTheLastReleaseByEitherCommand` repeats a removal and a merge of a name that the source has given again.

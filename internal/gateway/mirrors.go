@@ -5,18 +5,17 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // Import is one step in filling a mirror.
 func (g *Gateway) Import(ctx context.Context, r *varvepb.ImportRequest) (*varvepb.Outcome, error) {
-	ns, err := g.Namespaces.Lookup(ctx, r.Namespace)
-	if err == nil && namespace.ImportsAtLevelTwo(r) {
-		err = g.Namespaces.CheckLevel(level.Two, "that step of an import")
+	// Only de1d3e55's command finishes without a witness, and it brings no idempotency keys or ended branches.
+	if r.GetFinish() != nil && r.GetFinish().Witness == "" {
+		return nil, errs.New(errs.Invalid, "this `varve mirror create` is too old to finish a mirror; nothing was applied. Repeat it with the cluster's own build, which goes on from here")
 	}
+	ns, err := g.Namespaces.Lookup(ctx, r.Namespace)
 	var next uint64
 	if err == nil && r.GetFinish() != nil && ns.MirrorOf != 0 && ns.MirrorOf == r.SourceId {
 		next, err = g.reserveVersions(ctx, ns, r.GetFinish().Head)

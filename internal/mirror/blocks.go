@@ -29,8 +29,6 @@ type piece struct {
 	file    *pb.File
 	offset  uint64
 	data    []byte
-	// protection is the block's at the source, if that had to be asked for.
-	protection string
 	// lost says that the source has proof of its loss.
 	lost bool
 }
@@ -115,7 +113,7 @@ func (sh *shipper) send(ctx context.Context, s *shipment) {
 			return stopped(ctx)
 		}
 		defer sh.parcels.Release(1)
-		chosen, err := sh.byProtection(ctx, parcel)
+		chosen, err := sh.byProtection(parcel)
 		if err != nil {
 			return err
 		}
@@ -175,11 +173,11 @@ func (sh *shipper) findMissing(ctx context.Context, protection string, parcel []
 	return missing, err
 }
 
-// fetch reads small files of many versions in one request, if the source can, and any other block by its range.
+// fetch reads small files of many versions in one request, and any other block by its range.
 func (sh *shipper) fetch(ctx context.Context, pieces []*piece) error {
 	var small, others []*piece
 	for _, p := range pieces {
-		if !sh.old && sh.branch == "" && p.block.Size == p.file.Size && p.file.Size <= client.MaxBatchedBytes {
+		if sh.branch == "" && p.block.Size == p.file.Size && p.file.Size <= client.MaxBatchedBytes {
 			small = append(small, p)
 		} else {
 			others = append(others, p)

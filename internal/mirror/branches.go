@@ -13,7 +13,7 @@ import (
 // maxBranchPasses is how often what has been written to a branch meanwhile is fetched, before its writers count as faster.
 const maxBranchPasses = 20
 
-// branchKey tells a branch from others of its name, also at a release that has no IDs.
+// branchKey tells a branch from others of its name. Unlike its ID, it is the same on both sides.
 type branchKey struct {
 	name        string
 	base        uint64
@@ -34,14 +34,6 @@ type broughtBranch struct {
 	digest   string
 }
 
-// listBranches does not ask format 1, which has none.
-func (s *site) listBranches(ctx context.Context, described *pb.Namespace) ([]*pb.Transaction, error) {
-	if described.Branches == 0 {
-		return nil, nil
-	}
-	return s.listTransactions(ctx, true)
-}
-
 // checkBranch fails if the name is no longer that of a branch which was listed. Another's files would not fit its base.
 func (s *site) checkBranch(ctx context.Context, listed *pb.Transaction) error {
 	open, err := s.listTransactions(ctx, true)
@@ -59,7 +51,7 @@ func (j *job) beginBranch(ctx context.Context, branch *pb.Transaction) (id uint6
 
 // bringBranch has it as it was at one moment. It returns nil for one that ends meanwhile.
 func (j *job) bringBranch(ctx context.Context, branch *pb.Transaction) (_ *broughtBranch, err error) {
-	t, brought := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref, follows: j.canTell && j.canTake}, &broughtBranch{}
+	t, brought := &transfer{job: j, transaction: branch.Ref, branch: branch.Ref, follows: !j.sourceIsUnfinished}, &broughtBranch{}
 	if t.follows {
 		brought.asOf, err = t.followWrites(ctx, branch)
 	} else {
@@ -127,7 +119,7 @@ func (s *site) followBranch(ctx context.Context, branch *pb.Transaction, since u
 	}
 }
 
-// readTwice is for a source that cannot tell what has been written, or a mirror below level 2. If both readings agree, the branch was like that between them.
+// readTwice is for a source that is an unfinished mirror. If both readings agree, the branch was like that between them.
 func (t *transfer) readTwice(ctx context.Context, branch *pb.Transaction) (digest string, err error) {
 	if t.branchID, err = t.beginBranch(ctx, branch); err != nil {
 		return "", err
@@ -161,9 +153,7 @@ func (j *job) importEnded(ctx context.Context, page *pb.EndedBranches) error {
 
 // bringEnded keeps a job that repeats its merge or deletion in the mirror from a later branch of that name.
 func (j *job) bringEnded(ctx context.Context) error {
-	if !j.canTake {
-		return nil
-	} else if !j.canTell {
+	if j.sourceIsUnfinished {
 		anyName := &pb.EndedBranch{Name: names.AnyBranch, Role: pb.EndedBranch_PREVIOUS, RestMs: math.MaxUint64}
 		return j.importEnded(ctx, &pb.EndedBranches{Listed: []*pb.EndedBranch{anyName}})
 	}

@@ -16,8 +16,8 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// To look a path up costs about as much as to list so many files: among others, and by a Stat of its own.
-const lookUpCost, statCost = 4, 100
+// To look a path up costs about as much as to list so many files.
+const lookUpCost = 4
 
 // agreed is the last version that was found equal on both sides.
 type agreed struct {
@@ -59,7 +59,7 @@ func addTo[M proto.Message](sum hash.Hash, messages []M) {
 
 func (j *job) sumFiles(ctx context.Context, s *site, version uint64, sum hash.Hash) error {
 	files := 0
-	err := s.list(ctx, client.VersionRef(version), "", true, func(page *pb.ListResponse) error {
+	err := s.list(ctx, client.VersionRef(version), func(page *pb.ListResponse) error {
 		files += len(page.Files)
 		addTo(sum, page.Files)
 		return nil
@@ -72,11 +72,8 @@ func (j *job) sumFiles(ctx context.Context, s *site, version uint64, sum hash.Ha
 
 // sumChanges sums up the paths that differ from the agreed version, and the files there.
 func (j *job) sumChanges(ctx context.Context, s *site, version uint64, sum hash.Hash) error {
-	ref, cost := client.VersionRef(version), lookUpCost
-	if j.old {
-		cost = statCost
-	}
-	paths, err := s.diff(ctx, j.agreed.version, ref, j.agreed.files/cost)
+	ref := client.VersionRef(version)
+	paths, err := s.diff(ctx, j.agreed.version, ref, j.agreed.files/lookUpCost)
 	if err != nil {
 		return err
 	}
@@ -85,11 +82,8 @@ func (j *job) sumChanges(ctx context.Context, s *site, version uint64, sum hash.
 	for i, path := range sorted {
 		changes[i] = &pb.FeedChange{File: &pb.File{Path: path}, Deleted: paths[path]}
 	}
-	if j.old {
-		err = forEach(ctx, changes, func(ctx context.Context, change *pb.FeedChange) error { return s.stat(ctx, ref, change) })
-	}
 	addTo(sum, changes)
-	for len(sorted) > 0 && err == nil && !j.old {
+	for len(sorted) > 0 && err == nil {
 		n := pathsInRequest(sorted, func(path string) string { return path })
 		var page *pb.ListResponse
 		page, err = ask[pb.ListResponse](ctx, s, "List", &pb.ListRequest{Namespace: s.name, Ref: ref, Paths: sorted[:n]})
@@ -99,7 +93,7 @@ func (j *job) sumChanges(ctx context.Context, s *site, version uint64, sum hash.
 	return err
 }
 
-// sumBranch reads either side as the source's release allows, so that the two sum a branch up alike.
+// sumBranch sums up what a branch has changed of its base, alike on either side.
 func (j *job) sumBranch(ctx context.Context, s *site, branch *pb.Transaction, give sink) (digest string, err error) {
 	sum := sha256.New()
 	add := func(part *pb.FeedVersion) error {
@@ -108,13 +102,10 @@ func (j *job) sumBranch(ctx context.Context, s *site, branch *pb.Transaction, gi
 		}
 		return give(part)
 	}
-	switch {
-	case j.old:
-		err = oldFeed{source: s}.branch(ctx, branch, add)
-	case s == j.mirror && j.canTake && !j.finished:
+	if s == j.mirror && !j.finished {
 		_, _, err = s.followBranch(ctx, branch, 0, nil, add)
-	default:
-		err = ownFeed{source: s}.branch(ctx, branch, add)
+	} else {
+		err = s.follow(ctx, &pb.FeedRequest{After: branch.Base, SkipTo: branch.Ref}, add)
 	}
 	if err != nil {
 		return "", err

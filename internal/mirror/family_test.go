@@ -31,9 +31,7 @@ func TestEachMirrorInALineGetsAPlaceThatOnlyItsSourceGives(t *testing.T) {
 func TestAMirrorWhoseFinishWasRefusedLeavesItsNameToTheNext(t *testing.T) {
 	from, to := newPair(t)
 	from.commit(put("a", "1"))
-	if to.bringUntil(from, func() bool { return to.describe().Head == 1 }) {
-		t.Fatal("the mirror is finished")
-	}
+	to.leaveUnfinished(from)
 	finish := &varvepb.ImportRequest_Finish{Finish: &varvepb.ImportFinish{Head: 1, Witness: "txn-00000000"}}
 	_, err := to.Import(t.Context(), &varvepb.ImportRequest{Namespace: "tiles", SourceId: from.describe().ID, Step: finish})
 	wantError(t, err, client.Conflict, "recovered")
@@ -48,23 +46,33 @@ func TestAMirrorSaysIfAnyBeforeItLacksKeys(t *testing.T) {
 	sites[0].create()
 	sites[0].commit(put("a", "1"))
 	for i, to := range sites[1:] {
-		from := sites[i]
 		if i == 2 {
-			from = from.refusing("ListTransactions", client.Invalid) // As below level 2.
+			to.leaveUnfinished(sites[i])
+			continue
 		}
-		wantKeysNote(t, to.bring(from), i >= 2)
-		wantKeysNote(t, to.bring(from), i >= 2)
+		wantKeysNote(t, to.bring(sites[i]), i > 2)
+		wantKeysNote(t, to.bring(sites[i]), i > 2)
+	}
+}
+
+// leaveUnfinished brings a source that has one version.
+func (s site) leaveUnfinished(from site) {
+	s.t.Helper()
+	if s.bringUntil(from, func() bool { return s.describe().Head == 1 }) {
+		s.t.Fatal("the mirror is finished")
 	}
 }
 
 func TestABranchThatNeedsItsIDInAMirrorNeedsItInTheNext(t *testing.T) {
 	t.Parallel()
-	sites := newSites(t, 3)
-	sites[0].create()
-	sites[1].bring(sites[0].refusing("ListTransactions", client.Invalid))
+	sites := newSites(t, 4)
+	sites[3].create()
+	sites[3].commit(put("a", "1"))
+	sites[0].leaveUnfinished(sites[3])
+	sites[1].bring(sites[0])
 	sites[1].branch("nightly", put("a", "another job's"))
 	sites[2].bring(sites[1])
-	for _, s := range sites[1:] {
+	for _, s := range sites[1:3] {
 		merge := &varvepb.CommitTransactionRequest{Namespace: "tiles", Transaction: "nightly"}
 		wantError(t, s.Query(t.Context(), "tiles", "CommitTransaction", merge, &varvepb.Outcome{}), client.Invalid, "--branch-id")
 		s.wantClean()
@@ -93,12 +101,28 @@ func TestAKeyComparesWhatABranchHadTakenAwayAtTheSource(t *testing.T) {
 	to.wantClean()
 }
 
-func TestMirrorsGoOnBeyondThePlacesThatAreTheirSourcesOwn(t *testing.T) {
+// A line of first mirrors has five places of its own, and a first mirror has 14 to give.
+func TestAMirrorNeedsForceExactlyBeyondThePlacesThatAreItsSourcesOwn(t *testing.T) {
 	t.Parallel()
 	s := newSites(t, 1)[0]
 	s.create()
-	for i, source := 1, "tiles"; i <= 7; i, source = i+1, fmt.Sprint("move-", i) {
-		s.must(mirror.Once(t.Context(), mirror.Options{From: s.Client, To: s.Client, Source: source, Name: fmt.Sprint("move-", i)}))
+	bring := func(source, name string, byChance bool) {
+		t.Helper()
+		options := mirror.Options{From: s.Client, To: s.Client, Source: source, Name: name}
+		if byChance {
+			_, err := mirror.Once(t.Context(), options)
+			wantError(t, err, client.Conflict, "--force")
+			_, err = s.GetNamespace(t.Context(), name)
+			wantError(t, err, client.NotFound, "")
+			s.must(mirror.Once(t.Context(), mirror.Options{From: s.Client, To: s.Client, Source: source, Name: name, Force: true}))
+		}
+		s.must(mirror.Once(t.Context(), options)) // A repeat takes no place, and so needs no force.
+	}
+	for i, source := 1, "tiles"; i <= 6; i, source = i+1, fmt.Sprint("move-", i) {
+		bring(source, fmt.Sprint("move-", i), i == 6)
+	}
+	for i := 2; i <= 15; i++ {
+		bring("move-1", fmt.Sprint("copy-", i), i == 15)
 	}
 }
 

@@ -14,36 +14,22 @@ import (
 // sink takes versions, or their parts, in order.
 type sink func(*pb.FeedVersion) error
 
-// feed reads a source. Where a method has `from`, its first version begins at that path.
-type feed interface {
-	// commits gives each version that follows one, up to another.
-	commits(ctx context.Context, after uint64, from string, upTo uint64, give sink) error
-	// skip gives one version with all that has changed since the mirror's head, which the source need not have any more.
-	skip(ctx context.Context, head uint64, from string, to uint64, give sink) error
+// readCommits gives each of the source's versions that follow one, up to another. The first begins at the path `from`.
+func (j *job) readCommits(ctx context.Context, after uint64, from string, upTo uint64, give sink) error {
+	return j.source.follow(ctx, &pb.FeedRequest{After: after, From: from, UpTo: upTo}, give)
 }
 
-// ownFeed is that of a source which has the method Feed.
-type ownFeed struct{ source, mirror *site }
-
-func (f ownFeed) commits(ctx context.Context, after uint64, from string, upTo uint64, give sink) error {
-	return f.source.follow(ctx, &pb.FeedRequest{After: after, From: from, UpTo: upTo}, give)
-}
-
-func (f ownFeed) skip(ctx context.Context, head uint64, from string, to uint64, give sink) error {
+// readSkip gives one version, from a path on, with all that has changed since the mirror's head, which the source need not have any more.
+func (j *job) readSkip(ctx context.Context, head uint64, from string, to uint64, give sink) error {
 	request := &pb.FeedRequest{From: from, SkipTo: client.VersionRef(to)}
-	err := f.source.checkRetained(ctx, head)
+	err := j.source.checkRetained(ctx, head)
 	if errs.Is(err, errs.NotFound) {
-		return f.mirror.subtract(ctx, head, from, func(whole sink) error { return f.source.follow(ctx, request, whole) }, give)
+		return j.mirror.subtract(ctx, head, from, func(whole sink) error { return j.source.follow(ctx, request, whole) }, give)
 	} else if err != nil {
 		return err
 	}
 	request.After = head
-	return f.source.follow(ctx, request, give)
-}
-
-// branch gives what one has changed of its base.
-func (f ownFeed) branch(ctx context.Context, branch *pb.Transaction, give sink) error {
-	return f.source.follow(ctx, &pb.FeedRequest{After: branch.Base, SkipTo: branch.Ref}, give)
+	return j.source.follow(ctx, request, give)
 }
 
 // bringDeletions makes up for the skips, which had only what differs between the versions that are kept.

@@ -30,7 +30,7 @@ func (e *ending) run(ctx context.Context) (Report, error) {
 		if len(e.owed) < owed {
 			fruitless = 0
 		}
-		if !metChange(err) || e.finished || fruitless == maxFruitless || ctx.Err() != nil {
+		if !metChange(err) || fruitless == maxFruitless || ctx.Err() != nil {
 			return report, err
 		}
 		if err := e.catchUp(ctx); err != nil {
@@ -66,7 +66,8 @@ func (e *ending) attempt(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	return report, e.finish(ctx, finish, mirror)
+	_, err = e.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}})
+	return report, err
 }
 
 func (e *ending) checkWitness(ctx context.Context) error {
@@ -93,11 +94,11 @@ func (e *ending) bringRest(ctx context.Context) (*pb.ImportFinish, error) {
 	} else if mirror.Head < e.reached {
 		return nil, errs.New(errs.Conflict, "the mirror has lost its versions after %d", mirror.Head)
 	}
-	named, err := e.source.listNamed(ctx, source)
+	named, err := e.source.listNamed(ctx)
 	if err == nil {
-		err = e.bringSnapshots(ctx, e.withRemoved(named.snapshots), mirror.Head)
+		err = e.bringSnapshots(ctx, named.snapshots, mirror.Head)
 	}
-	if err == nil && mirror.Mirror.LacksDeletions && !e.old {
+	if err == nil && mirror.Mirror.LacksDeletions {
 		err = e.bringDeletions(ctx, mirror.Oldest, mirror.Mirror.DeletionsNext)
 	}
 	if err == nil {
@@ -109,7 +110,7 @@ func (e *ending) bringRest(ctx context.Context) (*pb.ImportFinish, error) {
 	if err != nil {
 		return nil, err
 	}
-	finish := &pb.ImportFinish{Head: mirror.Head, Settings: limitsOf(source.Settings)}
+	finish := &pb.ImportFinish{Head: mirror.Head, Settings: limitsOf(source.Settings), Witness: e.witness}
 	if finish.BranchIds, err = e.bringBranches(ctx, named.branches, mirror.Head); err != nil {
 		return nil, err
 	}
@@ -171,27 +172,6 @@ func (e *ending) hasBranch(ctx context.Context, branch *pb.Transaction) (bool, e
 	return false, err
 }
 
-func (e *ending) finish(ctx context.Context, finish *pb.ImportFinish, compared *pb.Namespace) error {
-	step := &pb.ImportRequest{Step: &pb.ImportRequest_Finish{Finish: finish}}
-	if e.canTake {
-		finish.Witness = e.witness
-		_, err := e.apply(ctx, step)
-		return err
-	}
-	// Below level 2 the log does not look at the witness, so a recovery at the last moment can only be noticed afterwards.
-	if err := e.checkWitness(ctx); err != nil {
-		return err
-	}
-	if _, err := e.apply(ctx, step); err != nil {
-		return err
-	}
-	now, err := e.mirror.describe(ctx)
-	if e.finished = true; err == nil && len(now.Recoveries) != len(compared.Recoveries) {
-		_, err = e.repeat(ctx)
-	}
-	return err
-}
-
 // repeat is for a namespace that is no mirror now. It succeeds only if the source could be given up.
 func (j *job) repeat(ctx context.Context) (Report, error) {
 	directory, err := ask[pb.ListNamespacesResponse](ctx, j.mirror, "ListNamespaces", &pb.ListNamespacesRequest{})
@@ -210,12 +190,15 @@ func (j *job) repeat(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	lacks, err := j.findShortfall(ctx, source, mirror, j.isSameBranch)
+	if err == nil && !lacks.laterVersions { // Otherwise it lacks their keys as a matter of course.
+		lacks.keys, err = j.lacksKeys(ctx, source)
+	}
 	if err != nil {
 		return Report{}, err
 	} else if lacks.String() != "" {
 		return Report{}, j.errFinished(lacks)
 	}
-	named, err := j.source.listNamed(ctx, source)
+	named, err := j.source.listNamed(ctx)
 	if err == nil {
 		err = j.bringHealed(ctx, source, &named)
 	}
@@ -241,39 +224,26 @@ func (j *job) report(ctx context.Context, source, mirror *pb.Namespace, lacks sh
 	if late := lacks.String(); late != "" {
 		r.Notes = append(r.Notes, "the source is still being written, and the mirror lacks "+late)
 	}
-	switch {
-	case j.finished:
-	case j.canTake && !j.canTell:
+	if j.sourceIsUnfinished {
+		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions, snapshots and idempotency keys of its own source")
+	}
+	if j.sourceIsUnfinished && !j.finished {
 		r.Notes = append(r.Notes, "the source does not tell which branches have ended, so for a day a branch is removed here, or a new one merged, only with --branch-id, "+
 			"as `varve branch ls` gives it")
-	case !j.canTake:
-		r.Notes = append(r.Notes, "this cluster is below level 2, so the mirror does not know which branches have ended; "+
-			"for a day, merge and remove branches here only with --branch-id, as `varve branch ls` gives it")
 	}
-	keyless, err := j.mayLackKeys(ctx, source)
+	keyless, err := j.source.mayLackBrought(ctx, source)
 	if err != nil {
 		return Report{}, err
 	} else if keyless {
-		r.Notes = append(r.Notes, "the mirror may lack idempotency keys, which only this release's command brings, from a whole namespace and between clusters at level 2; "+
-			"a job that is repeated here then commits again")
-	}
-	if source.Mirror != nil {
-		r.Notes = append(r.Notes, "the source is itself a mirror that is not finished, and may lack versions and snapshots of its own source")
-	}
-	if j.old {
-		r.Notes = append(r.Notes, "the source's release does not tell S3's ETags and folder markers, the deletions of expired versions, or what a branch has moved, "+
-			"deleted as a folder or written on a condition; see \"From earlier releases\" in docs/operating.md before you give the source up")
+		r.Notes = append(r.Notes, "the source was itself a mirror, and may lack idempotency keys of its own source; a job that first ran there then commits again, here as at the source")
 	}
 	if source.Public && !mirror.Public {
 		r.Notes = append(r.Notes, "the source is public, and this is not; `varve ns set "+j.Name+" --public` opens it")
 	}
 	if j.protections.weaker.Load() {
-		r.Notes = append(r.Notes, "some files chose a protection at the source that this namespace has no equal of, and are weaker here; `varve ns set "+j.Name+"` raises it")
+		r.Notes = append(r.Notes, "some files had a protection at the source that this namespace has no equal of, and are weaker here; `varve ns set "+j.Name+"` raises it")
 	} else if scheme := j.protections.unmatched(); scheme != "" && !j.created { // An earlier run may have brought such files.
-		r.Notes = append(r.Notes, "this namespace has no equal of "+scheme+", so any file that chose that at the source is weaker here; `varve ns set "+j.Name+"` raises it")
-	}
-	if j.byChance {
-		r.Notes = append(r.Notes, "the source has set no version numbers aside for this mirror, so only chance keeps it from those of its other mirrors")
+		r.Notes = append(r.Notes, "this namespace has no equal of "+scheme+", so any file that had that at the source is weaker here; `varve ns set "+j.Name+"` raises it")
 	}
 	if r.LostFiles, err = j.mirror.countLost(ctx); r.LostFiles > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("files whose bytes are lost for good (%d) are here without them; `varve lost %s` lists them, "+

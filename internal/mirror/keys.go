@@ -13,7 +13,7 @@ import (
 // bringKeys imports the idempotency keys of the versions up to a head, so that a write which is repeated in the mirror is replayed.
 // They come oldest first, so a page that has only later ones ends it, however fast the source is written.
 func (j *job) bringKeys(ctx context.Context, source *pb.Namespace, head uint64) error {
-	if err := j.bringListed(ctx, head); err != nil || !j.canTell || !j.canTake || head == 0 {
+	if err := j.bringListed(ctx, head); err != nil || j.sourceIsUnfinished || head == 0 {
 		return err
 	}
 	if lacks, err := j.source.mayLackBrought(ctx, source); err != nil || lacks {
@@ -49,7 +49,7 @@ func hasKeyUpTo(page *pb.UsedKeys, version uint64) bool {
 }
 
 func (j *job) bringListed(ctx context.Context, head uint64) error {
-	for from := (&pb.KeysPlace{}); from != nil && j.listsKeys && j.canTake; {
+	for from := (&pb.KeysPlace{}); from != nil; {
 		page, err := j.source.listKeys(ctx, from)
 		if err != nil || !hasKeyUpTo(page, head) {
 			return err
@@ -62,16 +62,8 @@ func (j *job) bringListed(ctx context.Context, head uint64) error {
 	return nil
 }
 
-// mayLackKeys is true if a side cannot tell or take them, or the source may itself lack some.
-// Otherwise it looks for the source's oldest in a mirror that was finished before this run,
-// perhaps below level 2, or by de1d3e55's command.
-func (j *job) mayLackKeys(ctx context.Context, source *pb.Namespace) (bool, error) {
-	if !j.canTell || !j.canTake {
-		return true, nil
-	}
-	if lacks, err := j.source.mayLackBrought(ctx, source); err != nil || lacks || !j.finished {
-		return lacks, err
-	}
+// lacksKeys looks for the source's oldest in a finished mirror. One that was made below level 2, or by de1d3e55's command, got none.
+func (j *job) lacksKeys(ctx context.Context, source *pb.Namespace) (bool, error) {
 	page, err := j.source.listKeys(ctx, &pb.KeysPlace{})
 	if err != nil {
 		return false, err

@@ -3,7 +3,7 @@
 // It is a client of both and keeps nothing. How far it has come is in the mirror's own log, which applies a version only to
 // the one before it. So it can stop at any moment, and can run twice at once.
 //
-// A round reads the source's feed (feed.go, or old_feed.go for builds that have none), cuts that into batches (batches.go),
+// A round reads the source's feed (feed.go), cuts that into batches (batches.go),
 // sends each batch's missing blocks (blocks.go), and imports the batches in order (transfer.go). Snapshots (named.go) and branches
 // (branches.go) follow, and all is compared with the source (shortfall.go) before the finish (finish.go).
 package mirror
@@ -33,8 +33,8 @@ type Options struct {
 	Where string
 	// Create shapes the mirror if it is new. Unless it says something of protection, that is the source's.
 	Create client.CreateOptions
-	// RemovedSnapshots names those that the source has had. An earlier release does not list them, so for one it must not be nil.
-	RemovedSnapshots []string
+	// Force makes a mirror even if only chance keeps its version numbers from those of another (place.go).
+	Force bool
 	// Begun, if set, is called once there is a mirror to go on with.
 	Begun func()
 	// Sent, if set, is told of the bytes of each upload.
@@ -59,22 +59,19 @@ type Report struct {
 type job struct {
 	Options
 	source, mirror *site
-	feed           feed
-	// old is set if the source runs an earlier release.
-	old bool
-	// listsKeys and canTake are set if the source's cluster, and the mirror's, are at level 2. canTell is set if the source then also lists
-	// its ended branches, and what has been written to an open one. One that is itself an unfinished mirror may not have them whole.
-	listsKeys, canTell, canTake bool
+	// sourceIsUnfinished is set if the source is itself a mirror that is still being filled. It may then lack idempotency keys and
+	// ended branches, and cannot tell what has been written to an open one.
+	sourceIsUnfinished bool
 	// finished is set once the mirror is known to be. healing are the transactions that this run has then begun.
 	finished bool
 	healing  sync.Map
 	// reached is the source's head that this run has last caught up with.
 	reached uint64
-	// created is set if this run has made the mirror, and byChance if the source then gave it no place.
-	created, byChance bool
-	agreed            agreed
-	protections       protections
-	sentBytes         atomic.Int64
+	// created is set if this run has made the mirror.
+	created     bool
+	agreed      agreed
+	protections protections
+	sentBytes   atomic.Int64
 	// steps counts what has been imported, by which a failure is known to have followed progress.
 	steps atomic.Int64
 }
@@ -91,15 +88,14 @@ func Once(ctx context.Context, options Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	if j.finished = mirror.Mirror == nil; !j.finished && j.Begun != nil {
-		j.Begun()
-	}
-	if err := j.findLevels(ctx, source); err != nil {
-		return Report{}, err
-	} else if j.finished {
+	j.finished = mirror.Mirror == nil
+	if j.finished {
 		return j.repeat(ctx)
 	}
-	owed, err := j.source.listBranches(ctx, source)
+	if j.Begun != nil {
+		j.Begun()
+	}
+	owed, err := j.source.listTransactions(ctx, true)
 	if err != nil {
 		return Report{}, err
 	}
@@ -125,8 +121,8 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 	if source, err = j.source.describe(ctx); err != nil {
 		return nil, nil, err
 	}
-	j.source.id, j.old = source.Id, source.Origin == nil
-	if err := j.checkRemoved(ctx); err != nil {
+	j.source.id, j.sourceIsUnfinished = source.Id, source.Mirror != nil
+	if err := j.checkLevels(ctx, source); err != nil {
 		return nil, nil, err
 	}
 	if mirror, err = j.mirror.describe(ctx); errs.Is(err, errs.NotFound) {
@@ -139,9 +135,6 @@ func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error
 		return nil, nil, err
 	}
 	j.mirror.id = mirror.Id
-	if j.feed = (ownFeed{j.source, j.mirror}); j.old {
-		j.feed = oldFeed{j.source, j.mirror}
-	}
 	if err := j.learnProtections(ctx, source.Settings, mirror.Settings); err != nil || mirror.Mirror == nil {
 		return source, mirror, err
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
@@ -19,40 +18,14 @@ type named struct {
 	branches  []*pb.Transaction
 }
 
-// listNamed asks only for what the source's build knows.
-func (s *site) listNamed(ctx context.Context, described *pb.Namespace) (n named, err error) {
-	if n.snapshots, err = s.listSnapshots(ctx, described.Origin != nil); err == nil {
-		n.branches, err = s.listBranches(ctx, described)
+// listNamed includes the snapshots that have been removed.
+func (s *site) listNamed(ctx context.Context) (n named, err error) {
+	n.snapshots, err = s.listSnapshots(ctx)
+	if err != nil {
+		return n, err
 	}
+	n.branches, err = s.listTransactions(ctx, true)
 	return n, err
-}
-
-// checkRemoved keeps a mirror of an earlier release from giving a cited name again. Such a source lists no removed snapshot, but knows one by its name.
-func (j *job) checkRemoved(ctx context.Context) error {
-	if j.old && j.RemovedSnapshots == nil {
-		return errs.New(errs.Invalid, "the source runs an earlier release, which does not list its removed snapshots, so the mirror could give their names again; "+
-			"name them with --removed-snapshots NAME,NAME, or give --removed-snapshots= if there are none")
-	}
-	return forEach(ctx, j.RemovedSnapshots, func(ctx context.Context, name string) error {
-		_, err := ask[pb.ListResponse](ctx, j.source, "List", &pb.ListRequest{Namespace: j.Source, Ref: name, Limit: 1})
-		if errs.Is(err, errs.NotFound) && strings.Contains(err.Error(), "has been removed") {
-			return nil
-		} else if err == nil || errs.Is(err, errs.NotFound) {
-			return errs.New(errs.Invalid, "the source has removed no snapshot named %q", name)
-		}
-		return err
-	})
-}
-
-// withRemoved adds those that an earlier release does not list. It has no origin but 0, and does not tell their versions.
-func (j *job) withRemoved(listed []*pb.Snapshot) []*pb.Snapshot {
-	if !j.old {
-		return listed
-	}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(j.RemovedSnapshots))) {
-		listed = append(listed, &pb.Snapshot{Name: name, Removed: true})
-	}
-	return listed
 }
 
 // between returns, in order, the versions that they keep between two others.
@@ -95,7 +68,7 @@ func partition[T any](all []T, chosen func(T) bool) (in, out []T) {
 
 // lacking returns those of some snapshots whose names the mirror does not have.
 func (j *job) lacking(ctx context.Context, snapshots []*pb.Snapshot) ([]*pb.Snapshot, error) {
-	present, err := j.mirror.listSnapshots(ctx, true)
+	present, err := j.mirror.listSnapshots(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -13,17 +13,6 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// The source answers the question about its ended branches as one does below level 2.
-func TestTheNameOfABranchThatEndedBelowLevelTwoRestsInItsMirror(t *testing.T) {
-	from, to := newPair(t)
-	from.commit(put("a", "1"))
-	from.branch("nightly", put("a", "2"))
-	must(t, from.Transaction("tiles", "nightly").Abort(t.Context()))
-	wantKeysNote(t, to.bring(from.refusing("ListTransactions", client.Invalid)), true)
-	wantError(t, from.repeatRemoval(), client.Invalid, "given again")
-	wantError(t, to.repeatRemoval(), client.Invalid, "--branch-id")
-}
-
 func (s site) repeatRemoval() error {
 	s.branch("nightly", put("a", "another job's"))
 	// The library itself would send the ID of the branch that it has made.
@@ -37,7 +26,7 @@ func wantKeysNote(t *testing.T, report mirror.Report, want bool) {
 	}
 }
 
-// An unfinished mirror has not been told of ended branches yet. Nor does an earlier release tell.
+// An unfinished mirror has not been told of ended branches yet.
 func TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches(t *testing.T) {
 	t.Parallel()
 	sites := newSites(t, 4)
@@ -46,9 +35,7 @@ func TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches(t *t
 	from.commit(put("a", "1"))
 	from.branch("nightly", put("a", "2"))
 	must(t, from.Transaction("tiles", "nightly").Abort(t.Context()))
-	if sites[1].bringUntil(from, func() bool { return sites[1].describe().Head == 1 }) {
-		t.Fatal("the mirror is finished")
-	}
+	sites[1].leaveUnfinished(from)
 	wantKeysNote(t, sites[2].bring(sites[1]), true)
 	wantKeysNote(t, sites[3].bring(sites[2]), true)
 	for _, s := range sites[2:] {

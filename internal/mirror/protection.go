@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
@@ -56,13 +57,19 @@ func usualParity(s *pb.Settings, b *pb.Block) uint32 {
 	return block.SchemeFor(s, "", int(b.Size)).GetParity()
 }
 
-// choose returns the protection to ask for a block, or "" for the default.
-func (p *protections) choose(b *pb.Block) string {
-	chosen, weaker := p.match(b)
-	if weaker {
-		p.weaker.Store(true)
-	}
-	return chosen
+// namesProtection reports whether the command was told how to protect the mirror.
+func namesProtection(asked client.Settings) bool {
+	return asked.Protection != "" || asked.Copies != 0 || asked.Stripe != (client.Stripe{})
+}
+
+// wasChosen reports whether a mirror has the protection that the command was told. That shapes only a new mirror, so somebody
+// who asks for five copies of one that exists has not agreed to its two.
+func wasChosen(asked client.Settings, mirror *pb.Settings) bool {
+	stripe := client.Stripe{Data: mirror.GetStripe().GetData(), Parity: mirror.GetStripe().GetParity()}
+	sameKind := asked.Protection == "" || asked.Protection == mirror.GetProtection()
+	sameCopies := asked.Copies == 0 || asked.Copies == 1+mirror.GetCopies().GetParity()
+	sameStripe := asked.Stripe == client.Stripe{} || asked.Stripe == stripe
+	return namesProtection(asked) && sameKind && sameCopies && sameStripe
 }
 
 // unmatched returns a scheme that a file may choose at the source, and that the mirror has no equal of, or "".
@@ -77,63 +84,46 @@ func (p *protections) unmatched() string {
 	return ""
 }
 
+// match returns the protection to ask for a block, or "" for the default, and whether it then survives fewer losses than at the source.
 func (p *protections) match(b *pb.Block) (chosen string, weaker bool) {
-	had, chosen := block.Scheme{Data: 1}, block.Erasure
-	if _, err := fmt.Sscanf(b.Protection, "%d+%d", &had.Data, &had.Parity); err != nil {
-		had.Data, had.Parity, chosen = 1, had.Data-1, block.Replicated // It is such as "3x", or empty.
+	had, kind := &block.Scheme{Data: 1}, block.Erasure
+	_, err := fmt.Sscanf(b.Protection, "%d+%d", &had.Data, &had.Parity)
+	if err != nil {
+		had.Data, had.Parity, kind = 1, had.Data-1, block.Replicated // It is such as "3x", or empty.
 	}
-	usual := usualParity(p.source, b)
-	if !p.mayBeChosen() || had.Parity < usual || had.Parity == usual && (had.Data == 1 || p.source.GetProtection() != block.Replicated) {
-		return "", false
-	}
-	scheme, parity := block.SchemeFor(p.mirror, chosen, int(b.Size)), usualParity(p.mirror, b)
-	if scheme.GetParity() < parity || block.Width(scheme) > p.machines || chosen == block.Erasure && scheme.GetData() == 1 {
-		chosen = ""
-	} else {
-		parity = scheme.GetParity()
+	scheme, parity := block.SchemeFor(p.mirror, kind, int(b.Size)), usualParity(p.mirror, b)
+	isOfThatKind := kind == block.Replicated || scheme.GetData() > 1
+	serves := isOfThatKind && scheme.GetParity() >= parity && block.Width(scheme) <= p.machines
+	if serves && p.commitChose(had, b) {
+		chosen, parity = kind, scheme.GetParity()
 	}
 	return chosen, parity < had.Parity
 }
 
-// byProtection sorts out the pieces that need another than the default.
-func (sh *shipper) byProtection(ctx context.Context, parcel []*piece) (map[string][]*piece, error) {
-	if err := sh.askProtections(ctx, parcel); err != nil {
-		return nil, err
-	}
+// commitChose reports whether a block has more at the source than the default there would give it.
+func (p *protections) commitChose(had *block.Scheme, b *pb.Block) bool {
+	usual := usualParity(p.source, b)
+	stripeAmongCopies := had.Data > 1 && p.source.GetProtection() == block.Replicated
+	return p.mayBeChosen() && (had.Parity > usual || had.Parity == usual && stripeAmongCopies)
+}
+
+// byProtection sorts out the pieces that need another than the default. It fails before any is stored under less than it had.
+func (sh *shipper) byProtection(parcel []*piece) (map[string][]*piece, error) {
+	// A finished mirror is only sent what it has lost, and any protection is better than that.
+	mayBeWeaker := sh.finished || wasChosen(sh.Create.Settings, sh.protections.mirror)
 	sorted := map[string][]*piece{}
 	for _, p := range parcel {
-		if chosen := sh.protections.choose(&pb.Block{Size: p.block.Size, Protection: cmp.Or(p.block.Protection, p.protection)}); chosen != "" {
+		chosen, weaker := sh.protections.match(p.block)
+		if weaker && !mayBeWeaker {
+			return nil, errs.New(errs.Invalid, "%q is kept as %s at the source, and the mirror has nothing as strong; raise its protection with `varve ns set %s`, "+
+				"or give --protection %s to accept what it has", p.file.Path, p.block.Protection, sh.Name, sh.protections.mirror.GetProtection())
+		}
+		if weaker {
+			sh.protections.weaker.Store(true)
+		}
+		if chosen != "" {
 			sorted[chosen] = append(sorted[chosen], p)
 		}
 	}
 	return sorted, nil
-}
-
-// askProtections asks file by file, for a source whose feed does not tell them.
-func (sh *shipper) askProtections(ctx context.Context, parcel []*piece) error {
-	var files [][]*piece
-	for _, p := range parcel {
-		switch last := len(files) - 1; {
-		case p.block.Protection != "" || !sh.protections.mayBeChosen():
-		case last >= 0 && files[last][0].file == p.file:
-			files[last] = append(files[last], p)
-		default:
-			files = append(files, []*piece{p})
-		}
-	}
-	return forEach(ctx, files, func(ctx context.Context, pieces []*piece) error {
-		request := &pb.StatRequest{Namespace: sh.Source, Ref: refOf(pieces[0].version, sh.branch), Path: pieces[0].file.Path}
-		stat, err := ask[pb.StatResponse](ctx, sh.source, "Stat", request)
-		if errs.Is(err, errs.NotFound) {
-			return nil // The reading of its bytes deals with that.
-		}
-		told := map[string]string{}
-		for _, b := range stat.GetBlocks() {
-			told[b.Sha256] = b.Protection
-		}
-		for _, p := range pieces {
-			p.protection = told[p.block.Sha256]
-		}
-		return err
-	})
 }

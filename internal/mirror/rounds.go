@@ -80,7 +80,7 @@ func (p *pass) round(ctx context.Context) error {
 	}
 	if err == nil && t.head < p.target {
 		after, from := t.head, t.stagedUpTo(t.nextVersion())
-		err = t.run(ctx, func(ctx context.Context, give sink) error { return p.feed.commits(ctx, after, from, p.target, give) })
+		err = t.run(ctx, func(ctx context.Context, give sink) error { return p.readCommits(ctx, after, from, p.target, give) })
 	}
 	if err != nil {
 		return err
@@ -113,7 +113,7 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 	}
 	p.held[0]()
 	p.held = [2]func(){p.held[1], release}
-	named, err := p.source.listNamed(ctx, source)
+	named, err := p.source.listNamed(ctx)
 	if err != nil {
 		return err
 	}
@@ -122,12 +122,9 @@ func (p *pass) skipExpired(ctx context.Context, t *transfer, source *pb.Namespac
 			return err
 		}
 		after, from := t.head, t.stagedUpTo(version)
-		if err := t.run(ctx, func(ctx context.Context, give sink) error { return p.feed.skip(ctx, after, from, version, give) }); err != nil {
+		if err := t.run(ctx, func(ctx context.Context, give sink) error { return p.readSkip(ctx, after, from, version, give) }); err != nil {
 			return err
 		}
-	}
-	if p.old {
-		return nil
 	}
 	return p.bringDeletions(ctx, p.oldest, nil) // At once, since the source forgets them as its retention moves on.
 }

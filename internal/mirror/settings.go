@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"math/rand/v2"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/era"
@@ -17,19 +16,20 @@ const usualCopiesParity, usualStripeParity = 2, 3
 // stagedBytes is the cap until the mirror is finished. What stopped runs have sent must not count against the next.
 const stagedBytes = 256 << 40
 
-// create makes the mirror. One that is refused gives its place back, of which an access key gets only so many.
 func (j *job) create(ctx context.Context, source *pb.Namespace) error {
-	if err := j.checkNamesFit(ctx, source); err != nil {
+	if err := j.checkNamesFit(ctx); err != nil {
 		return err
 	}
-	id, err := j.drawID(ctx)
+	id, err := j.takePlace(ctx)
 	if err != nil {
 		return err
 	}
-	if err = j.createAs(ctx, id, source); err != nil && !errs.Is(err, errs.Unknown) && !j.old {
-		if made, asked := j.mirror.describe(ctx); errs.Is(asked, errs.NotFound) || asked == nil && made.Id != id {
-			_ = j.From.ReturnMirrorPlace(j.source.bind(ctx), j.Source, era.PlaceOf(id)) // Otherwise it stays unused.
-		}
+	err = j.checkPlace(ctx, era.PlaceOf(id))
+	if err == nil {
+		err = j.createAs(ctx, id, source)
+	}
+	if err != nil && !errs.Is(err, errs.Unknown) {
+		j.returnPlace(ctx, id)
 	}
 	return err
 }
@@ -39,7 +39,7 @@ func (j *job) create(ctx context.Context, source *pb.Namespace) error {
 func (j *job) createAs(ctx context.Context, id uint64, source *pb.Namespace) error {
 	ctx, options, s := j.mirror.bind(ctx), j.Create, source.Settings
 	options.MaxStagedBytes = stagedBytes
-	if options.Protection != "" || options.Copies != 0 || options.Stripe != (client.Stripe{}) {
+	if namesProtection(options.Settings) {
 		return j.To.CreateMirror(ctx, j.Name, id, source, options)
 	}
 	if s.GetProtection() == "auto" && s.GetCopies().GetParity() <= usualCopiesParity && s.GetStripe().GetParity() <= usualStripeParity {
@@ -62,33 +62,12 @@ func (j *job) createAs(ctx context.Context, id uint64, source *pb.Namespace) err
 	return j.To.CreateMirror(ctx, j.Name, id, source, options)
 }
 
-// drawID has the source choose the mirror's place among its others. An earlier release cannot.
-func (j *job) drawID(ctx context.Context) (_ uint64, err error) {
-	id := rand.Uint64()>>1 | 1<<33
-	var place *uint32
-	if !j.old {
-		place, err = j.From.TakeMirrorPlace(j.source.bind(ctx), j.Source)
-	}
-	if errs.Is(err, errs.Denied) {
-		return 0, j.source.blamed(errs.New(errs.Denied, "a mirror needs an access key that may read %s, even if that is public, "+
-			"since no version numbers are set aside for it otherwise; `varve get -r` and `varve put -r` copy one version", j.Source))
-	} else if err != nil {
-		return 0, j.source.blamed(err)
-	} else if err == nil && place == nil && !j.old {
-		return 0, j.source.blamed(errs.New(errs.Full, "no more version numbers are set aside for this access key's mirrors; use another key, or mirror one of the mirrors"))
-	}
-	if j.byChance = place == nil; j.byChance {
-		return id, nil
-	}
-	return era.AtPlace(era.InFamily(id, j.source.id), *place), nil
-}
-
 // checkNamesFit refuses a name that is too long beside a snapshot's or a branch's, which could then be neither removed nor reached through S3.
-func (j *job) checkNamesFit(ctx context.Context, source *pb.Namespace) error {
+func (j *job) checkNamesFit(ctx context.Context) error {
 	if len(j.Name) <= len(j.Source) {
 		return nil
 	}
-	named, err := j.source.listNamed(ctx, source)
+	named, err := j.source.listNamed(ctx)
 	check := func(name string) {
 		if names.CheckSnapshot(j.Source, name) == nil && names.CheckSnapshot(j.Name, name) != nil {
 			err = errs.New(errs.Invalid, "%s--%s is too long for an S3 bucket; give the mirror a shorter name", j.Name, name)

@@ -12,6 +12,8 @@ import (
 // shortfall is what a source has now, and its mirror has not.
 type shortfall struct {
 	olderVersions, laterVersions bool
+	// keys is set if it lacks idempotency keys.
+	keys bool
 	// These are names. The removed are those of snapshots that the source has had, and that are not taken in the mirror, or mean something else.
 	snapshots, removed, branches []string
 }
@@ -25,6 +27,9 @@ func (s shortfall) String() string {
 	}
 	if s.laterVersions {
 		parts = append(parts, "its later versions")
+	}
+	if s.keys {
+		parts = append(parts, "its idempotency keys, so a job that is repeated here commits again")
 	}
 	list := func(kind string, names []string) {
 		if len(names) > mostNames {
@@ -43,9 +48,9 @@ func (s shortfall) String() string {
 // findShortfall asks both sides about everything, whatever has been imported. It brings the source's head up to date.
 func (j *job) findShortfall(ctx context.Context, source, mirror *pb.Namespace, has func(context.Context, *pb.Transaction) (bool, error)) (shortfall, error) {
 	lacks := shortfall{olderVersions: mirror.Oldest > source.Oldest}
-	named, err := j.source.listNamed(ctx, source)
+	named, err := j.source.listNamed(ctx)
 	if err == nil {
-		err = j.compareSnapshots(ctx, j.withRemoved(named.snapshots), source.Head, &lacks)
+		err = j.compareSnapshots(ctx, named.snapshots, &lacks)
 	}
 	if err != nil {
 		return lacks, err
@@ -72,8 +77,8 @@ func (j *job) findShortfall(ctx context.Context, source, mirror *pb.Namespace, h
 	return lacks, err
 }
 
-func (j *job) compareSnapshots(ctx context.Context, snapshots []*pb.Snapshot, sourceHead uint64, lacks *shortfall) error {
-	listed, err := j.mirror.listSnapshots(ctx, true)
+func (j *job) compareSnapshots(ctx context.Context, snapshots []*pb.Snapshot, lacks *shortfall) error {
+	listed, err := j.mirror.listSnapshots(ctx)
 	if err != nil {
 		return err
 	}
@@ -85,8 +90,7 @@ func (j *job) compareSnapshots(ctx context.Context, snapshots []*pb.Snapshot, so
 	for _, theirs := range snapshots {
 		switch ours := present[theirs.Name]; {
 		case theirs.Removed:
-			// An earlier release does not tell which version it named.
-			if ours == nil || !ours.Removed && ours.Version != theirs.Version && (!j.old || ours.Version > sourceHead) {
+			if ours == nil || !ours.Removed && ours.Version != theirs.Version {
 				lacks.removed = append(lacks.removed, theirs.Name)
 			}
 		case ours == nil || ours.Removed || ours.Version != theirs.Version:

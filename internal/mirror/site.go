@@ -60,7 +60,7 @@ func ask[T any, Reply reply[T]](ctx context.Context, s *site, method string, req
 	return out, s.blamed(s.Query(s.bind(ctx), s.name, method, request, knownFields{Reply(out)}))
 }
 
-// describe checks the ID itself, since format 1 does not.
+// describe fails if the name has since been given to another namespace.
 func (s *site) describe(ctx context.Context) (*pb.Namespace, error) {
 	ns, err := ask[pb.Namespace](ctx, s, "GetNamespace", &pb.GetNamespaceRequest{Name: s.name})
 	if err == nil && s.id != 0 && ns.Id != s.id {
@@ -74,9 +74,9 @@ func (s *site) checkRetained(ctx context.Context, version uint64) error {
 	return err
 }
 
-// list visits the pages of a ref's files, from a path on.
-func (s *site) list(ctx context.Context, ref, from string, blocks bool, visit func(*pb.ListResponse) error) error {
-	request := &pb.ListRequest{Namespace: s.name, Ref: ref, Recursive: true, From: []byte(from), Limit: pageFiles, Blocks: blocks}
+// list visits the pages of a ref's files, with their blocks.
+func (s *site) list(ctx context.Context, ref string, visit func(*pb.ListResponse) error) error {
+	request := &pb.ListRequest{Namespace: s.name, Ref: ref, Recursive: true, Limit: pageFiles, Blocks: true}
 	for {
 		page, err := ask[pb.ListResponse](ctx, s, "List", request)
 		if err == nil {
@@ -88,8 +88,9 @@ func (s *site) list(ctx context.Context, ref, from string, blocks bool, visit fu
 	}
 }
 
-func (s *site) listSnapshots(ctx context.Context, removed bool) (all []*pb.Snapshot, _ error) {
-	for request := (&pb.ListSnapshotsRequest{Namespace: s.name, Removed: removed}); ; {
+// listSnapshots includes those that have been removed.
+func (s *site) listSnapshots(ctx context.Context) (all []*pb.Snapshot, _ error) {
+	for request := (&pb.ListSnapshotsRequest{Namespace: s.name, Removed: true}); ; {
 		page, err := ask[pb.ListSnapshotsResponse](ctx, s, "ListSnapshots", request)
 		if err != nil {
 			return nil, err
@@ -148,7 +149,7 @@ func (s *site) stat(ctx context.Context, ref string, change *pb.FeedChange) erro
 	file.Size, file.Version, file.ModifiedUnixMs = got.GetSize(), got.GetVersion(), got.GetModifiedUnixMs()
 	file.ContentType, file.Metadata, file.S3Headers = got.GetContentType(), got.GetMetadata(), got.GetS3Headers()
 	for _, b := range stat.Blocks {
-		file.Blocks = append(file.Blocks, &pb.Block{Sha256: b.Sha256, Size: b.Size})
+		file.Blocks = append(file.Blocks, &pb.Block{Sha256: b.Sha256, Size: b.Size, Protection: b.Protection})
 	}
 	return nil
 }

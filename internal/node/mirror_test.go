@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
@@ -28,6 +29,10 @@ func (s salvaging) keepOne() {
 	s.recoverWith(s.nodes[0], client.RecoverNamespaceOptions{Force: true})
 }
 
+func needsForce(err error) bool {
+	return client.Code(err) == client.Conflict && strings.Contains(err.Error(), "has been recovered") && strings.Contains(err.Error(), "--force")
+}
+
 func TestAMirrorOfARecoveredSourceIsItselfRecovered(t *testing.T) {
 	source := newSalvaging(t, "abc", 3)
 	source.keepOne()
@@ -42,11 +47,22 @@ func TestAMirrorOfARecoveredSourceIsItselfRecovered(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
 			options := mirror.Options{From: source.client(source.nodes[0]), To: c, Source: "tiles", Name: "tiles", Create: copiesOn(3)}
+			if _, err := mirror.Once(ctx, options); !needsForce(err) {
+				t.Fatalf("the source may have forgotten the places of its mirrors, and a new one ends with %v", err)
+			}
+			options.Force = true
 			if !finished {
 				options.Begun, options.Create = stop, copiesOn(1)
 			}
 			if _, err := mirror.Once(ctx, options); finished != (err == nil) {
 				t.Fatal(err)
+			}
+			next := mirror.Options{From: c, To: c, Source: "tiles", Name: "next", Create: copiesOn(1)}
+			if finished { // The recovery that it lists is its source's. The place that it drew may have none of its own to give.
+				_, err := mirror.Once(t.Context(), next)
+				if err != nil && !strings.Contains(err.Error(), "no more version numbers of its own") {
+					t.Fatal(err)
+				}
 			}
 			s.awaitSettled(s.nodes)
 			s.awaitReplicated(s.nodes[0])
@@ -61,6 +77,10 @@ func TestAMirrorOfARecoveredSourceIsItselfRecovered(t *testing.T) {
 			got := s.history(s.nodes[0])
 			if era.Offset(outcome.Version) < era.Start(1)/2 || len(got) <= len(want) || !reflect.DeepEqual(got[len(got)-len(want):], want) {
 				t.Errorf("the mirror's log is %v, and the source's %v", got, want)
+			}
+			next.Name = "after-its-own-recovery"
+			if _, err := mirror.Once(t.Context(), next); !needsForce(err) {
+				t.Errorf("a mirror of the recovered mirror ends with %v", err)
 			}
 		})
 	}

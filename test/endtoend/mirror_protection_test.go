@@ -36,3 +36,36 @@ func TestAMirrorKeepsTheProtectionThatAFileChoseOrSaysThatItCannot(t *testing.T)
 		}
 	}
 }
+
+// Five machines give the default three copies and no stripe, and one machine gives it one copy.
+func TestAMirrorStoresNoFileUnderLessProtectionUnlessAFlagChoseThat(t *testing.T) {
+	t.Parallel()
+	source, small := harness.Start(t, harness.Options{Nodes: 5}), harness.Start(t, harness.Options{Nodes: 1})
+	for name, settings := range map[string][]string{
+		"by-default":    nil,
+		"by-its-commit": {"--protection", "replicated", "--copies", "1", "--stripe", "2+2"},
+	} {
+		source.Varve(append([]string{"ns", "create", name}, settings...)...).OK(t)
+		put, options := []client.Change{client.Put("scan", client.Bytes([]byte(name)))}, client.PublishOptions{}
+		if settings != nil {
+			options.Protection = "erasure"
+		}
+		if _, err := source.Client().Publish(t.Context(), name, put, options); err != nil {
+			t.Fatal(err)
+		}
+		create := []string{"mirror", "create", name, "--from", source.ConfigFile(), "--once"}
+		for _, flags := range [][]string{nil, {"--copies", "3"}} { // The mirror exists by then, and has one copy whatever that flag says.
+			result := small.Varve(append(create, flags...)...)
+			result.Fails(t, "invalid")
+			if !strings.Contains(result.String(), "nothing as strong") {
+				t.Errorf("the mirror %s says %s", name, result)
+			}
+		}
+		if ns, err := small.Client().GetNamespace(t.Context(), name); err != nil || ns.StoredBytes > 0 || ns.Mirror == nil {
+			t.Errorf("the refusal leaves %+v (%v)", ns, err)
+		}
+		if told := small.Varve(append(create, "--copies", "1")...).OK(t).String(); !strings.Contains(told, "weaker here") {
+			t.Errorf("the mirror %s says %s", name, told)
+		}
+	}
+}

@@ -14,12 +14,13 @@ import (
 type build string
 
 const (
-	format1   build = "c3c69dd"
-	format2   build = "ac70e00"
-	format3   build = "8a9f8f0"
-	format4   build = "f68191e"
-	format5   build = "de1d3e55"
-	thisBuild build = "this-build"
+	format1     build = "c3c69dd"
+	format2     build = "ac70e00"
+	format3     build = "8a9f8f0"
+	format4     build = "f68191e"
+	format5     build = "de1d3e55"
+	lastRelease build = "120cca21"
+	thisBuild   build = "this-build"
 )
 
 func (b build) path() string {

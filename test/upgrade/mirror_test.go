@@ -75,11 +75,22 @@ func (s *site) wantRefused(words string, args ...string) {
 	}
 }
 
-func (s *site) mirror(old namespace) namespace {
-	create := []string{"mirror", "create", old.name, "--from", old.ConfigFile(), "--once"}
-	s.wantRefused("does not list its removed snapshots", create...)
-	s.wantRefused("has removed no snapshot named", append(create, "--removed-snapshots", "retracted,paper")...)
-	s.command(append(create, "--removed-snapshots", "retracted")...)
+// commandsOf returns the same cluster, as an operator with another build's command line has it.
+func (s *site) commandsOf(by build) *site {
+	operator := *s
+	operator.build = by
+	return &operator
+}
+
+func mirrorCreate(source namespace) []string {
+	return []string{"mirror", "create", source.name, "--from", source.ConfigFile(), "--once"}
+}
+
+// mirror brings a namespace that stockToMirror has filled, and compares the two.
+func (s *site) mirror(old namespace, by build) namespace {
+	for range 2 {
+		s.commandsOf(by).command(mirrorCreate(old)...)
+	}
 	s.wantRefused("never used again", "snapshot", "create", "varve://"+old.name, "retracted")
 	n := namespace{s, old.name}
 	for version := range old.head() + 2 {
@@ -102,19 +113,32 @@ func (s *site) mirror(old namespace) namespace {
 	return n
 }
 
-func TestANamespaceOfAnEarlierReleaseIsMirroredWithItsHistoryAndCitations(t *testing.T) {
+func keyedJob() object {
+	return object{"changes": []object{put("keyed", "1")}, "options": object{"idempotency_key": "job"}}
+}
+
+func (n namespace) wantJobReplayed() {
+	n.t.Helper()
+	if outcome := n.call("Commit", with(keyedJob(), "namespace", n.name)); outcome["replayed"] != true {
+		n.t.Errorf("a write that the source has applied gives %v", outcome)
+	}
+}
+
+func TestMirrorsGoFromAndIntoTheLastReleaseByEitherCommand(t *testing.T) {
 	t.Parallel()
-	for _, first := range []build{format1, format4} {
-		t.Run(string(first), func(t *testing.T) {
+	for _, way := range []struct{ from, to, by build }{
+		{lastRelease, thisBuild, thisBuild}, {lastRelease, thisBuild, lastRelease}, {thisBuild, lastRelease, thisBuild}, {thisBuild, lastRelease, lastRelease},
+	} {
+		t.Run(fmt.Sprintf("from %s to %s by %s", way.from, way.to, way.by), func(t *testing.T) {
 			t.Parallel()
-			old, s := start(t, first, 1), start(t, thisBuild, 1)
+			old, s := start(t, way.from, 1), start(t, way.to, 1)
 			whole, expiring := old.stockToMirror("whole"), old.stockToMirror("expiring")
-			if first == format1 {
-				whole.do("CreateSnapshot", object{"name": "2999-06-01", "ref": "v1"}) // Later builds read that as a date.
-			} else {
-				expiring.do("BeginTransaction", object{"branch": "draft", "ref": "v3"})
-				expiring.do("Commit", object{"transaction": "draft", "changes": []object{put("a", "drafted"), deletion("noted")}})
-			}
+			whole.do("Commit", keyedJob())
+			whole.do("BeginTransaction", object{"branch": "nightly"})
+			whole.do("AbortTransaction", object{"transaction": "nightly"})
+			whole.do("BeginTransaction", object{"branch": "nightly"})
+			expiring.do("BeginTransaction", object{"branch": "draft", "ref": "v3"})
+			expiring.do("Commit", object{"transaction": "draft", "changes": []object{put("a", "drafted"), deletion("noted")}})
 			expiring.do("UpdateNamespace", object{"settings": object{"keep_versions": 3}})
 			harness.Eventually(t, "the versions to expire", func() error {
 				if oldest := old.call("GetNamespace", object{"name": "expiring"})["oldest"]; oldest != "8" {
@@ -122,11 +146,14 @@ func TestANamespaceOfAnEarlierReleaseIsMirroredWithItsHistoryAndCitations(t *tes
 				}
 				return nil
 			})
-			mirrored := s.mirror(whole)
-			if n := s.mirror(expiring); first != format1 {
-				n.wantSame(expiring, "Diff", object{"from_ref": "v3", "to_ref": "draft"})
-			}
+
+			mirrored := s.mirror(whole, way.by)
+			s.mirror(expiring, way.by).wantSame(expiring, "Diff", object{"from_ref": "v3", "to_ref": "draft"})
 			old.KillDev()
+			mirrored.wantJobReplayed()
+			for _, repeated := range []string{"rm", "merge"} { // Either may mean the branch that has ended.
+				s.wantRefused("--branch-id", "branch", repeated, "varve://whole@nightly")
+			}
 			mirrored.wantFile("moved", strings.Repeat("0123456789", 1000))
 			mirrored.commit(put("a", "three"))
 			s.crashInto(thisBuild)

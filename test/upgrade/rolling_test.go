@@ -65,7 +65,6 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	untouched.wantRules(2)
 	s.wantFacts()
 	source.wantMirroredByBothBuilds("finished")
-	source.wantToldWhatOlderMirrorsLack()
 	idle.finish()
 	stop()
 	s.wantSound()
@@ -143,26 +142,10 @@ func refuse(ctx context.Context, c *client.Client, name string) error {
 	return nil
 }
 
-// wantToldWhatOlderMirrorsLack follows those of both stages. Only the last has its source's keys and ended branches.
-func (n namespace) wantToldWhatOlderMirrorsLack() {
-	n.t.Helper()
-	operator := *n.site
-	operator.build = thisBuild
-	for name, lacks := range map[string]bool{"mixed-" + string(thisBuild): true, "finished-" + string(format5): true, "finished-" + string(thisBuild): false} {
-		notes := operator.command("mirror", "create", name, "--source", n.name, "--from", n.ConfigFile(), "--once")["notes"]
-		if strings.Contains(fmt.Sprint(notes), "idempotency keys") != lacks {
-			n.t.Errorf("the notes of %s are %v", name, notes)
-		}
-	}
-	byOld := namespace{&operator, "finished-" + string(format5)}
-	byOld.do("BeginTransaction", object{"branch": "nightly"})
-	operator.wantRefused("--branch-id", "branch", "rm", "varve://"+byOld.name+"@nightly")
-}
-
 // wantMirroredByBothBuilds runs the release's `mirror create` and this build's, within the cluster.
 func (n namespace) wantMirroredByBothBuilds(stage string) {
 	n.t.Helper()
-	for _, by := range []build{format5, thisBuild} {
+	for _, by := range []build{lastRelease, thisBuild} {
 		operator, mirror := *n.site, namespace{n.site, fmt.Sprint(stage, "-", by)}
 		operator.build = by
 		operator.command("mirror", "create", mirror.name, "--source", n.name, "--from", n.ConfigFile(), "--once")

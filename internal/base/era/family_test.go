@@ -3,8 +3,6 @@ package era
 import (
 	"slices"
 	"testing"
-
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 )
 
 func TestEveryPlaceHasOneGiverInAFamily(t *testing.T) {
@@ -38,12 +36,14 @@ func TestAnIDHasBothItsPlaceAndItsSourcesFamily(t *testing.T) {
 	}
 }
 
-func TestAMirrorThatHasGivenAllItsOwnPlacesGivesNoneOfItsSources(t *testing.T) {
-	founders := Founders(0, 0)
-	heirs, met := Heirs(0, founders[0]), false
+// That is how `mirror create` knows that a place was drawn by chance.
+func TestAMirrorThatHasGivenAllItsOwnPlacesGivesNoneOfThemAgain(t *testing.T) {
+	own := Founders(0, 0)[0]
+	heirs := Heirs(0, own)
 	for random := range uint64(2000) {
-		place, _ := FreePlace(append(slices.Clone(heirs), founders[0]), heirs, random)
-		met = met || slices.Contains(founders, place)
+		place, found := FreePlace(append(slices.Clone(heirs), own), heirs, random)
+		if !found || place == own || slices.Contains(heirs, place) {
+			t.Fatalf("it gives %d (%v)", place, found)
+		}
 	}
-	knownbug.Expect(t, "mirror-strangers-meet", met, "two mirrors of different sources may go on at the same version number")
 }

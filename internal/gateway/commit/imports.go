@@ -2,15 +2,12 @@ package commit
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -28,28 +25,10 @@ func (pl *Pipeline) Import(ctx context.Context, ns *clusterpb.Namespace, r *varv
 			change.S3Object, _ = object.MarshalVT() // It cannot fail.
 		}
 	}
-	if finish := r.GetFinish(); finish != nil && finish.Witness == "" {
-		if err := pl.restAllNames(ctx, ns, r.SourceId); err != nil {
-			return nil, err
-		}
-	}
 	imported := &pb.Import{
 		Request: &varvepb.ImportRequest{SourceId: r.SourceId, Step: r.Step}, Salt: rand.Uint64(), Holder: admit.CallerOf(ctx), NextVersion: nextVersion,
 	}
 	return pl.decideIn(ctx, ns, &pb.Command{Request: r.RequestId, Op: &pb.Command_Import{Import: imported}})
-}
-
-// restAllNames comes before a finish by de1d3e55's command, which brings no ended branch.
-func (pl *Pipeline) restAllNames(ctx context.Context, ns *clusterpb.Namespace, sourceID uint64) error {
-	if pl.namespaces.CheckLevel(level.Two, "") != nil {
-		return nil //nolint:nilerr // Below that level no name of a source's rests.
-	}
-	untold := &varvepb.EndedBranches{Listed: []*varvepb.EndedBranch{{Name: names.AnyBranch, RestMs: math.MaxUint64}}}
-	_, err := pl.Import(ctx, ns, &varvepb.ImportRequest{SourceId: sourceID, Step: &varvepb.ImportRequest_EndedBranches{EndedBranches: untold}}, 0)
-	if errs.Is(err, errs.Conflict) {
-		return nil // The finish gets that answer too, or its first.
-	}
-	return OwnFailure(err)
 }
 
 // beginForMirror tells the log its own place, since that does not know its ID.
@@ -57,19 +36,12 @@ func (pl *Pipeline) beginForMirror(ctx context.Context, name string, command *pb
 	if command.GetBegin().Kind != pb.Transaction_KIND_READ_ONLY {
 		return nil, errs.New(errs.Invalid, "a transaction for a mirror is read-only")
 	}
-	if command.GetBegin().UnusedPlace != nil {
-		if err := pl.namespaces.CheckLevel(level.Two, "unused_place"); err != nil {
-			return nil, err
-		}
-	}
 	ns, err := pl.namespaces.Lookup(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	command.GetBegin().OwnPlace = new(era.PlaceOf(ns.Id))
-	if pl.namespaces.CheckLevel(level.Two, "") == nil {
-		command.GetBegin().Family = new(era.FamilyOf(ns.Id))
-	}
+	command.GetBegin().Family = new(era.FamilyOf(ns.Id))
 	return pl.decideIn(ctx, ns, command)
 }
 
