@@ -215,7 +215,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	if parts.Host != nil {
 		n.manager = replicas.Start(replicas.Config{
 			Net: parts.Net, Host: parts.Host, Maps: parts.Maps, Meta: parts.Meta, DownAfter: n.DownAfter, ReplaceAfter: n.ReplaceAfter, Log: n.Log,
-			LowOnRoom: n.server.LowOnRoom, StillANotary: n.witness.StillANotary, SingleVoter: n.SingleVoter, Pace: monitor,
+			LowOnRoom: n.server.LowOnRoom, SingleVoter: n.SingleVoter, Pace: monitor,
 		})
 		n.onClose(func() error { n.manager.Close(); return nil })
 		parts.RootSettled, parts.MetaLow = n.manager.RootSettled, func() bool { return n.server.LowOnRoom(identity.Node.Id) }

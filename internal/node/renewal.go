@@ -120,7 +120,6 @@ func (n *node) openWitness(parts membership.Parts) (err error) {
 	n.witness, err = rollback.Open(rollback.Config{
 		FS: n.FS, Dir: n.Dir, Syncs: n.syncs, Newborn: n.newborn, HasRun: parts.Identity.HasRun, SingleVoter: n.SingleVoter,
 		Net: parts.Net, Maps: parts.Maps, Addresses: parts.Addresses, Meta: parts.Meta, Dial: n.Dial, Log: n.Log,
-		RecordedLevel: func() uint32 { return max(parts.Identity.Level, n.levels.required.Load()) },
 	})
 	return err
 }

@@ -31,7 +31,7 @@ func without(name, test, file, find, with string) clause {
 }
 
 func clauses() []clause {
-	return slices.Concat(notaryClauses(), moveClauses(), swapClauses(), sumClauses(), copyClauses(), readClauses(), eraClauses(), mirrorClauses(), backupClauses(), upgradeClauses(), lapseClauses(), mapClauses(), storeClauses(), upkeepClauses(), roomClauses())
+	return slices.Concat(notaryClauses(), swapClauses(), sumClauses(), copyClauses(), readClauses(), eraClauses(), mirrorClauses(), backupClauses(), upgradeClauses(), lapseClauses(), mapClauses(), storeClauses(), upkeepClauses(), roomClauses())
 }
 
 func (c clause) folder() string { return "./" + cmp.Or(c.testFolder, filepath.Dir(c.edits[0].file)) }
@@ -57,7 +57,7 @@ func notaryClauses() []clause {
 			"probe.go", ", q.noted.term)", ")"),
 		without("pass-over-with-no-notaries", "TestAGroupWithNoNotariesWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts",
 			"passover.go", "!isStrict(set) }) {\n\t\treturn false", "!isStrict(set) }) {\n\t\treturn true"),
-		without("trust-its-own-notary", "TestANotaryOnTheOldDiskItselfDoesNotCount",
+		without("trust-its-own-notary", "TestARestartHearsOfEveryNoteThatCounts",
 			"notary_quorum.go", "peer != self && answers(peer)", "answers(peer)"),
 		without("note-with-no-disk-to-spare", "TestARestartHearsOfEveryNoteThatCounts",
 			"notary_quorum.go", " - n.field(oldDisksField)", ""),
@@ -71,19 +71,15 @@ func notaryClauses() []clause {
 			"starts.go", "r.changing() || ", ""),
 		without("let-all-voters-do", "TestEvenAllVotersDecideNothingOnTooFewDisksAndNameThoseThatTheyLack",
 			"holders.go", "return !set.CanNote(holds)", "§ && slices.ContainsFunc(r.seen.Voters, lacks)"),
-		without("tell-no-level-as-a-notary", "TestTwoOldVotersFromBeforeTheFirstStrictSetHearOfItFromTheFormer",
-			"notary.go", "Upgraded = upgraded && isOfARestart(note)", "Upgraded = false"),
-		without("tell-no-level-as-a-voter", "TestAnOldVoterAndAnOldNotaryFromBeforeTheFinishHideNoCommitFromAVoterThatMissedTheNaming",
-			"probe.go", "q.upgraded || a.Upgraded", "false"),
-		without("heed-not-its-own-level", "TestAnOldVoterAndAnOldNotaryFromBeforeTheFinishHideNoCommitFromAVoterThatMissedTheNaming",
-			"passover.go", " || r.host.config.Directory.Upgraded()", ""),
+		without("pass-over-on-a-plain-set", "TestTwoOldVotersFromBeforeTheFirstStrictSetDoNotPassOverTheThird",
+			"passover.go", "return !isStrict(set) })", "return len(set) == 0 })"),
 		without("let-a-lone-voter-hold-alone", "TestALoneVoterOnThreeMachinesBearsTheLossOfOneAndIsStoppedByItsCopy",
 			"notary_quorum.go", "|1<<(oldDisksField*fieldBits), oneZone", "&0, oneZone"),
 		without("ask-only-the-presumed", "TestAGroupThatIsFoundedWithoutASetOutlastsImagesFromBeforeItsFirst",
 			"passover.go", "r.host.config.Directory.PossibleNotaries()", "NotariesFromWire(r.presumedFor(r.members().Voters)).peers()"),
 		without("count-any-later-note", "TestNoOverlappingNoteCountsBeforeItsNotariesHaveIt", "overlap.go", "r.isHeld(n.noting, n.sets, n.hasAgreed, nobody)", "true"),
 		without("overlap-no-notes", "TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds", "backing.go", "\t\tr.overlapSlowNote(most)\n", ""),
-		without("write-twice-on-a-slow-disk", "TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds", "notary.go", ">= slowSave &&", ">= 9*slowSave &&"),
+		without("write-twice-on-a-slow-disk", "TestCommandsAreAnsweredWhileTheNotariesSyncsTakeOverFourSeconds", "notary.go", ">= slowSave {", ">= 9*slowSave {"),
 		without("look-at-no-starts", "TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken", "look.go", ", Starts: n.laterThan(note.Starts)}", "}"),
 		without("read-behind-a-note", "TestAFreshReadWaitsForNoNotarysDisk", "backing.go", "\tr.lookPastSlowNote(most.read)\n", ""),
 		without("found-without-a-set", "TestAGroupThatIsFoundedWithItsSetAsksThatWhateverItWouldPresume", "lifecycle.go", ", Notaries: set.ToWire()}", "}").
@@ -109,15 +105,6 @@ func notaryClauses() []clause {
 			"fleet/rollback/claim.go", "c.count != m.Current(w.self).GetCrashes() || ", ""),
 		without("revive-a-retired-replica", "TestAReplicaThatIsRetiredAfterAReadErrorStaysStopped", "revive.go", " && !r.halted.Load()", ""),
 		without("trust-inherited-notes", "TestANotaryWritesAgainWhatAFailedSyncHasLeftInMemory", "notary.go", "\tn.changes++\n\tsignal(n.wake)\n", ""),
-	}
-}
-
-// moveClauses keep a group going while it gains a voter.
-func moveClauses() []clause {
-	const file, test = "fleet/rollback/notary_moves.go", "TestNoSilentVoterOrLostZoneStopsAGroupThatGainsAFourthVoter"
-	return []clause{
-		inFile("move-beside-one-notary", test, file, "p.fiveMachines(five)", "false"),
-		inFile("promote-into-the-notaries-zone", test, file, "len(grown) <= maxVoters", "false"),
 	}
 }
 

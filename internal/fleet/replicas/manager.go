@@ -37,8 +37,6 @@ type Config struct {
 	LowOnRoom func(node uint32) bool
 	// Pace, if set, is this node's. It may be unable to tell the root, as when it leads that.
 	Pace cluster.Pace
-	// StillANotary, if set, puts off a learner's promotion.
-	StillANotary func(status consensus.Status, learner consensus.ReplicaID) bool
 	// DownAfter is the unit of patience. ReplaceAfter is how long a node may stay down and keep its replicas,
 	// and how long it must stay up to be given its share.
 	DownAfter, ReplaceAfter time.Duration

@@ -56,9 +56,6 @@ type charge struct {
 	awaited consensus.ReplicaID
 	fed     uint64
 	fedAt   time.Time
-	// The newcomer that was last ready for its vote, and since when.
-	ready   consensus.ReplicaID
-	readyAt time.Time
 	// unledSince is when it was first seen as an empty learner that knows no leader.
 	unledSince time.Time
 }
@@ -179,9 +176,6 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 		if next.action == promote && u.SingleVoter && len(status.Voters) == 1 {
 			next = step{action: rest} // The root's leader lacks that setting, or has had it only since.
 		}
-		if next.action == promote {
-			next = u.afterNaming(c, status, next)
-		}
 		idle := next.action == rest || next.action == await
 		if leads && idle {
 			u.makeWay(ctx, m, c, status)
@@ -204,17 +198,6 @@ func (u *reconciler) look(ctx context.Context, m *cluster.Map) (changing bool) {
 	u.moving.Store(int64(moving))
 	u.shed(ctx, m, calm)
 	return changing
-}
-
-// afterNaming puts a promotion off until the group has other notaries. Those may be out of reach, and a voter matters more.
-func (u *reconciler) afterNaming(c *charge, status consensus.Status, promotion step) step {
-	if c.ready != promotion.replica {
-		c.ready, c.readyAt = promotion.replica, time.Now()
-	}
-	if time.Since(c.readyAt) < u.DownAfter && u.StillANotary != nil && u.StillANotary(status, c.ready) {
-		return step{action: rest}
-	}
-	return promotion
 }
 
 // checkReplica returns the report that is due if the map is wrong about whether the replica is lost.

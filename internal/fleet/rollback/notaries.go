@@ -13,7 +13,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
 const (
@@ -43,10 +42,8 @@ func (w *Witness) lookAtNotaries() {
 func (w *Witness) serveAsNotary(ctx context.Context) {
 	consensus.RunNotary(ctx, consensus.NotaryConfig{
 		FS: w.Syncs, Dir: w.Dir, Net: w.Net, Log: w.Log,
-		MustExist:      w.HasRun && w.Maps.Map().Level() >= level.One, // Level 0 had no notaries.
-		MustHaveRecord: w.HasRun && w.Maps.Map().Level() >= level.Two,
-		Deleted:        func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
-		Upgraded:       w.Upgraded,
+		MustExist: w.HasRun,
+		Deleted:   func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
 	})
 }
 
@@ -116,14 +113,16 @@ func (w *Witness) withPool(use func(*notaryPool)) {
 }
 
 func (w *Witness) betterFor(status consensus.Status) (set consensus.Notaries, due bool) {
-	w.withPool(func(p *notaryPool) { set, due = p.betterFor(status) })
+	w.withPool(func(p *notaryPool) {
+		set, due = p.better(convert(status.Voters, consensus.ReplicaID.Peer), status.Notaries)
+	})
 	return set, due
 }
 
 // PresumedNotaries is that of consensus.Directory. The root presumes none, since a node that it has just admitted may need it in order to start.
 func (w *Witness) PresumedNotaries(group uint64, voters []consensus.ReplicaID) (set consensus.Notaries) {
 	if group != cluster.RootGroup {
-		w.withPool(func(p *notaryPool) { set, _ = p.betterStrict(convert(voters, consensus.ReplicaID.Peer), nil) })
+		w.withPool(func(p *notaryPool) { set, _ = p.better(convert(voters, consensus.ReplicaID.Peer), nil) })
 	}
 	return set
 }
@@ -132,20 +131,6 @@ func (w *Witness) PresumedNotaries(group uint64, voters []consensus.ReplicaID) (
 func (w *Witness) PossibleNotaries() (peers []transport.Peer) {
 	w.withPool(func(p *notaryPool) { peers = p.all })
 	return peers
-}
-
-// Upgraded is that of consensus.Directory.
-func (w *Witness) Upgraded() bool { return w.RecordedLevel != nil && w.RecordedLevel() >= level.Two }
-
-// StillANotary reports whether a learner must not vote yet, since its group is about to name notaries that suit it better then.
-func (w *Witness) StillANotary(status consensus.Status, learner consensus.ReplicaID) (due bool) {
-	voters := append(convert(status.Voters, consensus.ReplicaID.Peer), learner.Peer())
-	w.withPool(func(p *notaryPool) {
-		if named := consensus.Notaries(status.Notaries); len(named) > 0 && !named.Strict() && !p.suits(named, voters) {
-			_, due = p.betterFor(status)
-		}
-	})
-	return due
 }
 
 func (w *Witness) takeUnnamed(host *consensus.Host, all bool) (groups []uint64) {

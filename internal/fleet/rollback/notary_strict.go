@@ -16,16 +16,16 @@ const (
 	lossesWithStripes, lossesWithCopies = 4, 3
 )
 
-// betterStrict leaves a set alone while this node's map is from before the upgrade. A lone voter that only leads in order to grow gets none.
-func (p *notaryPool) betterStrict(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
-	if !p.strict || len(voters) == 0 || len(voters) == 1 && len(named) == 0 && !p.singleVoter {
+// better returns the set that a group should have, and whether that is another. A lone voter that only leads in order to grow gets none.
+func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
+	if len(voters) == 0 || len(voters) == 1 && len(named) == 0 && !p.singleVoter {
 		return nil, false
 	}
 	set = p.chosenFor(voters)
 	return set, !slices.Equal(set, named)
 }
 
-func (p *notaryPool) chooseStrict(voters []transport.Peer) consensus.Notaries {
+func (p *notaryPool) choose(voters []transport.Peer) consensus.Notaries {
 	machines := p.machinesAmong(p.able, voters)
 	if len(machines) < consensus.LeastStrict {
 		// Any that returns can then take the place of the next that fails.

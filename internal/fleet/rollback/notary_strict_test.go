@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -25,7 +24,7 @@ func TestWhatAStrictSetBearsGoesByTheMachines(t *testing.T) {
 		{"abcdaaaaaaaa", 12, 4, silence{}},
 	} {
 		for _, voters := range [][]transport.Peer{nodes(1, 2), nodes(1, 2, 3), nodes(1, 2, 3, 4, 5)[:min(5, c.machines)]} {
-			pool := poolAt(level.Two, strings.Repeat(c.zones, c.machines)[:c.machines], asItIs)
+			pool := poolOf(strings.Repeat(c.zones, c.machines)[:c.machines], asItIs)
 			set, _ := pool.better(voters, nil)
 			if running := set.Spare(func(transport.Peer) bool { return true }); !set.Strict() || running != c.running || set.Bears() != c.restart {
 				t.Errorf("%+v, %d voters: it bears %d losses, and at a restart %+v", c, len(voters), running, set.Bears())
@@ -51,20 +50,18 @@ func TestAStrictSetHasTheMachinesThatCanHoldACommit(t *testing.T) {
 		{"one of seven drains", "abcabca", func(n *clusterpb.Node) { n.Draining = n.Id == 4 }, nodes(1, 2, 3, 5, 6, 7)},
 		{"one of five drains", "abcab", func(n *clusterpb.Node) { n.Draining = n.Id == 4 }, nodes(1, 2, 3, 4, 5)},
 	} {
-		set, _ := poolAt(level.Two, c.zones, c.adjust).better(nodes(1, 2, 3), nil)
+		set, _ := poolOf(c.zones, c.adjust).better(nodes(1, 2, 3), nil)
 		if got := convert(set, consensus.ReplicaID.Peer); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the set is %v, want %v", c.how, got, c.want)
 		}
 	}
 }
 
-func TestOnlyAFinishedUpgradeMakesSetsStrictAndAnOldMapDoesNotUndoThat(t *testing.T) {
-	for _, zones := range []string{"abcd", "abcdabcdabcd"} {
-		before, voters := poolOf(zones, asItIs), nodes(1, 2, 3)
-		had, _ := before.better(voters, nil)
-		set, due := before.follow(poolAt(level.Two, zones, asItIs).m, nil).better(voters, had)
-		if _, undone := before.better(voters, set); had.Strict() || !due || !set.Strict() || undone {
-			t.Errorf("%s: %v become %v (%v), and are undone: %v", zones, had, set, due, undone)
+func TestASetOfLevel1GivesWayToAStrictOneOrOnThreeMachinesToNone(t *testing.T) {
+	for zones, wantsStrict := range map[string]bool{"abc": false, "abcd": true, "abcdabcdabcd": true} {
+		set, due := poolOf(zones, asItIs).better(nodes(1, 2, 3), consensus.PlainNotaries(nodes(3)))
+		if !due || set.Strict() != wantsStrict || !wantsStrict && len(set) > 0 {
+			t.Errorf("%s: the set becomes %v (%v)", zones, set, due)
 		}
 	}
 }

@@ -50,8 +50,6 @@ type Config struct {
 	Newborn, HasRun bool
 	// SingleVoter says that a group whose only voter is this node has never had another.
 	SingleVoter bool
-	// RecordedLevel, if not nil, returns the level that the disk has recorded. It must not block.
-	RecordedLevel func() uint32
 
 	Net       *transport.Net
 	Maps      *cluster.Cache

@@ -28,10 +28,10 @@ func (s *stage) expectLeaderWithin(ticks int) {
 
 func TestAGroupWithoutNotariesElectsSoonAfterItsLastVoterReturns(t *testing.T) {
 	repeatOnSimulatedTime(t, 3, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
+		s, o := newStageBearing(t, 3, 0, Config{})
 		s.stop(3)
 		s.commit(1, 1, 0)
-		s.stop(o.node)
+		s.endNotaries(o)
 		s.begin(1, 1, 0)
 		time.Sleep(4000 * testTick)
 		s.restart(3, true)
@@ -42,8 +42,8 @@ func TestAGroupWithoutNotariesElectsSoonAfterItsLastVoterReturns(t *testing.T) {
 // Node 1 has an entry more than the others, and the longest time-out, so they would go on standing first.
 func TestWithoutNotariesTheOnlyVoterThatCanWinSoonStands(t *testing.T) {
 	repeatOnSimulatedTime(t, 3, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
-		s.stop(o.node)
+		s, o := newStageBearing(t, 3, 0, Config{})
+		s.endNotaries(o)
 		s.deliver(func(l letter) bool { return l.from != 1 && l.to != 1 || l.message.Nudge })
 		s.begin(1, 1, 0)
 		s.host(2).Suspect(1)
@@ -56,10 +56,10 @@ func TestWithoutNotariesTheOnlyVoterThatCanWinSoonStands(t *testing.T) {
 
 func TestALeaderWithoutNotariesOutlastsTheSnapshotThatItNeedsAndRefusesMeanwhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
+		s, o := newStageBearing(t, 3, 0, Config{})
 		s.stop(3)
 		s.commit(1, 100, 50<<10)
-		s.stop(o.node)
+		s.endNotaries(o)
 		s.cutOff(3)
 		s.restart(3, true)
 		h := s.host(3)

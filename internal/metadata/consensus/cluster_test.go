@@ -75,7 +75,6 @@ type testNode struct {
 type directory struct {
 	presumed   atomic.Pointer[Notaries]
 	nodes      int
-	upgraded   atomic.Bool
 	unsure     atomic.Bool
 	unchecked  atomic.Bool
 	voters     atomic.Pointer[[]ReplicaID]
@@ -95,7 +94,6 @@ func (d *directory) PresumedNotaries(uint64, []ReplicaID) Notaries {
 }
 
 func (d *directory) PossibleNotaries() []transport.Peer { return peersOf(upTo(d.nodes)) }
-func (d *directory) Upgraded() bool                     { return d.upgraded.Load() }
 func (d *directory) DoneWithout(transport.Peer)         {}
 func (d *directory) Leads(uint64)                       {}
 

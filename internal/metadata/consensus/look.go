@@ -35,7 +35,7 @@ func (r *replica) lookPastSlowNote(echoed uint64) {
 	if b.look.errand != nil || b.errand == nil || b.waitedTicks < slowNoteTicks || echoed <= b.backed.read || len(r.reads.asked) == 0 {
 		return
 	}
-	// A node of level 1 knows no looks.
+	// Under a set of level 1 a read waits for the note.
 	if sets := r.notarySets(); slices.ContainsFunc(sets, isStrict) {
 		b.look = look{round: echoed, errand: r.newErrand(&consensuspb.Note{Starts: r.promisedStarts()}, sets, func(answer *consensuspb.Note) {
 			if len(answer.Starts) > 0 {

@@ -21,13 +21,13 @@ func TestAGroupWithAnEmptiedDiskBesideAnImageFromBeforeAMoveWaits(t *testing.T) 
 	s, _ := newNotarisedStage(t, 3, Config{})
 	s.stop(3)
 	image := s.image(2)
-	s.change((*Host).AddLearner, 1, id(5))
-	must(t, s.host(5).Join(1, id(5)))
-	s.change((*Host).Promote, 1, id(5))
+	s.change((*Host).AddLearner, 1, id(6))
+	must(t, s.host(6).Join(1, id(6)))
+	s.change((*Host).Promote, 1, id(6))
 	s.change((*Host).Remove, 1, id(3))
 	s.commit(1, 5, 0)
-	s.verify(1, 1, 2, 5)
-	s.stop(5)
+	s.verify(1, 1, 2, 6)
+	s.stop(6)
 	s.expectWaitBesideAnEmptiedDisk(image)
 }
 
@@ -120,26 +120,26 @@ func TestAVoterThatIsBelowItsFloorSparesNobodyTheNotaries(t *testing.T) {
 }
 
 func TestVotersThatRestartTogetherWaitForTheirNotaryAndNameIt(t *testing.T) {
-	remedies := map[string]func(*stage, *office){
-		"it answers":            func(_ *stage, o *office) { o.hold() },
-		"it cannot save":        func(_ *stage, o *office) { o.jam(); o.hold() },
-		"it has lost its notes": func(_ *stage, o *office) { o.loseNotes(); o.hold() },
-		"it is removed":         func(s *stage, o *office) { s.lose(o.node) },
-		"it is given up": func(s *stage, o *office) {
+	remedies := map[string]func(*stage, offices){
+		"it answers":            func(_ *stage, o offices) { o.hold() },
+		"it cannot save":        func(_ *stage, o offices) { o.jam(); o.hold() },
+		"it has lost its notes": func(_ *stage, o offices) { o.loseNotes(); o.hold() },
+		"it is removed":         func(s *stage, o offices) { o.each(func(o *office) { s.lose(o.node) }) },
+		"it is given up": func(s *stage, o offices) {
 			for n := 1; n <= 3; n++ {
-				s.host(n).GiveUp(1, id(o.node).Peer())
+				o.each(func(o *office) { s.host(n).GiveUp(1, id(o.node).Peer()) })
 			}
 		},
 	}
 	for name, remedy := range remedies {
 		t.Run("until "+name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s, o := newNotarisedStage(t, 3, Config{})
+				s, o := newStageBearing(t, 3, 0, Config{})
 				o.hold(1, 2, 3)
 				s.restartTogether(1, 2, 3)
 				for n := 1; n <= 3; n++ {
 					s.staysInRecovery(n)
-					s.awaitWaitingFor(n, 1, NewReplicaID(id(o.node).Peer(), 0))
+					s.awaitWaitingFor(n, 1, o.ids()...)
 				}
 				remedy(s, o)
 				s.commit(1, 1, 0)
@@ -160,8 +160,8 @@ func (s *stage) restartTogether(nodes ...int) {
 
 func TestVotersThatRestartOneAtATimeNeedNoNotary(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
-		s.stop(o.node)
+		s, o := newStageBearing(t, 3, 0, Config{})
+		s.endNotaries(o)
 		for n := 1; n <= 3; n++ {
 			s.restartTogether(n)
 			s.commit(1, 1, 0)
@@ -183,8 +183,10 @@ func TestANotaryThatCannotSaveStillTellsOfWhatTwoOldVotersLack(t *testing.T) {
 func TestTheVotersOfAnEraThatHasEndedServeNothingWhenTheyAllComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, o := newNotarisedStage(t, 3, Config{})
-		_, err := FenceNotary(t.Context(), s.mesh.Net(5), id(o.node).Peer(), 1, 1)
-		must(t, err)
+		for _, notary := range o.ids() {
+			_, err := FenceNotary(t.Context(), s.mesh.Net(6), notary.Peer(), 1, 1)
+			must(t, err)
+		}
 		s.restartTogether(1, 2, 3)
 		s.staysInRecovery(1)
 		s.staysLeaderless(1, 2, 3)
@@ -193,8 +195,8 @@ func TestTheVotersOfAnEraThatHasEndedServeNothingWhenTheyAllComeBack(t *testing.
 
 func TestFiveVotersThatRestartTogetherNeedOneNotaryOfTwo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 5, Config{})
-		s.name(o.node, s.openOffice(7).node)
+		s, o := newStageBearing(t, 5, 2, Config{})
+		s.name(1, upTo(7)...)
 		s.commit(1, 1, 0)
 		s.verify(1, 1, 2, 3, 4, 5)
 		s.stop(7)

@@ -13,7 +13,8 @@ import (
 func TestAGroupWithAVoterAwayGoesOnAfterItNamesNoNotariesTwice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := stageOn(newClusterOn(t, transporttest.InMemory(t, 4), 4, Config{}), 1, 2, 3)
-		s.name(s.openOffice(4).node)
+		s.openOffices(upTo(4)...)
+		s.name(0, upTo(4)...)
 		s.stop(3)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

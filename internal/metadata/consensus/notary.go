@@ -32,14 +32,10 @@ type NotaryConfig struct {
 	Dir string
 	Net *transport.Net
 	Log *slog.Logger
-	// MustExist says that a notary has run here before, so that missing files are a loss and not a beginning.
+	// MustExist says that a notary has run here before, so that files which are missing, or begin with zeros, are a loss and not a beginning.
 	MustExist bool
-	// MustHaveRecord says the same of files that begin with zeros. Builds before level 2 left them so until the first note.
-	MustHaveRecord bool
 	// Deleted reports whether a group is known to have ended for good.
 	Deleted func(group uint64) bool
-	// Upgraded, if not nil, is that of Directory.
-	Upgraded func() bool
 }
 
 // notary is a node's part in groups that it has no replica of (backing.go). For each it keeps a term and the position
@@ -144,7 +140,7 @@ func (n *notary) run(ctx context.Context) {
 // load takes in both files, since what they hold only ever rises. If neither has a record, and that is not since
 // none was made, it keeps a note of hostGroup from then on, which says that it has lost notes.
 func (n *notary) load() {
-	harmed := n.config.MustHaveRecord
+	harmed := n.config.MustExist
 	for _, path := range []string{n.file.path(0), n.file.path(1)} {
 		saved := &consensuspb.Notes{}
 		body, err := n.file.read(path)
@@ -154,7 +150,7 @@ func (n *notary) load() {
 		if errors.Is(err, syscall.EIO) {
 			_ = n.config.FS.Remove(path) // A bad sector could not be overwritten in part. If this fails, so may a save.
 		}
-		harmed = harmed || ignoreMissing(err) != nil || err != nil && n.config.MustExist
+		harmed = harmed || ignoreMissing(err) != nil
 		if ignoreMissing(err) != nil {
 			n.config.Log.Warn("a notary's record cannot be read", "path", path, "error", err)
 			continue
@@ -220,18 +216,6 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 	if n.closed || groups > maxNoted || len(n.starts) >= maxStarts {
 		return true, errs.New(errs.Unavailable, "this node takes no more notes")
 	}
-	// A voter of the last release, which never sets EvenUnsaved, would take cannotTell for an entry, whatever other notaries say.
-	asksForLost := func(note *consensuspb.Note) bool {
-		return isOfARestart(note) && n.mayHaveLost(note.Group) && !n.config.Deleted(note.Group)
-	}
-	if !notes.EvenUnsaved && slices.ContainsFunc(notes.Notes, asksForLost) {
-		return true, errs.New(errs.Unavailable, "this notary has lost its notes")
-	}
-	// Nor would it heed Upgraded.
-	upgraded := n.upgraded()
-	if upgraded && !notes.EvenUnsaved && slices.ContainsFunc(notes.Notes, isOfARestart) {
-		return true, errs.New(errs.Unavailable, "this notary answers for no voter of an earlier release")
-	}
 	if notes.Trial {
 		n.changes++
 	}
@@ -242,7 +226,7 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 			n.changes++
 		}
 		notes.Notes[i] = n.noted[note.Group].into(&consensuspb.Note{}, note.Group)
-		notes.Notes[i].Upgraded = upgraded && isOfARestart(note)
+		notes.Notes[i].Upgraded = isOfARestart(note) // 120cca21 reads it.
 		if notes.Notes[i].Starts = later; note.AsksSets {
 			notes.Notes[i].Sets = []byte(n.noted[note.Group].sets)
 		}
@@ -259,8 +243,6 @@ func (n *notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 	signal(n.wake)
 	return false, nil
 }
-
-func (n *notary) upgraded() bool { return n.config.Upgraded != nil && n.config.Upgraded() }
 
 func isOfARestart(note *consensuspb.Note) bool { return note.Term == 0 && len(note.Starts) > 0 }
 
@@ -319,7 +301,7 @@ func (n *notary) save() {
 		signal(n.wake)
 	}
 	// If the node stops before the second write, and the first file is harmed as well, that is one of the faulty disks that a strict set bears.
-	if n.firm = max(n.firm, n.saved); time.Since(began) >= slowSave && n.upgraded() {
+	if n.firm = max(n.firm, n.saved); time.Since(began) >= slowSave {
 		n.firm = changes
 	}
 	n.mu.Unlock()

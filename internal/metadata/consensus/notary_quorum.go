@@ -26,8 +26,8 @@ const (
 
 // Notaries is a set that a group has named, in the order of its IDs. Each ID holds, in place of a generation, a number for its zone and the set's rule.
 //
-// From level 2 on sets are strict: nothing is decided unless enough of the set hold it. Those of level 1 are needed only in the
-// place of a voter. Of these a plain one goes by halves, and a wide one bears WidestSilence.
+// Sets are strict: nothing is decided unless enough of the set hold it. A group that has had no leader since level 1 still has
+// a set of that level, which is needed only in the place of a voter. Of these a plain one goes by halves, and a wide one bears WidestSilence.
 type Notaries []ReplicaID
 
 // Silence is the part of a set that a restart can do without.
@@ -66,18 +66,13 @@ func LoneNotaries(peers []transport.Peer) Notaries {
 
 func oneZone(transport.Peer) string { return "" }
 
-// PlainNotaries is for a group of level 1 with too few nodes around it for a wide set.
+// PlainNotaries returns the peers in order, with no rule.
 func PlainNotaries(peers []transport.Peer) (set Notaries) {
 	for _, peer := range peers {
 		set = append(set, NewReplicaID(peer, 0))
 	}
 	slices.Sort(set)
 	return set
-}
-
-// WideNotaries takes up to MaxNotaries peers, of which oldDisks, at least one, may go back unnoticed.
-func WideNotaries(peers []transport.Peer, oldDisks int, zoneOf func(transport.Peer) string) Notaries {
-	return ruledNotaries(peers, oldDisks<<(oldDisksField*fieldBits), zoneOf)
 }
 
 func ruledNotaries(peers []transport.Peer, rule int, zoneOf func(transport.Peer) string) Notaries {

@@ -1,20 +1,11 @@
 package consensus
 
 import (
-	"fmt"
 	"math/bits"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
-
-func wideSet(zones string, oldDisks int) Notaries {
-	var peers []transport.Peer
-	for i := range zones {
-		peers = append(peers, id(i+1).Peer())
-	}
-	return WideNotaries(peers, oldDisks, func(peer transport.Peer) string { return fmt.Sprint(zones[peer.Node-1]) })
-}
 
 // Node 1 restarts on an old disk. Any of the others may be old too, as far as the set bears that.
 func TestARestartHearsOfEveryNoteThatCounts(t *testing.T) {
@@ -36,41 +27,4 @@ func TestARestartHearsOfEveryNoteThatCounts(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestTwoVotersAndAnyThreeNotariesOfAWideSetCommitAndAnOldDiskThenWaits(t *testing.T) {
-	const zones = "abcdefghi"
-	s := newStage(t, len(zones), Config{}, 1, 2, 3)
-	offices := map[int]*office{}
-	for n := 1; n <= len(zones); n++ {
-		offices[n] = s.openOffice(n)
-	}
-	s.eventually("the notaries are named", func() bool { return s.host(s.leader(1)).NameNotaries(t.Context(), 1, wideSet(zones, 1)) == nil })
-	s.commit(1, 1, 0)
-	s.verify(1, 1, 2, 3)
-	s.stop(3)
-	image := s.image(2)
-	for n := range 3 {
-		offices[4+n].hold(1, 2)
-	}
-	s.commit(1, 3, 0)
-	for n := range 3 {
-		offices[4+n].hold()
-		offices[7+n].hold(1, 2)
-	}
-	s.commit(1, 3, 0)
-	for n := range 3 {
-		offices[7+n].hold()
-	}
-	s.stop(1)
-	s.stop(4)
-	s.stop(5)
-	s.rollBack(2, image, true)
-	s.restart(3, true)
-	s.openOffice(3)
-	offices[6].awaitAsked(2)
-	s.staysInRecovery(2)
-	s.restart(1, true)
-	s.openOffice(1)
-	s.verify(1, 1, 2, 3)
 }

@@ -29,24 +29,84 @@ type office struct {
 	held     []func()
 }
 
-// newNotarisedStage has voters from node 1 on, with node 1 leading, and then two spare nodes. The first of those is the group's notary.
-func newNotarisedStage(t *testing.T, voters int, config Config) (*stage, *office) {
-	all := []int{1, 2, 3, 4, 5}[:voters]
-	s := newStage(t, voters+2, config, all...)
-	o := s.openOffice(voters + 1)
-	s.name(o.node)
-	s.awaitNotaries([]int{o.node}, all...)
+// offices are those of the nodes that a set has beside the voters.
+type offices []*office
+
+// newNotarisedStage has a set that lets a restart do without any minority of the voters.
+func newNotarisedStage(t *testing.T, voters int, config Config) (*stage, offices) {
+	return newStageBearing(t, voters, (voters-1)/2, config)
+}
+
+// newStageBearing has voters from node 1 on, with node 1 leading, and a strict set that lets a restart do without so many nodes.
+// Beside the voters the set has just the nodes that a bare majority needs. As many spare nodes follow those.
+func newStageBearing(t *testing.T, voters, silent int, config Config) (*stage, offices) {
+	beside := FaultyDisks + 1 + silent - (voters/2 + 1)
+	s := newStage(t, voters+2*beside, config, upTo(voters)...)
+	for _, n := range upTo(voters) {
+		s.openOfficeOnItsDisk(n)
+	}
+	o := s.openOffices(upTo(voters + beside)[voters:]...)
+	s.name(silent, upTo(voters+beside)...)
+	s.awaitNotaries(upTo(voters+beside), upTo(voters)...)
 	s.eventually("node 1 leads", func() bool {
 		s.host(s.leader(1)).Transfer(1, id(1))
 		return s.leader(1) == 1
 	})
 	s.commit(1, 1, 0) // This syncs the word that the naming is committed.
-	s.verify(1, all...)
+	s.verify(1, upTo(voters)...)
 	return s, o
 }
 
-func (s *stage) openOffice(n int) *office {
-	o := &office{s: s, node: n, fs: disktest.New()}
+func (s *stage) openOffices(nodes ...int) (opened offices) {
+	for _, n := range nodes {
+		opened = append(opened, s.openOffice(n))
+	}
+	return opened
+}
+
+// openOfficeOnItsDisk has the notes restart with the node, and go back with its log.
+func (s *stage) openOfficeOnItsDisk(n int) {
+	s.voterOffices[n] = s.openOfficeOn(n, s.nodes[n].fs)
+}
+
+func (s *stage) reopenOffice(n int) {
+	if o := s.voterOffices[n]; o != nil {
+		o.reopenOn(s.nodes[n].fs)
+	}
+}
+
+// endNotaries leaves the voters' logs as the only holders.
+func (s *stage) endNotaries(beside offices) {
+	beside.each(func(o *office) { s.stop(o.node) })
+	for _, o := range s.voterOffices {
+		o.stop()
+	}
+	clear(s.voterOffices)
+}
+
+func (all offices) each(do func(*office)) {
+	for _, o := range all {
+		do(o)
+	}
+}
+
+func (all offices) losePower()       { all.each((*office).losePower) }
+func (all offices) loseNotes()       { all.each((*office).loseNotes) }
+func (all offices) jam()             { all.each((*office).jam) }
+func (all offices) awaitHeld()       { all.each((*office).awaitHeld) }
+func (all offices) hold(from ...int) { all.each(func(o *office) { o.hold(from...) }) }
+func (all offices) deafen(to int)    { all.each(func(o *office) { o.deafen(to) }) }
+func (all offices) awaitAsked(n int) { all.each(func(o *office) { o.awaitAsked(n) }) }
+
+func (all offices) ids() (ids []ReplicaID) {
+	all.each(func(o *office) { ids = append(ids, NewReplicaID(id(o.node).Peer(), 0)) })
+	return ids
+}
+
+func (s *stage) openOffice(n int) *office { return s.openOfficeOn(n, disktest.New()) }
+
+func (s *stage) openOfficeOn(n int, fs *disktest.FS) *office {
+	o := &office{s: s, node: n, fs: fs}
 	o.open()
 	s.t.Cleanup(func() { o.stop() })
 	return o
@@ -56,7 +116,7 @@ func (o *office) open() {
 	net := o.s.mesh.Net(uint32(o.node))
 	n := openNotary(NotaryConfig{
 		FS: o.fs, Dir: "/", MustExist: o.stop != nil, Net: net, Log: slog.New(slog.DiscardHandler),
-		Deleted: func(group uint64) bool { return group == deletedGroup }, Upgraded: o.s.nodes[o.node].knows.Upgraded,
+		Deleted: func(group uint64) bool { return group == deletedGroup },
 	})
 	o.mu.Lock()
 	o.notary = n
@@ -82,16 +142,13 @@ func (o *office) open() {
 	o.stop = func() { cancel(); running.Wait() }
 }
 
-func (o *office) losePower() {
-	left := o.fs.PowerLoss(0, 0)
-	o.stop()
-	o.fs = left
-	o.open()
-}
+func (o *office) losePower() { o.reopenOn(o.fs.PowerLoss(0, 0)) }
 
-func (o *office) loseNotes() {
+func (o *office) loseNotes() { o.reopenOn(disktest.New()) }
+
+func (o *office) reopenOn(fs *disktest.FS) {
 	o.stop()
-	o.fs = disktest.New()
+	o.fs = fs
 	o.open()
 }
 
@@ -148,11 +205,26 @@ func peersOf(nodes []int) (peers []transport.Peer) {
 	return peers
 }
 
-func (s *stage) name(notaries ...int) {
+// setOf lets a restart do without so many of its nodes.
+func setOf(silent int, nodes ...int) Notaries {
+	return StrictNotaries(peersOf(nodes), Silence{Nodes: silent}, oneZone)
+}
+
+func (s *stage) name(silent int, notaries ...int) {
 	s.t.Helper()
-	s.eventually("the notaries are named", func() bool {
-		return s.host(s.leader(1)).NameNotaries(s.t.Context(), 1, PlainNotaries(peersOf(notaries))) == nil
-	})
+	s.nameSet(setOf(silent, notaries...))
+}
+
+func (s *stage) nameSet(set Notaries) {
+	s.t.Helper()
+	s.eventually("the notaries are named", func() bool { return s.host(s.leader(1)).NameNotaries(s.t.Context(), 1, set) == nil })
+}
+
+// proposeNaming does not first ask whether the set answers.
+func (s *stage) proposeNaming(n int, set Notaries) {
+	naming, err := (&consensuspb.Naming{Format: namingFormat, Notaries: set.ToWire()}).MarshalVT()
+	must(s.t, err)
+	s.host(n).submit(1, &proposal{kind: entryNaming, data: naming, done: func(any, error) {}})
 }
 
 func (s *stage) awaitNotaries(notaries []int, at ...int) {

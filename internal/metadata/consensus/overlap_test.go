@@ -13,8 +13,7 @@ import (
 
 // countUnanswered has commands meet the notaries' syncs at every phase.
 func (s strictStage) countUnanswered(sync time.Duration) (failed int) {
-	for n, o := range s.offices {
-		s.recordLevel2(true, n)
+	for _, o := range s.offices {
 		o.fs.SetHook(slowSyncs("/notes", sync))
 		defer o.fs.SetHook(nil)
 	}
@@ -73,16 +72,14 @@ func TestNoOverlappingNoteCountsBeforeItsNotariesHaveIt(t *testing.T) {
 	})
 }
 
-func TestANotaryAnswersAfterOneWriteOnlyIfThatWasSlowAndItsDiskIsOfLevel2(t *testing.T) {
+func TestANotaryAnswersAfterOneWriteOnlyIfThatWasSlow(t *testing.T) {
 	for _, c := range []struct {
-		sync     time.Duration
-		upgraded bool
-		writes   int
-	}{{0, true, 2}, {slowSave, false, 2}, {slowSave, true, 1}} {
+		sync   time.Duration
+		writes int
+	}{{0, 2}, {slowSave, 1}} {
 		synctest.Test(t, func(t *testing.T) {
 			disk := disktest.New()
 			n, answered, writes := startQuietNotary(disk, false), false, 0
-			n.config.Upgraded = func() bool { return c.upgraded }
 			disk.SetHook(slowSyncs("/notes", c.sync))
 			_, err := n.take(&consensuspb.Notes{Notes: []*consensuspb.Note{{Group: 7, LastTerm: 1, LastIndex: 5}}}, func(transport.Message, error) { answered = true })
 			for must(t, err); !answered; writes++ {

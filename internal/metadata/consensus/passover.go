@@ -17,7 +17,7 @@ import (
 // notaries are spared only if every other voter is settled. They are also the ones who know that the group's era has ended.
 //
 // A set of level 1 notes nothing that every voter has, not even the naming of its successor. Two old voters could so take it for
-// the group's. Therefore nobody is passed over on its word once any disk that is heard has recorded level 2.
+// the group's. Therefore nobody is passed over on its word.
 
 // silenceTicks spare the notaries a question when a voter is only slow. Only time depends on it.
 const silenceTicks = 2 * maxProbeTicks
@@ -29,8 +29,6 @@ type passing struct {
 	errand  *errand
 	askedAt uint64
 	noted   noted
-	// upgraded says that a voter or notary has answered from a disk of level 2.
-	upgraded bool
 	// The notes have been ahead of every voter since this tick, and for so long. Else both are 0.
 	aheadSince, aheadTicks uint64
 }
@@ -45,8 +43,8 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 	if slices.ContainsFunc(missing, r.speaks) || !r.host.config.Directory.Checked() || !r.majorityAnswers() {
 		return false
 	}
-	sets, upgraded := r.setsToAsk(), q.upgraded || r.host.config.Directory.Upgraded()
-	if slices.ContainsFunc(sets, func(set []uint64) bool { return len(set) == 0 || upgraded && !isStrict(set) }) {
+	sets := r.setsToAsk()
+	if slices.ContainsFunc(sets, func(set []uint64) bool { return !isStrict(set) }) {
 		return false
 	}
 	return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
@@ -171,7 +169,6 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(n
 			if answer.LastTerm == cannotTell {
 				answer.LastTerm, answer.LastIndex = 0, 0
 			}
-			q.upgraded = q.upgraded || answer.Upgraded
 			if q.noted = q.noted.with(answer); r.inquiry == q && len(answer.Starts) == 0 && !r.overtaken() {
 				r.review()
 			}

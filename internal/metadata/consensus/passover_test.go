@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -128,7 +129,6 @@ func TestAVoterThatPassesOverALeaderDoesNotVoteInItsTermAgain(t *testing.T) {
 	image, term := s.image(2), s.status(1, 1).Term+1
 	s.deliver(func(l letter) bool { return l.to != 1 && l.kind != raftpb.MsgApp })
 	s.campaign(3)
-	s.hurry(3)
 	s.eventually("node 3 leads", func() bool { return s.leads(3, term) })
 	s.cutOff(3)
 	s.giveTime(2, image)
@@ -141,18 +141,23 @@ func TestAVoterThatPassesOverALeaderDoesNotVoteInItsTermAgain(t *testing.T) {
 }
 
 func TestWithoutItsNotariesABareMajorityDecidesNothing(t *testing.T) {
-	remedies := map[string]func(*stage, *office){
-		"the notary returns": func(_ *stage, o *office) { o.hold() },
-		"the voter returns":  func(s *stage, _ *office) { s.restart(3, true) },
-		"the voter is removed": func(s *stage, _ *office) {
+	remedies := map[string]func(*stage, offices){
+		"the notary returns": func(_ *stage, o offices) { o.hold() },
+		"the voter returns":  func(s *stage, _ offices) { s.restart(3, true) },
+		"the voter is removed": func(s *stage, _ offices) {
 			s.nodes[1].knows.lost[3].Store(true)
 		},
-		"the voter is given up": func(s *stage, _ *office) { s.host(1).GiveUp(1, id(3).Peer()) },
+		"the voter is given up": func(s *stage, _ offices) {
+			before := s.status(1, 1).Commit
+			s.host(1).GiveUp(1, id(3).Peer())
+			s.eventually("the write commits", func() bool { return s.status(1, 1).Commit > before })
+			s.lose(3) // That holds only for one wait, which an operator uses to remove the node.
+		},
 	}
 	for name, remedy := range remedies {
 		t.Run("until "+name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				s, o := newNotarisedStage(t, 3, Config{})
+				s, o := newStageBearing(t, 3, 0, Config{})
 				o.hold(1, 2)
 				s.stop(3)
 				read := make(chan error, 1)
@@ -173,7 +178,7 @@ func TestWithoutItsNotariesABareMajorityDecidesNothing(t *testing.T) {
 
 func TestWithoutItsNotariesABareMajorityElectsNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
+		s, o := newStageBearing(t, 3, 0, Config{})
 		o.hold(2, 3)
 		s.stop(1)
 		won := s.sum((*Host).Elections)
@@ -193,7 +198,6 @@ func TestWithoutItsNotariesABareMajorityElectsNobody(t *testing.T) {
 // Node 2 lacks entries, so no other could lead.
 func TestAVoterThatCannotReachTheNotariesGoesThroughOneThatCan(t *testing.T) {
 	s, o := newNotarisedStage(t, 3, Config{})
-	s.openOffice(2)
 	s.cutOff(2)
 	s.commit(1, 3, 0, 2)
 	o.deafen(1)
@@ -206,8 +210,8 @@ func TestAVoterThatCannotReachTheNotariesGoesThroughOneThatCan(t *testing.T) {
 
 func TestALeaderWhoseNotariesAreDeadRefusesRatherThanLeaveCallersInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
-		s.stop(o.node)
+		s, o := newStageBearing(t, 3, 0, Config{})
+		s.endNotaries(o)
 		s.stop(3)
 		s.begin(1, 1, 0)
 		s.eventually("it steps down", func() bool { return s.status(1, 1).Leader == 0 })
@@ -217,9 +221,9 @@ func TestALeaderWhoseNotariesAreDeadRefusesRatherThanLeaveCallersInDoubt(t *test
 }
 
 // With no ticks nobody is ever late.
-func TestASoundGroupOfLevel1NeedsNoNotary(t *testing.T) {
-	s, o := newNotarisedStage(t, 3, Config{Tick: time.Hour})
-	s.stop(o.node)
+func TestASoundGroupWhoseVotersAreEnoughHoldersNeedsNoNotary(t *testing.T) {
+	s, o := newStageBearing(t, 3, 0, Config{Tick: time.Hour})
+	s.endNotaries(o)
 	s.commit(1, 50, 0)
 	s.campaign(2)
 	s.eventually("node 2 leads", func() bool { return s.fresh(2, 1) == nil })
@@ -233,7 +237,8 @@ func TestAnImageFromBeforeAChangeOfNotariesHearsOfItFromTheFormer(t *testing.T) 
 	s, former := newNotarisedStage(t, 3, Config{})
 	s.stop(3)
 	image := s.image(2)
-	s.name(s.openOffice(5).node)
+	s.openOffices(6, 7)
+	s.name(1, 1, 2, 3, 6, 7)
 	s.commit(1, 5, 0)
 	s.cutOff(1)
 	s.rollBack(2, image, true)
@@ -245,27 +250,28 @@ func TestAnImageFromBeforeAChangeOfNotariesHearsOfItFromTheFormer(t *testing.T) 
 // Node 3 has the naming, and never hears that it is committed.
 func TestNotariesThatAnyLogNamesAreAskedToo(t *testing.T) {
 	s, _ := newNotarisedStage(t, 3, Config{Tick: time.Hour})
-	image, before, next := s.image(2), s.status(1, 1).Commit, s.openOffice(5)
+	image, before, next := s.image(2), s.status(1, 1).Commit, s.openOffices(6, 7)
 	s.deliver(func(l letter) bool { return l.to != 3 || l.message.Commit <= before })
-	s.name(next.node)
-	done := s.begin(1, 1, 0)
-	s.hurry(1)
-	must(t, <-done)
+	s.name(1, 1, 2, 3, 6, 7)
+	must(t, <-s.begin(1, 1, 0))
 	s.cutOff(1)
 	s.giveTime(2, image)
 	s.staysInRecovery(2)
 	next.awaitAsked(2)
 }
 
-// Node 3 takes the naming only after node 2 has forgotten it and passed over node 1. The new notary knows nothing of that.
+// Node 3 takes the naming only after node 2 has forgotten it and passed over node 1. The notaries that note it know
+// nothing of that: node 6 is new, and node 4 has gone back too.
 func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{Tick: time.Hour})
-	image, before, next := s.image(2), s.status(1, 1), s.openOffice(5)
+	s, former := newNotarisedStage(t, 3, Config{Tick: time.Hour})
+	image, notes, before := s.image(2), former[0].fs.PowerLoss(0, 0), s.status(1, 1)
+	next := s.openOffices(6, 7)
+	offices(slices.Concat(former, next, slices.Collect(maps.Values(s.voterOffices)))).hold(1)
 	s.cutOff(3)
 	s.mu.Lock()
 	s.letters = nil
 	s.mu.Unlock()
-	go func() { _ = s.host(1).NameNotaries(t.Context(), 1, PlainNotaries(peersOf([]int{next.node}))) }()
+	s.proposeNaming(1, setOf(1, 1, 2, 3, 6, 7))
 	late := s.await(1, 3, raftpb.MsgApp, before.Term)
 	for len(late.message.Entries) == 0 {
 		late = s.await(1, 3, raftpb.MsgApp, before.Term)
@@ -274,12 +280,23 @@ func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 		s.inside(1, func(r *replica) { has = r.promised(id(2)).index > before.Commit })
 		return has
 	})
+	s.hurry(1)
+	former[0].awaitHeld()
+	next[0].awaitHeld()
 	s.deliver(func(l letter) bool {
 		return l.from != 1 && l.to != 1 && (l.message.Probe != nil || l.message.Answer != nil)
 	})
 	s.deafen(1, 2)
 	s.giveTime(2, image)
 	s.awaitRecovered(2)
+	former[0].reopenOn(notes)
+	offices{former[0], next[0]}.hold()
+	s.eventually("both have noted it", func() (noted bool) {
+		s.inside(1, func(r *replica) {
+			noted = r.backing.errand.hasAgreed(id(4).Peer()) && r.backing.errand.hasAgreed(id(6).Peer())
+		})
+		return noted
+	})
 	s.deliver(func(l letter) bool { return l.from == 3 && l.to == 1 })
 	s.deliverLate(late)
 	s.eventually("node 3 has acknowledged it", func() (has bool) {
@@ -287,7 +304,7 @@ func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 		return has
 	})
 	if s.status(1, 1).Commit > before.Commit {
-		t.Fatal("the former notary was left out on a promise that is forgotten")
+		t.Fatal("the naming is committed on a promise that is forgotten")
 	}
 }
 
@@ -303,24 +320,13 @@ func TestAVoterThatIsLeavingDoesNotAnswerForTheRest(t *testing.T) {
 	s.staysInRecovery(2)
 }
 
-func TestANotaryOnTheOldDiskItselfDoesNotCount(t *testing.T) {
-	s := newStage(t, 3, Config{}, 1, 2, 3)
-	s.openOffice(2)
-	s.name(2)
-	s.awaitNotaries([]int{2}, 1, 2, 3)
-	s.stop(1)
-	s.stop(2)
-	s.restart(2, true)
-	s.openOffice(2).awaitAsked(2)
-	s.staysInRecovery(2)
-}
-
 func TestNodesThatDoNotAnswerAreNotNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _ := newNotarisedStage(t, 3, Config{})
-		s.stop(5)
-		if err := s.host(1).NameNotaries(t.Context(), 1, PlainNotaries(peersOf([]int{5}))); err == nil {
-			t.Fatal("a dead node was named")
+		s.stop(6)
+		s.stop(7)
+		if err := s.host(1).NameNotaries(t.Context(), 1, setOf(1, 1, 2, 3, 6, 7)); err == nil {
+			t.Fatal("dead nodes were named")
 		}
 		s.stop(3)
 		s.commit(1, 1, 0)

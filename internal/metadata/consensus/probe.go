@@ -152,7 +152,6 @@ func (r *replica) hearAnswer(from ReplicaID, a *consensuspb.Answer) {
 		if q.noLog[from] = a.NoLog; !a.NoLog {
 			q.answers[from], q.heardAt[from] = a, r.host.loop.ticks
 		}
-		q.upgraded = q.upgraded || a.Upgraded
 		r.learnMembers(a.Members)
 		r.review()
 	}
@@ -283,7 +282,7 @@ func (r *replica) hearProbe(m *consensuspb.Message) {
 	answer := r.answer(from, &consensuspb.Answer{
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last, Settled: r.inquiry == nil,
 		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(), Removals: r.removals(), Namings: r.namingsToWire(),
-		Upgraded: r.host.config.Directory.Upgraded(),
+		Upgraded: true, // 120cca21 reads it.
 	})
 	r.lend(m, answer)
 	r.host.loop.enqueue(answer, nil)

@@ -47,8 +47,6 @@ type Directory interface {
 	PresumedNotaries(group uint64, voters []ReplicaID) Notaries
 	// PossibleNotaries returns every node that a presumed set may ever have had, and that has not been removed.
 	PossibleNotaries() []transport.Peer
-	// Upgraded reports whether this disk has recorded level 2, as every disk does before any group names a strict set.
-	Upgraded() bool
 }
 
 // noDirectory is that of a host whose owner knows nothing.
@@ -63,7 +61,6 @@ func (noDirectory) Current() (bool, []transport.Peer)  { return true, nil }
 func (noDirectory) DoneWithout(transport.Peer)         {}
 func (noDirectory) Leads(uint64)                       {}
 func (noDirectory) PossibleNotaries() []transport.Peer { return nil }
-func (noDirectory) Upgraded() bool                     { return false }
 
 func (noDirectory) PresumedNotaries(uint64, []ReplicaID) Notaries { return nil }
 

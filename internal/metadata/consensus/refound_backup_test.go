@@ -56,7 +56,7 @@ func TestARestoreIsFinishedAfterALossOfPowerAtAnyStep(t *testing.T) {
 	const moreThanItTakes = 64
 	for step := int64(1); step <= moreThanItTakes; step++ {
 		t.Run(fmt.Sprint("sync ", step), func(t *testing.T) {
-			s, _ := newNotarisedStage(t, 3, Config{})
+			s := newSurvivorsStage(t)
 			b := s.backUp()
 			s.stop(1)
 			s.stop(2)
@@ -84,7 +84,7 @@ func TestARestoreIsFinishedAfterALossOfPowerAtAnyStep(t *testing.T) {
 }
 
 func TestNoHeirIsMadeOfLessThanTheBackupHad(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	b := s.backUp()
 	s.stop(1)
 	s.stop(2)
@@ -97,7 +97,7 @@ func TestNoHeirIsMadeOfLessThanTheBackupHad(t *testing.T) {
 }
 
 func TestASurvivorThatHasRestartedKeepsTheEntriesThatTheBackupHasToo(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	known := s.lastIndex(3)
 	s.deliver(func(l letter) bool { return l.to != 3 || l.message.Commit <= known })
 	must(t, s.propose(1, 1, 0))
@@ -119,7 +119,7 @@ func (dyingBackup) Commands(context.Context, func([]Command) error) (uint64, err
 }
 
 func TestASurvivorOutlastsABackupThatIsLostWhileItsNodeReadsIt(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	b := s.backUp()
 	s.eventually("the survivor has it all", func() bool { return s.host(3).Holds(1, b.end) })
 	s.stop(1)

@@ -7,7 +7,7 @@ import (
 )
 
 func TestARestartedSurvivorKeepsWhatWasNotedThoughItsLogEndsInALaterTerm(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	known := s.lastIndex(3)
 	s.deliver(func(l letter) bool { return l.to == 1 || l.to == 3 && l.message.Commit <= known })
 	must(t, s.propose(1, 1, 0))

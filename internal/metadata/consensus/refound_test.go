@@ -11,6 +11,12 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
+// newSurvivorsStage has a set that can answer for two lost voters of three.
+func newSurvivorsStage(t *testing.T) *stage {
+	s, _ := newStageBearing(t, 3, 2, Config{})
+	return s
+}
+
 // refound has a node go on alone in era 1, and returns what it was told of the loss.
 func (s *stage) refound(n int) (loss Loss, err error) {
 	err = s.host(n).Refound(s.t.Context(), 1, Refounding{Heir: NewReplicaID(id(n).Peer(), 100), Era: 1, Command: func(told Loss) []byte {
@@ -31,7 +37,7 @@ func (s *stage) expectHeir(n int) {
 }
 
 func TestAnHeirKeepsWhatItsSurvivorDidNotKnowToBeCommitted(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	known := s.lastIndex(3)
 	s.deliver(func(l letter) bool { return l.to != 3 || l.message.Commit <= known })
 	must(t, s.propose(1, 1, 0))
@@ -45,7 +51,7 @@ func TestAnHeirKeepsWhatItsSurvivorDidNotKnowToBeCommitted(t *testing.T) {
 }
 
 func TestAnHeirDropsWhatALaterLeaderHasReplaced(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	known := s.lastIndex(1)
 	s.cutOff(1)
 	s.begin(1, 1, 0)
@@ -64,7 +70,7 @@ func TestAnHeirDropsWhatALaterLeaderHasReplaced(t *testing.T) {
 }
 
 func TestAnOldMajorityDecidesNothingOnceItsNotariesAreFenced(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	s.cutOff(3)
 	s.commit(1, 1, 0, 3)
 	if loss, err := s.refound(3); err != nil || loss.None || loss.Entries == 0 {
@@ -79,7 +85,7 @@ func TestALossOfPowerAtAnyStepLeavesTheSurvivorOrItsHeir(t *testing.T) {
 	const moreThanItTakes = 12
 	for step := int64(1); step <= moreThanItTakes; step++ {
 		t.Run(fmt.Sprint("sync ", step), func(t *testing.T) {
-			s, _ := newNotarisedStage(t, 3, Config{})
+			s := newSurvivorsStage(t)
 			s.stop(1)
 			s.stop(2)
 			var steps atomic.Int64
@@ -107,9 +113,8 @@ func TestALossOfPowerAtAnyStepLeavesTheSurvivorOrItsHeir(t *testing.T) {
 	}
 }
 
-// Every voter had the later commits, so no notary has heard of them.
 func TestASurvivorOnAnOldDiskDoesNotSayThatNothingIsLost(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	image := s.image(3)
 	s.commit(1, 5, 0)
 	s.stop(1)
@@ -122,7 +127,7 @@ func TestASurvivorOnAnOldDiskDoesNotSayThatNothingIsLost(t *testing.T) {
 }
 
 func TestASurvivorThatMayBeOldKeepsNoEntryThatMayHaveBeenReplaced(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	known := s.lastIndex(1)
 	s.cutOff(1)
 	s.stop(2)
@@ -143,7 +148,7 @@ func TestASurvivorThatMayBeOldKeepsNoEntryThatMayHaveBeenReplaced(t *testing.T) 
 }
 
 func TestOfTwoSurvivorsWithEqualLogsTheOneThatHasNotRestartedKeepsAll(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	known := s.lastIndex(3)
 	s.deliver(func(l letter) bool { return l.to == 1 || l.message.Commit <= known })
 	must(t, s.propose(1, 1, 0))
@@ -161,7 +166,7 @@ func TestOfTwoSurvivorsWithEqualLogsTheOneThatHasNotRestartedKeepsAll(t *testing
 }
 
 func TestASurvivorThatHasRestartedKeepsWhatTheNotariesHaveNoted(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{})
+	s := newSurvivorsStage(t)
 	s.stop(2)
 	known := s.lastIndex(3)
 	s.deliver(func(l letter) bool { return l.to != 3 || l.message.Commit <= known })

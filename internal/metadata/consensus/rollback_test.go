@@ -17,6 +17,8 @@ import (
 type stage struct {
 	*cluster
 	rule atomic.Pointer[func(letter) bool]
+	// voterOffices share their nodes' disks.
+	voterOffices map[int]*office
 
 	mu      sync.Mutex
 	letters []letter // all that have reached a node, delivered or not
@@ -35,7 +37,7 @@ func newStage(t *testing.T, nodes int, config Config, founders ...int) *stage {
 
 func stageOn(c *cluster, founders ...int) *stage {
 	nodes := len(c.nodes) - 1
-	s := &stage{cluster: c}
+	s := &stage{cluster: c, voterOffices: map[int]*office{}}
 	s.deliverAll()
 	for n := 1; n <= nodes; n++ {
 		s.intercept(n)
@@ -120,6 +122,7 @@ func (s *stage) restart(n int, recovery bool) {
 	s.mesh.Cut(uint32(n))
 	s.start(n)
 	s.intercept(n)
+	s.reopenOffice(n)
 	s.mesh.Heal(uint32(n))
 	s.connect()
 	// Its first probes, or their answers, may have met links that were not up, and some tests have no ticks to repeat them.

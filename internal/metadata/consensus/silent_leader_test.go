@@ -47,10 +47,11 @@ func TestAWaitForALivingVoterToBeElectedIsEarlyOnlyAtFirst(t *testing.T) {
 
 func TestAWaitIsEarlyBetweenTheRoundsThatPassOverADeadVoter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := stageOn(newClusterOn(t, transporttest.InMemory(t, 4), 4, Config{}), 1, 2, 3)
-		o := s.openOffice(4)
-		s.name(o.node)
-		s.awaitNotaries([]int{o.node}, 1, 2, 3)
+		s := stageOn(newClusterOn(t, transporttest.InMemory(t, 5), 5, Config{}), 1, 2, 3)
+		s.openOffices(1, 3, 4, 5)
+		s.openOfficeOnItsDisk(2)
+		s.name(1, upTo(5)...)
+		s.awaitNotaries(upTo(5), 1, 2, 3)
 		s.commit(1, 1, 0)
 		s.verify(1, 1, 2, 3)
 		s.stop(3)

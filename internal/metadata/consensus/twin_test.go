@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,7 +23,7 @@ type quietNotary struct{ *notary }
 
 func startQuietNotary(disk vfs.FS, mustExist bool) quietNotary {
 	n := quietNotary{openNotary(NotaryConfig{
-		FS: disk, Dir: "/", MustExist: mustExist, MustHaveRecord: mustExist, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false },
+		FS: disk, Dir: "/", MustExist: mustExist, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false },
 	})}
 	n.work()
 	return n
@@ -147,18 +148,10 @@ func TestADeposedLeaderRenewsNoNote(t *testing.T) {
 		o.loseNotes()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if err := s.host(1).RenewNotes(ctx); err == nil || o.tell(&consensuspb.Note{Group: 1}).LastTerm != cannotTell {
+		err := s.host(1).RenewNotes(ctx)
+		tells := func(o *office) bool { return o.tell(&consensuspb.Note{Group: 1}).LastTerm != cannotTell }
+		if err == nil || slices.ContainsFunc(o, tells) {
 			t.Fatalf("a leader that nobody confirms has renewed the note: %v", err)
 		}
 	})
-}
-
-func TestANotaryThatHasLostItsNotesIsSilentToAVoterOfTheLastRelease(t *testing.T) {
-	n := startQuietNotary(vfs.NewMem(), true)
-	for _, current := range []bool{false, true} {
-		question := &consensuspb.Note{Group: 7, Starts: []*consensuspb.Start{startToWire(id(1).Peer(), 5)}}
-		if _, err := n.take(&consensuspb.Notes{Notes: []*consensuspb.Note{question}, EvenUnsaved: current}, nil); (err == nil) != current {
-			t.Errorf("a voter (of this build: %v) gets %v", current, err)
-		}
-	}
 }

@@ -70,6 +70,7 @@ func (s *stage) openWithBadReads(parts ...string) *Host {
 	h, err := Open(config)
 	must(s.t, err)
 	s.nodes[3].host.Store(h)
+	s.reopenOffice(3)
 	return h
 }
 
