@@ -23,7 +23,7 @@ func TestWhatEachSDKSendsMeansWhatItDoesToS3(t *testing.T) {
 	t.Parallel()
 	inBuckets(t, map[string]func(user, *harness.Cluster){
 		"hosted": aBucketInTheHostsNameIsRefused, "spelled": everyNameInAReplyIsEncoded, "escaped": namesInRequestsAreDecoded,
-		"probed": anEmptyETagMatchesNothing, "trailed": miniosTrailersAreTaken, "void": anEmptyObjectReadsThroughAnyRange, "granted": anACLSaysWhoMayRead,
+		"probed": anEmptyETagMatchesNothing, "trailed": miniosTrailersAreTaken, "void": aRangeOfAnEmptyObjectTellsThatItIsEmpty, "granted": anACLSaysWhoMayRead,
 	})
 }
 
@@ -161,9 +161,14 @@ func miniosTrailersAreTaken(u user, c *harness.Cluster) {
 	}
 }
 
-func anEmptyObjectReadsThroughAnyRange(u user, c *harness.Cluster) {
+func aRangeOfAnEmptyObjectTellsThatItIsEmpty(u user, c *harness.Cluster) {
 	u.ok("PUT /void/_SUCCESS", nil)
-	for _, asked := range []string{"bytes=-8", "bytes=-0", "bytes=0-", "bytes=0-0", "bytes=0-5242879", "bytes=3-4"} {
+	for _, asked := range []string{"bytes=0-", "bytes=0-0", "bytes=0-5242879", "bytes=3-4"} {
+		if a := u.do("GET /void/_SUCCESS", nil, "Range", asked); a.code() != "InvalidRange" || a.text("ActualObjectSize") != "0" {
+			u.t.Errorf("GET of %s gets %v", asked, a)
+		}
+	}
+	for _, asked := range []string{"bytes=-8", "bytes=-0"} {
 		for _, method := range []string{"GET", "HEAD"} {
 			if a := u.do(method+" /void/_SUCCESS", nil, "Range", asked); a.status != http.StatusOK || a.header.Get("Content-Length") != "0" {
 				u.t.Errorf("%s of %s gets %v", method, asked, a)

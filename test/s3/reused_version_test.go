@@ -23,7 +23,7 @@ func TestAVersionIDOfADeletedBucketFindsNothingInItsSuccessor(t *testing.T) {
 			}
 			u.want("Gone", "PUT /other/a", nil, "X-Amz-Copy-Source", "/tiles/a?versionId="+old)
 			u.want("Gone", "GET /tiles--"+old+"/a", nil)
-			u.want("NotImplemented", "DELETE /tiles/a?versionId="+old, nil)
+			u.want("AccessDenied", "DELETE /tiles/a?versionId="+old, nil)
 			u.want("NoSuchUpload", "PUT "+uploads[i]+"&partNumber=1", nil)
 		}
 		ids, uploads = append(ids, id), append(uploads, upload)
@@ -41,7 +41,7 @@ func TestAVersionIDOfADeletedBucketFindsNothingInItsSuccessor(t *testing.T) {
 		must(t, err)
 		_, err = c.Client().Stat(t.Context(), address)
 		must(t, err)
-		u.ok("DELETE /tiles/a?versionId="+id, nil)
+		u.ok("DELETE /tiles/a", nil)
 		u.ok("DELETE "+upload, nil)
 		must(t, c.Client().DeleteNamespace(t.Context(), "tiles"))
 	}

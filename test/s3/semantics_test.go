@@ -182,7 +182,8 @@ func foldersCanBeMarked(u user, c *harness.Cluster) {
 func whatIsNotSupportedIsRefused(u user, c *harness.Cluster) {
 	for _, line := range []string{
 		"PUT /a?acl", "PUT ?acl", "PUT /a?tagging", "PUT /a?retention", "PUT /a?legal-hold", "POST /a?restore", "POST /a?select", "DELETE /a?tagging",
-		"PUT ?policy", "PUT ?lifecycle", "PUT ?cors", "PUT ?encryption", "GET ?website", "DELETE ?policy", "POST ", "OPTIONS /a", "PATCH /a",
+		"PUT ?policy", "PUT ?lifecycle", "PUT ?cors", "PUT ?encryption", "GET ?website", "GET ?policy=true", "GET ?unheard-of", "GET ?versionId=v1", "PUT /a?append=true",
+		"DELETE ?policy", "POST ", "OPTIONS /a", "PATCH /a",
 	} {
 		u.want("NotImplemented", strings.Replace(line, " ", " /unsupported", 1), nil)
 	}
@@ -202,9 +203,7 @@ func onlyAnEmptyBucketIsDeleted(u user, c *harness.Cluster) {
 	u.ok("PUT /emptied/a", []byte("2"))
 	u.beginUpload("/emptied/b", []byte("part"))
 	u.want("BucketNotEmpty", "DELETE /emptied", nil)
-	u.want("NotImplemented", "DELETE /emptied/a?versionId=v1", nil)
-	u.want("NotImplemented", "DELETE /emptied/a?versionId=v2", nil)
-	u.ok("POST /emptied?delete", deletionOf("a</Key><VersionId>v2</VersionId><Key>a", "a</Key><VersionId>v1</VersionId><Key>a"))
+	u.ok("DELETE /emptied/a", nil)
 	u.want("BucketNotEmpty", "DELETE /emptied", nil)
 	u.wantObject("/emptied--v1/a", "1")
 	forgetHistory(u, c, "emptied")

@@ -176,7 +176,7 @@ func (r *request) deleteAll(deletions []*deletion) (version uint64, err error) {
 
 func (r *request) planDeletions(deletions []*deletion) (changes []*pb.Change, _ error) {
 	for _, d := range deletions {
-		change, err := r.planDeletion(d, deletions)
+		change, err := r.planDeletion(d)
 		if err != nil {
 			return nil, err
 		} else if change != nil {
@@ -188,7 +188,11 @@ func (r *request) planDeletions(deletions []*deletion) (changes []*pb.Change, _ 
 
 // planDeletion returns no change if the deletion is refused, or has nothing to do. An error fails them all.
 // A condition on an absent object is false, or two deletions could both win on it.
-func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error) {
+func (r *request) planDeletion(d *deletion) (*pb.Change, error) {
+	if d.VersionId != "" {
+		d.refusal = errHistory()
+		return nil, nil
+	}
 	if namespace.CheckKey(d.Key) != nil {
 		if d.conditional() {
 			d.refusal = s3err.GetAPIError(s3err.ErrPreconditionFailed)
@@ -204,19 +208,13 @@ func (r *request) planDeletion(d *deletion, all []*deletion) (*pb.Change, error)
 	switch {
 	case err != nil && !noSuchKey(err):
 		return nil, err
-	case d.VersionId != "" && (err != nil || !r.isVersionID(d.VersionId, found.File.Version)):
-		d.refusal = errHistory()
 	case err != nil || d.ETag != "" && !matches(d.ETag, found) || d.Size != "" && d.Size != strconv.FormatUint(found.File.Size, 10) ||
 		d.LastModifiedTime != "" && !sameSecond(d.LastModifiedTime, modified(found)):
 		d.refusal = s3err.GetAPIError(s3err.ErrPreconditionFailed)
-	case d.VersionId != "":
-		err = r.checkNoneUncovered(d, all)
-	}
-	if d.refusal != nil {
 		return nil, nil
 	}
 	ifUnchanged(change, found.File)
-	return change, err
+	return change, nil
 }
 
 func sameSecond(date string, t time.Time) bool {
@@ -227,33 +225,9 @@ func sameSecond(date string, t time.Time) bool {
 	return err == nil && parsed.Unix() == t.Unix()
 }
 
+// errHistory is S3's answer for a locked object. The newest version gets it too: a commit could hide that one, but someone
+// who removes a leaked file by its version ID would take the success to mean that it no longer reads.
 func errHistory() error {
-	return notImplemented("deleting from history, which only retention shortens. Delete the key, or copy an older version over it")
-}
-
-// checkNoneUncovered lets tools empty a bucket by deleting every version that they list. That deletes the newest, as a
-// commit. It is refused where S3 would bring an older version back, since the outcome would then be another.
-func (r *request) checkNoneUncovered(newest *deletion, all []*deletion) error {
-	page, err := r.gateway.Reads.ListObjects(r.ctx, r.namespace, r.ref, &pb.ListObjects{
-		Prefix: newest.Key, After: newest.Key, AfterVersion: ^uint64(0), Versions: true, Limit: uint32(1 + countOf(newest.Key, all)),
-	})
-	for _, entry := range page.GetEntries() {
-		named := func(d *deletion) bool { return d.Key == newest.Key && r.isVersionID(d.VersionId, entry.File.Version) }
-		if entry.File.Path == newest.Key && !slices.ContainsFunc(all, named) {
-			if !entry.Deleted {
-				newest.refusal = errHistory()
-			}
-			break
-		}
-	}
-	return err
-}
-
-func countOf(key string, deletions []*deletion) (count int) {
-	for _, d := range deletions {
-		if d.Key == key {
-			count++
-		}
-	}
-	return count
+	return refusal(http.StatusForbidden, "AccessDenied", "a version cannot be deleted, and stays readable until it expires. "+
+		"To take the object out of the newest version, delete it by its object key alone")
 }

@@ -44,6 +44,7 @@ func modified(d *read.Download) time.Time { return inSeconds(d.File.ModifiedUnix
 type objectReply struct {
 	*request
 	download *read.Download
+	metadata map[string]string
 	// checksum is that of the bytes to be sent, if it is known.
 	checksum         string
 	partial, started bool
@@ -78,23 +79,25 @@ func (r *request) getObject() error {
 	}
 	if reply.partial && d.Length == 0 {
 		r.w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", d.File.Size))
-		return s3err.GetInvalidRangeErr(r.Header.Get("Range"), int64(d.File.Size))
+		return invalidRange{s3err.GetInvalidRangeErr(r.Header.Get("Range"), int64(d.File.Size))}
 	}
-	if err := r.addMD5(d); err != nil {
+	metadata, err := r.metadataOf(d)
+	if err != nil {
 		return err
 	}
+	reply.metadata = metadata
 	return reply.send()
 }
 
-// openRange ignores a Range that it cannot read, or whose If-Range fails, as HTTP says to, and any of an empty object.
-// The reply then shows that it is the whole.
+// openRange ignores a Range that it cannot read, or whose If-Range fails, as HTTP says to. The reply then shows that it is the whole.
+// So it does for the last bytes of an empty object. Any other range of that is refused with its size, by which AWS's CRT knows that it is empty.
 func (o *objectReply) openRange(open opener) (err error) {
 	a, asked := o.address(pb.Detail_DETAIL_OBJECT), o.Header.Get("Range")
 	if a.Range, err = read.ParseRange(asked); err == nil && asked != "" {
 		if o.download, err = o.find(open, a); err != nil {
 			return err
 		}
-		if o.download.File.Size == 0 {
+		if o.download.File.Size == 0 && a.FromEnd {
 			// A second look might find an object with bytes, to which the range does apply.
 			o.checksum = o.download.Object().Checksum
 			return nil
@@ -179,7 +182,7 @@ func (o *objectReply) start() {
 	}
 	o.started = true
 	d, h := o.download, o.w.Header()
-	setAttributes(h, d)
+	setAttributes(h, d, o.metadata)
 	for name := range o.query {
 		if header, overrides := strings.CutPrefix(name, overridePrefix); overrides {
 			h.Set(header, o.query.Get(name))
@@ -195,7 +198,7 @@ func (o *objectReply) start() {
 	}
 }
 
-func setAttributes(h http.Header, d *read.Download) {
+func setAttributes(h http.Header, d *read.Download, metadata map[string]string) {
 	h.Set("Accept-Ranges", "bytes")
 	h.Set("Content-Type", cmp.Or(d.File.ContentType, "binary/octet-stream"))
 	h.Set("Content-Security-Policy", "sandbox") // Whatever type it claims, a browser must not run it.
@@ -204,7 +207,7 @@ func setAttributes(h http.Header, d *read.Download) {
 	}
 	// Another door takes metadata that no header can hold.
 	missing := 0
-	for name, value := range d.File.Metadata {
+	for name, value := range metadata {
 		if httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(value) {
 			h[strings.ToLower(metadataPrefix+name)] = []string{value} // boto3 keeps a name's case.
 		} else {

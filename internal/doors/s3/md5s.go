@@ -3,7 +3,7 @@ package s3
 import (
 	"context"
 	"crypto/md5"
-	"encoding/base64"
+	"maps"
 	"math"
 	"net/http"
 	"strings"
@@ -17,10 +17,9 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 )
 
-// The ETag of an object that came in parts, or through another door, is no MD5. rclone then asks for the object's head, to find one
-// in its metadata, and without that takes any two files of one size for equal. So the door works it out for rclone.
+// The ETag of an object that came in parts, or through another door, is no MD5. A tool that compares sums then asks for the object's head,
+// to find one in its metadata, and without that takes any two files of one size for equal. So the door works it out for such a tool.
 const (
-	md5Metadata = "md5chksum"
 	// A sum that takes longer than md5Patience goes on, and the next attempt waits for the same one.
 	md5Patience = time.Minute
 	md5sAtOnce  = 256
@@ -86,34 +85,47 @@ func (m *md5s) await(ctx context.Context, key, contents string, work func(contex
 	return "", errs.New(errs.Overloaded, "the object's MD5 is still being worked out; ask again")
 }
 
-// addMD5 gives rclone the sum that it would have stored itself.
-func (r *request) addMD5(d *read.Download) error {
-	if !strings.HasPrefix(r.UserAgent(), "rclone/") || !strings.Contains(d.Object().Etag, "-") || d.File.Metadata[md5Metadata] != "" {
-		return nil
+// metadataOf returns an object's metadata, with the sum that the caller's tool would have stored there itself.
+func (r *request) metadataOf(d *read.Download) (map[string]string, error) {
+	stored := d.File.Metadata
+	note, comparesSums := sumNoteOf(r.UserAgent())
+	etagIsMD5 := !strings.Contains(d.Object().Etag, "-")
+	if !comparesSums || etagIsMD5 || note.hasSum(stored[note.name]) {
+		return stored, nil
 	}
+	sum, err := r.md5Of(d)
+	if sum == "" {
+		return stored, err
+	}
+	metadata := map[string]string{}
+	maps.Copy(metadata, stored)
+	metadata[note.name] = note.withSum(stored[note.name], []byte(sum))
+	return metadata, nil
+}
+
+// md5Of reads the object only for a HEAD. It returns "" if the sum is not to be had.
+func (r *request) md5Of(d *read.Download) (string, error) {
 	// Namespaces share no sum, since a quick answer would tell what another holds.
-	contents, whole, reads := r.namespace+"/"+d.File.Etag, d.Again(read.Range{Length: math.MaxUint64}), r.gateway.Reads
-	sum := r.md5s.known(contents)
-	if sum == "" && r.Method == http.MethodHead {
-		var err error
-		sum, err = r.md5s.await(r.ctx, r.caller.Name(), contents, func(ctx context.Context) (string, error) {
-			download, err := reads.Open(ctx, whole)
-			if err != nil {
-				return "", err
-			}
-			defer download.Close()
-			hash := md5.New()
-			err = download.Send(ctx, hash)
-			return base64.StdEncoding.EncodeToString(hash.Sum(nil)), err
-		})
-		if errs.Is(err, errs.Damaged) {
-			return nil // It must still be possible to list, replace or delete it.
-		} else if err != nil {
-			return overwritten(err)
+	contents := r.namespace + "/" + d.File.Etag
+	known := r.md5s.known(contents)
+	if known != "" || r.Method != http.MethodHead {
+		return known, nil
+	}
+	whole, reads := d.Again(read.Range{Length: math.MaxUint64}), r.gateway.Reads
+	sum, err := r.md5s.await(r.ctx, r.caller.Name(), contents, func(ctx context.Context) (string, error) {
+		download, err := reads.Open(ctx, whole)
+		if err != nil {
+			return "", err
 		}
+		defer download.Close()
+		hash := md5.New()
+		if err := download.Send(ctx, hash); err != nil {
+			return "", err
+		}
+		return string(hash.Sum(nil)), nil
+	})
+	if errs.Is(err, errs.Damaged) {
+		return "", nil // It must still be possible to list, replace or delete it.
 	}
-	if sum != "" {
-		r.w.Header().Set(metadataPrefix+md5Metadata, sum)
-	}
-	return nil
+	return sum, overwritten(err)
 }

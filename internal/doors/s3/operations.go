@@ -31,6 +31,10 @@ type operation struct {
 	serve      func(*request) error
 }
 
+func (op *operation) takes(parameter string) bool {
+	return parameter == op.selector || slices.Contains(op.parameters, parameter)
+}
+
 // publishes reports whether the operation writes or deletes objects or parts.
 func (op *operation) publishes() bool {
 	switch op.method {
@@ -122,7 +126,26 @@ func (r *request) findOperation() (*operation, error) {
 	return nil, notImplemented("this use of %.20q", r.Method)
 }
 
-// checkSupported refuses all that it does not know, since to drop a request for a lock or for encryption would be to lie.
+// otherSubresources are those of S3's that a GET can name, and that no operation here serves.
+const otherSubresources = ` abac accelerate analytics cors encryption intelligent-tiering inventory legal-hold lifecycle logging
+	metadataConfiguration metadataTable metrics notification object-lock ownershipControls policy policyStatus publicAccessBlock
+	replication requestPayment retention session torrent website`
+
+// passesOver reports whether a parameter that the operation does not take is one that S3 ignores too. Those that begin with x- are for
+// logs: SDKs name the operation in x-id. A read also drops any that S3 gives no meaning, such as minio-go's metadata=true.
+// One with no value is spelt as a subresource is, and to answer it with a listing or an object would be to answer another question.
+func (r *request) passesOver(parameter string) bool {
+	if strings.HasPrefix(parameter, "x-") {
+		return true // Any x-amz- has become a header by now.
+	}
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	hasMeaning := r.query.Get(parameter) == "" || strings.HasPrefix(parameter, overridePrefix) ||
+		slices.Contains(strings.Fields(otherSubresources), parameter) ||
+		slices.ContainsFunc(r.operations, func(other operation) bool { return other.takes(parameter) })
+	return reads && !hasMeaning
+}
+
+// checkSupported refuses all else that it does not know, since to drop a request for a lock or for encryption would be to lie.
 func (r *request) checkSupported(op *operation) error {
 	if r.ContentLength != 0 && (r.Method != http.MethodPut && r.Method != http.MethodPost || r.Header[headerCopySource] != nil) {
 		return s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
@@ -131,8 +154,7 @@ func (r *request) checkSupported(op *operation) error {
 		return errEmptyVersionID()
 	}
 	for name := range r.query {
-		// SDKs name the operation in x-id.
-		if name != op.selector && name != "x-id" && !slices.Contains(op.parameters, name) {
+		if !op.takes(name) && !r.passesOver(name) {
 			return notImplemented("the parameter %.80q here", name)
 		}
 	}

@@ -32,6 +32,19 @@ func invalidArgument(format string, args ...any) error {
 
 func (l location) errNoBucket() error { return s3err.GetBucketErr(s3err.ErrNoSuchBucket, l.bucket) }
 
+// invalidRange tells a size of 0 too, which the library leaves out.
+type invalidRange struct{ s3err.InvalidRangeError }
+
+func (e invalidRange) XMLBody(requestID, _ string) []byte {
+	body, _ := xml.Marshal(struct { // Texts and a number always encode.
+		XMLName                       xml.Name `xml:"Error"`
+		Code, Message, RangeRequested string
+		ActualObjectSize              int64
+		RequestId                     string
+	}{Code: e.Code, Message: e.Description, RangeRequested: e.RangeRequested, ActualObjectSize: e.ActualObjectSize, RequestId: requestID})
+	return append([]byte(xml.Header), body...)
+}
+
 // errGone is no 404, which tools take for an absent key: Zarr would read zeros, and a listing would be empty.
 func errGone(format string, args ...any) error {
 	return refusal(http.StatusGone, "Gone", format, args...)
