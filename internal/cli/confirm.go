@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -62,22 +61,4 @@ func (a *app) confirmRemoval(ctx context.Context, c *client.Client, name string)
 			name, count(ns.Files, "file"), formatBytes(ns.Bytes), formatBytes(ns.HistoricalBytes)))
 	}
 	return false, nil
-}
-
-// confirmRetention returns the settings that it went by, if any. Beside others the same change could lose more.
-func (a *app) confirmRetention(ctx context.Context, c *client.Client, name string, asked client.Settings) (seen *client.Settings, _ error) {
-	if a.yes || asked.KeepVersions == nil && asked.KeepFor == nil {
-		return nil, nil
-	}
-	ns, err := c.GetNamespace(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	old := ns.Settings
-	asked.KeepVersions, asked.KeepFor = cmp.Or(asked.KeepVersions, old.KeepVersions), cmp.Or(asked.KeepFor, old.KeepFor)
-	if !asked.Expire() || old.Expire() && *asked.KeepVersions >= *old.KeepVersions && *asked.KeepFor >= *old.KeepFor {
-		return &old, nil
-	}
-	return &old, a.confirm(ctx, fmt.Sprintf("%s keeps %s, and would keep only %s; other versions are lost for good, unless a snapshot names them",
-		name, formatRetention(old), formatRetention(asked)))
 }

@@ -9,7 +9,7 @@ import (
 
 func TestADiffOfTheLastCommitOutlastsTheExpiryOfTheVersionsThatItFirstFound(t *testing.T) {
 	s := newShell(t)
-	s.want(0, "ns", "set", "tiles", "--keep-versions", "2", "--yes")
+	s.want(0, "ns", "set", "tiles", "--keep-versions", "2", "--keep-for", "0", "--yes")
 	s.put("a", "1")
 	var overtake sync.Once
 	output := s.meddled(func(route string) {

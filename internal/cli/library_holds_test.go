@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
 func TestTheLibrarysCallsOfSeveralRequestsOutlastTheExpiryOfTheirVersion(t *testing.T) {
 	s, head := newShell(t), client.Address{Namespace: "tiles"}
-	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--yes")
+	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--keep-for", "0", "--yes")
 	var paths []string
 	var changes []client.Change
 	for i := range 1001 {
@@ -49,9 +48,9 @@ func TestTheLibrarysCallsOfSeveralRequestsOutlastTheExpiryOfTheirVersion(t *test
 	}
 }
 
-func TestAListingOfAPublicNamespaceKeepsItsVersionWithoutAKey(t *testing.T) {
+func TestAListingWithNoAccessKeyEndsInAnErrorIfItsVersionExpires(t *testing.T) {
 	s := newShell(t)
-	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--public", "--yes")
+	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--keep-for", "0", "--public", "--yes")
 	for _, path := range []string{"a", "b", "c"} {
 		s.put(path, "1")
 	}
@@ -64,12 +63,14 @@ func TestAListingOfAPublicNamespaceKeepsItsVersionWithoutAKey(t *testing.T) {
 	for _, err = range reader.Pages(t.Context(), client.Address{Namespace: "tiles"}, client.ListOptions{Limit: 2}) {
 		s.passOverAllVersions()
 	}
-	knownbug.Expect(t, "anonymous-listing-loses-its-version", client.Code(err) == client.NotFound, "the listing ends after its first page")
+	if client.Code(err) != client.NotFound {
+		t.Errorf("the listing ends with %v", err)
+	}
 }
 
-func TestTheLibrarysDiffOutlastsTheExpiryOfItsVersion(t *testing.T) {
+func TestTheLibrarysDiffEndsInAnErrorIfItsVersionExpires(t *testing.T) {
 	s := newShell(t)
-	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--yes")
+	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--keep-for", "0", "--yes")
 	s.put("a", "1")
 	s.want(0, "snapshot", "create", "varve://tiles", "paper")
 	for _, path := range []string{"a", "b", "c"} {
@@ -81,7 +82,9 @@ func TestTheLibrarysDiffOutlastsTheExpiryOfItsVersion(t *testing.T) {
 		pages++
 		s.passOverAllVersions()
 	}
-	knownbug.Expect(t, "go-diff-loses-its-version", pages == 2 && client.Code(err) == client.NotFound, "the diff ends after its first page")
+	if pages != 2 || client.Code(err) != client.NotFound {
+		t.Errorf("page %d of the diff ends with %v", pages, err)
+	}
 }
 
 func (s shell) passOverAllVersions() {

@@ -62,7 +62,7 @@ func TestARemovalDeletesNothingThatHasComeToHoldTheNamespace(t *testing.T) {
 
 // Each of the two changes only lengthens what is kept, but together they would keep nothing for longer than a millisecond.
 func TestRetentionIsNotShortenedUnaskedByTwoChangesAtOnce(t *testing.T) {
-	s := newShell(t, "--keep-versions", "10")
+	s := newShell(t, "--keep-versions", "10", "--keep-for", "0")
 	s.put("a", "old")
 	s.put("a", "new")
 	s.before("UpdateNamespace", 1, func() error {

@@ -42,7 +42,8 @@ func addSettingsFlags(command *cobra.Command, s *client.Settings) {
 	flags.Var(valueFlag("N", &s.Copies, positive[uint32](parseNumber)), "copies", "how many copies replicated stands for (at first 3)")
 	flags.Var(valueFlag("D+P", &s.Stripe, parseStripe), "stripe", "the data and parity shards that erasure stands for (at first 6+3)")
 	flags.Var(optionalFlag("N", &s.KeepVersions, parseNumber), "keep-versions", "keep at least this many versions")
-	flags.Var(optionalFlag("DURATION", &s.KeepFor, parseDuration), "keep-for", "keep each version at least this long; with both limits 0, nothing expires")
+	flags.Var(optionalFlag("DURATION", &s.KeepFor, parseDuration), "keep-for",
+		"keep each version at least this long (10m if --keep-versions alone turns expiry on); with both limits 0, nothing expires")
 	// Forgetting keys bounds the rows that they take; the saving was not measured. It is off because a retry that comes
 	// after its key is forgotten is applied again (no journal entry weighs this; 10 says what a key compares). Set it where
 	// jobs make keys without end, to well above their latest retry.
@@ -81,6 +82,7 @@ func (a *app) nsCreateCommand() *cobra.Command {
 	var public bool
 	command := a.writing("create NAME", "Create a namespace", 1,
 		inNamespace(func(ctx context.Context, c *client.Client, args []string) error {
+			options.Settings = withDefaultKeepFor(options.Settings, client.Settings{})
 			ns, err := c.CreateNamespace(ctx, args[0], options)
 			if err != nil {
 				return err
@@ -119,11 +121,11 @@ func (a *app) nsSetCommand() *cobra.Command {
 			if settings == (client.Settings{}) && public == nil {
 				return invalid("no setting was given; see `varve ns set --help`")
 			}
-			seen, err := a.confirmRetention(ctx, c, args[0], settings)
+			agreed, seen, err := a.settleRetention(ctx, c, args[0], settings)
 			if err != nil {
 				return err
 			}
-			ns, err := updateNamespace(ctx, c, args[0], settings, seen, public)
+			ns, err := updateNamespace(ctx, c, args[0], agreed, seen, public)
 			if err != nil {
 				return err
 			}

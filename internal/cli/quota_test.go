@@ -44,7 +44,7 @@ func TestPastItsQuotaANamespaceCanStillMakeRoom(t *testing.T) {
 	t.Log(s.want(0, "ns", "ls"))
 	s.want(0, "snapshot", "rm", "tiles", "paper", "--yes")
 	s.want(0, "branch", "rm", "varve://tiles@work")
-	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--yes")
+	s.want(0, "ns", "set", "tiles", "--keep-versions", "1", "--keep-for", "0", "--yes")
 	harness.Eventually(t, "expiry", func() error {
 		if u := s.usage(); u.StoredBytes != 1 {
 			return fmt.Errorf("%+v", u)

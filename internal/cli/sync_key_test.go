@@ -9,7 +9,7 @@ import (
 )
 
 func TestASyncThatIsRepeatedWithItsKeyGivesTheSameVersion(t *testing.T) {
-	s := newShell(t, "--keep-versions", "1")
+	s := newShell(t, "--keep-versions", "1", "--keep-for", "0")
 	many := map[string]string{}
 	for i := range 1100 {
 		many[fmt.Sprint("more/", i)] = ""

@@ -122,7 +122,7 @@ func TestLogDiffAndRollbackAgreeOnWhatHappened(t *testing.T) {
 }
 
 func TestReadsOutliveTheExpiryOfTheirVersionAndLeaveNoHold(t *testing.T) {
-	s := newShell(t, "--keep-versions", "1")
+	s := newShell(t, "--keep-versions", "1", "--keep-for", "0")
 	s.want(0, "ns", "create", "other")
 	s.put("d/a", "first")
 	s.put("d/b", "first")

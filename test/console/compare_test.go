@@ -105,7 +105,7 @@ func TestTheLogTakesAPathAsTheCommandLineDoes(t *testing.T) {
 
 func TestTheOldestKeptCommitsLinkLeadsToItsFiles(t *testing.T) {
 	c, admin := start(t)
-	if set := c.Varve("ns", "set", "tiles", "--keep-versions", "2", "--yes"); set.Exit != 0 {
+	if set := c.Varve("ns", "set", "tiles", "--keep-versions", "2", "--keep-for", "0", "--yes"); set.Exit != 0 {
 		t.Fatal(set.Stderr)
 	}
 	for i := 1; i <= 4; i++ {

@@ -18,7 +18,6 @@ import (
 	"github.com/minio/minio-go/v7/pkg/signer"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -66,22 +65,27 @@ func aListingEndsWithItsVersion(u user, c *harness.Cluster) {
 // These are the requests of `aws s3 rm --recursive`, which deletes one page's keys before it asks for the next.
 func aRemovalOutlastsItsListing(u user, c *harness.Cluster) {
 	publishEmpty(u, c, "emptied", "a", "b")
-	keepVersions(u, c, "emptied", 1)
+	c.Varve("ns", "set", "emptied", "--keep-versions", "1", "--yes").OK(u.t)
 	const list = "GET /emptied?list-type=2&max-keys=1"
 	token := u.ok(list, nil).text("NextContinuationToken")
 	u.ok("DELETE /emptied/a", nil)
-	harness.Eventually(u.t, "expiry", func() error {
-		if a := u.do("GET /emptied--v1", nil); a.code() != "Gone" {
-			return fmt.Errorf("%v", a)
-		}
-		return nil
-	})
-	next := u.do(list+"&continuation-token="+url.QueryEscape(token), nil)
-	expired := next.code() == "ListingExpired"
-	if !expired && next.text("Key") != "b" {
+
+	// A neighbour that keeps no time shows when expiry has had its turn, twice over.
+	u.ok("PUT /emptied-at-once", nil)
+	keepVersions(u, c, "emptied-at-once", 1)
+	publishEmpty(u, c, "emptied-at-once", "a")
+	for _, version := range []string{"v1", "v2"} {
+		publishEmpty(u, c, "emptied-at-once", "a")
+		harness.Eventually(u.t, "expiry", func() error {
+			if a := u.do("GET /emptied-at-once--"+version, nil); a.code() != "Gone" {
+				return fmt.Errorf("%v", a)
+			}
+			return nil
+		})
+	}
+	if next := u.do(list+"&continuation-token="+url.QueryEscape(token), nil); next.text("Key") != "b" {
 		u.t.Errorf("the next page is %v", next)
 	}
-	knownbug.Expect(u.t, "s3-removal-expires-its-listing", expired, "a recursive removal ends at its second page")
 }
 
 func olderListingsAreOfOneVersion(u user, c *harness.Cluster) {
