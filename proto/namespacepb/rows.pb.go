@@ -2466,6 +2466,8 @@ type Transaction struct {
 	// The base, and the versions that its jobs read.
 	Pinned  []uint64 `protobuf:"varint,4,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Intents uint64   `protobuf:"varint,5,opt,name=intents,proto3" json:"intents,omitempty"`
+	// Those of them that are void.
+	VoidIntents uint64 `protobuf:"varint,90,opt,name=void_intents,json=voidIntents,proto3" json:"void_intents,omitempty"`
 	// A spill's sums up its changes. A long transaction's sums up the files that it has at last, however it
 	// came by them, and `removals` its deletions and restores.
 	Fingerprint []byte `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -2589,6 +2591,13 @@ func (x *Transaction) GetPinned() []uint64 {
 func (x *Transaction) GetIntents() uint64 {
 	if x != nil {
 		return x.Intents
+	}
+	return 0
+}
+
+func (x *Transaction) GetVoidIntents() uint64 {
+	if x != nil {
+		return x.VoidIntents
 	}
 	return 0
 }
@@ -3327,7 +3336,9 @@ type Intent struct {
 	// For an import: the version that made this change at the source. Its file has that version's time already.
 	ImportedVersion uint64 `protobuf:"varint,270,opt,name=imported_version,json=importedVersion,proto3" json:"imported_version,omitempty"`
 	// A repeat has taken it from its first run's folder. That run may have written it only later, by itself.
-	Retaken       bool `protobuf:"varint,833,opt,name=retaken,proto3" json:"retaken,omitempty"`
+	Retaken bool `protobuf:"varint,833,opt,name=retaken,proto3" json:"retaken,omitempty"`
+	// From level 3 on, in a branch: it deletes a path that the base lacks, so a merge will not count it as a change.
+	Void          bool `protobuf:"varint,90,opt,name=void,proto3" json:"void,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3456,6 +3467,13 @@ func (x *Intent) GetImportedVersion() uint64 {
 func (x *Intent) GetRetaken() bool {
 	if x != nil {
 		return x.Retaken
+	}
+	return false
+}
+
+func (x *Intent) GetVoid() bool {
+	if x != nil {
+		return x.Void
 	}
 	return false
 }
@@ -4346,13 +4364,14 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\x0ffor_transaction\x18\n" +
 	" \x01(\x04R\x0eforTransaction\x12\x17\n" +
 	"\x06holder\x18\x86\x03 \x01(\tR\x06holder\x12\x1b\n" +
-	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\x96\v\n" +
+	"\buncapped\x18\xa0\x01 \x01(\bR\buncapped\"\xb9\v\n" +
 	"\vTransaction\x12\x10\n" +
 	"\x03ref\x18\x01 \x01(\tR\x03ref\x125\n" +
 	"\x04kind\x18\x02 \x01(\x0e2!.varve.namespace.Transaction.KindR\x04kind\x12\x12\n" +
 	"\x04base\x18\x03 \x01(\x04R\x04base\x12\x16\n" +
 	"\x06pinned\x18\x04 \x03(\x04R\x06pinned\x12\x18\n" +
-	"\aintents\x18\x05 \x01(\x04R\aintents\x12 \n" +
+	"\aintents\x18\x05 \x01(\x04R\aintents\x12!\n" +
+	"\fvoid_intents\x18Z \x01(\x04R\vvoidIntents\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\fR\vfingerprint\x12\x1a\n" +
 	"\bremovals\x18\r \x01(\fR\bremovals\x12\x1b\n" +
 	"\babsences\x18\xe4\x05 \x01(\fR\babsences\x12\"\n" +
@@ -4427,7 +4446,7 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x13.varve.v1.RequestIdR\arequest\x12(\n" +
 	"\x06change\x18\x02 \x01(\v2\x10.varve.v1.ChangeR\x06change\x12\x12\n" +
 	"\x04call\x18\x03 \x01(\fR\x04call\x12\x1c\n" +
-	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\xb0\x03\n" +
+	"\tdated_ref\x18\xd2\x03 \x01(\tR\bdatedRef\"\xc4\x03\n" +
 	"\x06Intent\x12)\n" +
 	"\x04file\x18\x01 \x01(\v2\x15.varve.namespace.FileR\x04file\x12\x18\n" +
 	"\adeletes\x18\x02 \x01(\bR\adeletes\x12\"\n" +
@@ -4444,7 +4463,8 @@ const file_namespacepb_rows_proto_rawDesc = "" +
 	"\awritten\x18x \x01(\x04R\awritten\x12\x14\n" +
 	"\x05moved\x18y \x01(\bR\x05moved\x12*\n" +
 	"\x10imported_version\x18\x8e\x02 \x01(\x04R\x0fimportedVersion\x12\x19\n" +
-	"\aretaken\x18\xc1\x06 \x01(\bR\aretakenB\r\n" +
+	"\aretaken\x18\xc1\x06 \x01(\bR\aretaken\x12\x12\n" +
+	"\x04void\x18Z \x01(\bR\x04voidB\r\n" +
 	"\v_if_version\"\xdc\x01\n" +
 	"\x04Fate\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x18\n" +

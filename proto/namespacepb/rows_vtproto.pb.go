@@ -766,6 +766,7 @@ func (m *Transaction) CloneVT() *Transaction {
 	r.Kind = m.Kind
 	r.Base = m.Base
 	r.Intents = m.Intents
+	r.VoidIntents = m.VoidIntents
 	r.BeganUnixMs = m.BeganUnixMs
 	r.Author = m.Author
 	r.Restores = m.Restores
@@ -1060,6 +1061,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Moved = m.Moved
 	r.ImportedVersion = m.ImportedVersion
 	r.Retaken = m.Retaken
+	r.Void = m.Void
 	if rhs := m.IfVersion; rhs != nil {
 		tmpVal := *rhs
 		r.IfVersion = &tmpVal
@@ -3715,6 +3717,13 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.VoidIntents != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoidIntents))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.ContestedAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContestedAt))
 		i--
@@ -4463,6 +4472,18 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Void {
+		i--
+		if m.Void {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Implied {
 		i--
@@ -6151,6 +6172,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.ContestedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContestedAt))
 	}
+	if m.VoidIntents != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VoidIntents))
+	}
 	if m.Completes != nil {
 		l = m.Completes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6441,6 +6465,9 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.Implied {
 		n += 2
+	}
+	if m.Void {
+		n += 3
 	}
 	if m.Written != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Written))
@@ -12934,6 +12961,25 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoidIntents", wireType)
+			}
+			m.VoidIntents = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VoidIntents |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 110:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Completes", wireType)
@@ -14787,6 +14833,26 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Implied = bool(v != 0)
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Void", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Void = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)

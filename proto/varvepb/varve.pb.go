@@ -7044,7 +7044,7 @@ type Transaction struct {
 	Base  uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
 	// "open", "read-only", "committing", or "upload" for an S3 multipart upload.
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// Paths written or deleted, and bytes uploaded.
+	// Paths written or deleted, and bytes uploaded. A branch leaves out what it has deleted and its base never had.
 	Changes     uint64 `protobuf:"varint,4,opt,name=changes,proto3" json:"changes,omitempty"`
 	StagedBytes uint64 `protobuf:"varint,5,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// 0 for a branch.

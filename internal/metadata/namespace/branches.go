@@ -48,6 +48,23 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 	return result
 }
 
+// countVoid keeps a branch's count of changes at what its merge will show in the log. A file that it has added and deleted again
+// leaves an intent, which still conflicts with another commit's file there, but changes nothing.
+func (s step) countVoid(t *pb.Transaction, path string, old, intent *pb.Intent) {
+	if old.GetVoid() {
+		t.VoidIntents--
+	}
+	// One that answers a conflict deletes the other side's file.
+	deletesFromBase := intent != nil && intent.File == nil && intent.Base == 0
+	if !deletesFromBase || !t.Branch || s.header.Level < level.Three {
+		return
+	}
+	intent.Void = treeAt(s.rows, s.header, t.Base).file(path) == nil
+	if intent.Void {
+		t.VoidIntents++
+	}
+}
+
 // namesBranch reports whether a name has ever been a branch's. A replica that finds a snapshot under a name may
 // therefore serve it, however stale it is.
 func namesBranch(rows *tables.Reader, name string) bool {

@@ -40,6 +40,19 @@ func (b *rig) merge() *pb.Result {
 	return b.apply(command)
 }
 
+func TestABranchCountsTheChangesThatItsMergeLogs(t *testing.T) {
+	b, _ := branched(t, 3)
+	b.wantVersion(b.writeToBranch(put("passing"), put("returning")), 0)
+	b.wantVersion(b.writeToBranch(del("passing"), del("returning")), 0)
+	b.wantVersion(b.writeToBranch(put("returning")), 0)
+	listed := b.ask(&pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{Branches: true}}}).GetTransactions().Transactions[0].Changes
+	b.wantVersion(b.merge(), 1)
+	logged := b.ask(&pb.Query{Op: &pb.Query_Log{Log: &pb.Log{}}}).GetLog().Entries[0].Changes
+	if listed != 4 || logged != 4 {
+		t.Errorf("the branch counts %d changes, and the log %d", listed, logged)
+	}
+}
+
 func TestMoreConflictsThanAnErrorListsAreAnsweredInRounds(t *testing.T) {
 	b, changes := branched(t, maxPathsInError+1)
 	b.wantVersion(b.commit(changes...), 1)

@@ -265,6 +265,16 @@ func (m *model) fileLog(at uint64, path string) (log []*varvepb.LogEntry) {
 	return log
 }
 
+// voidEditsOf counts a branch's deletions of what neither its base has, nor a conflict that it has answered.
+func (r reader) voidEditsOf(t *modelTxn) (count int) {
+	for path, e := range t.edits {
+		if t.branch && e.file == nil && r.history[t.base].files[path] == nil && t.since[path] == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func (r reader) checkTransactions() {
 	list := func(branches bool) []*varvepb.Transaction {
 		return r.ask(&pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: &pb.ListTransactions{Branches: branches}}}, "").Transactions.Transactions
@@ -273,7 +283,7 @@ func (r reader) checkTransactions() {
 	listed := slices.Concat(branches, list(false))
 	for i, got := range listed {
 		t := r.open[got.Ref]
-		if t == nil || t.branch != (i < len(branches)) || t.branch && got.StagedBytes != 0 || got.Base != t.base || !t.busy && len(t.faults) == 0 && got.Changes != uint64(r.intentsOf(t)) {
+		if t == nil || t.branch != (i < len(branches)) || t.branch && got.StagedBytes != 0 || got.Base != t.base || !t.busy && len(t.faults) == 0 && got.Changes != uint64(r.intentsOf(t)-r.voidEditsOf(t)) {
 			breakf("a transaction is listed as %v, want %+v", got, t)
 		}
 	}

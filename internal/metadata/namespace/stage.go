@@ -364,6 +364,7 @@ func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent
 	if old != nil {
 		lease.Transaction.Intents--
 	}
+	s.countVoid(lease.Transaction, path, old, intent)
 	if key := numberTextKey(tableIntents, lease.Id, path); intent == nil {
 		s.batch.Delete(key)
 	} else {

@@ -349,7 +349,7 @@ func DescribeTransaction(lease *pb.Lease, loggedMs uint64) *varvepb.Transaction 
 		lifeMs, branchID = 0, new(lease.Id)
 	}
 	return &varvepb.Transaction{
-		Ref: t.GetRef(), Base: t.GetBase(), State: state, Changes: t.GetIntents(), StagedBytes: max(stagedBytes(lease), t.GetReservedBytes()),
+		Ref: t.GetRef(), Base: t.GetBase(), State: state, Changes: t.GetIntents() - t.GetVoidIntents(), StagedBytes: max(stagedBytes(lease), t.GetReservedBytes()),
 		TtlMs: lifeMs, IdleMs: loggedMs - min(loggedMs, lease.RenewedMs), BeganUnixMs: t.GetBeganUnixMs(), Author: t.GetAuthor(),
 		BranchId: branchID,
 	}
