@@ -10,7 +10,7 @@ Found by: an independent tester (a model) of public bug reports.
 **Fix.** One table says where each such tool keeps its sum, and the door fills it in for either. Attributes that are stored without a sum, as `--no-check-md5` leaves them, get one added.
 s3cmd sends no `User-Agent` at all, which is how it is known. A wrong guess costs only the reading of the file.
 
-**What else was weighed.** To give every caller the sum would make each `HEAD` of a checkpoint read all of it. An MD5 at each write would leave out all stored files, and cost the native door a third of its speed.
+**What else was weighed.** To give every caller the sum would make each `HEAD` of a checkpoint read all of it. An MD5 at each write would leave out all stored files, and uploads that skip known blocks.
 The AWS command line and mc go by size and time, and the time of a file changes with each write, so they need nothing. None of these was built.
 
 **Cost.** s3cmd asks for the head of every such file whenever it lists a folder for a sync, so the first sync reads the folder once at each gateway that it meets.

@@ -33,6 +33,7 @@ func (v *visit) home() error {
 }
 
 func (v *visit) files() error {
+	v.Form = "files"
 	from, err := v.cursor()
 	if err != nil {
 		return err

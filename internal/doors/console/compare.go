@@ -26,6 +26,7 @@ type comparison struct {
 
 // diff compares two versions. A branch that is named alone, or with its base, is shown as its merge would find it.
 func (v *visit) diff() error {
+	v.Form = "diff"
 	from := strings.TrimSpace(v.Value("from"))
 	last := cmp.Or(v.Ref, from)
 	base, isBranch, err := v.baseOf(last)

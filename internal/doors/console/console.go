@@ -77,6 +77,8 @@ type visit struct {
 	// Caller only picks the links and buttons that are shown. It is nil if the key could not be checked.
 	Caller               *access.Caller
 	Namespace, Ref, Path string
+	// Form names the page whose form is shown again beside an error, so that a mistyped version can be mended.
+	Form string
 	// namespaceID is that which the link was made in, or else that of the first answer. A name can be given again.
 	namespaceID string
 }

@@ -55,9 +55,17 @@ func (v *visit) identify() error {
 	}
 	caller, err := v.guard.Caller(v.r.Context(), v.accessKey)
 	if errs.Is(err, errs.Denied) || v.accessKey != "" && v.beganUnix <= v.guard.SignedOut(v.accessKey) {
-		v.accessKey = ""
-		caller, err = v.guard.Caller(v.r.Context(), v.accessKey)
+		return v.becomeStranger()
 	}
+	if err == nil {
+		v.Caller = &caller
+	}
+	return err
+}
+
+func (v *visit) becomeStranger() error {
+	v.accessKey, v.Caller = "", nil
+	caller, err := v.guard.Caller(v.r.Context(), "")
 	if err == nil {
 		v.Caller = &caller
 	}
@@ -86,12 +94,20 @@ func (v *visit) signIn() error {
 // signOut ends all of the key's sessions, since nothing tells this one from a copy of its cookie.
 func (v *visit) signOut() error {
 	v.setSession("", -time.Second)
-	if v.accessKey != "" && !v.guard.Open() {
-		if err := v.guard.SignOut(v.r.Context(), v.accessKey, max(time.Now().Unix(), v.beganUnix)); err != nil {
-			return errs.New(errs.Unknown, "this browser is signed out, but a copy of its cookie may still work (%v); sign in and out again later", err)
-		}
+	if v.accessKey == "" || v.guard.Open() {
+		return v.redirect(Prefix)
 	}
-	return v.redirect(Prefix)
+	err := v.guard.SignOut(v.r.Context(), v.accessKey, max(time.Now().Unix(), v.beganUnix))
+	if err == nil {
+		return v.redirect(Prefix)
+	}
+	if err := v.becomeStranger(); err != nil {
+		return err
+	}
+	// The cause is an operator's business, and its advice is nothing that a lab's user can follow.
+	v.showFailure("sign-in", errs.New(errs.Unknown, "this browser is signed out. Part of the cluster cannot be reached just now, "+
+		"so a copy of its cookie may still work there. If somebody may have such a copy, sign in and out again later"))
+	return nil
 }
 
 // setSession's cookie is Lax, so that a link from a paper opens signed in. No GET changes anything.

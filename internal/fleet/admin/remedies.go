@@ -12,7 +12,8 @@ func Remedies() []Remedy {
 		{"LEADER_SLOW", "Bring their groups' other voters back, or mend the processor, network or disk that is named."},
 		{"NODE_DRAINING", "Wait with `varve node drain NAME`, and then `varve node rm NAME`; or call it off with --cancel."},
 		{"GROUP_DEGRADED", "Nothing, if there are meta nodes enough: a replica that lags catches up, and one that is gone is replaced after --replace-after."},
-		{"GROUP_NO_MAJORITY", "Bring their nodes back, with their disks: those that are named here as down or silent. Wipe and remove none. If they are gone for good, run `varve ns recover`."},
+		{"GROUP_NO_MAJORITY", "Bring their nodes back, with their disks: those that are named here as down or silent. Wipe and remove none. " +
+			"If they are gone for good, run `varve root recover` for the root, and then `varve ns recover` for each namespace."},
 		{"GROUP_WAITING", "Start the node that is waited for, or others that are down, since some are its group's notaries. Remove it only if it will never return. " +
 			"If no voter has the last commits, put a newer disk back, or recover the group."},
 		{"REPLICAS_DIFFER", "Bring the group's other replicas back, so that a majority can say which is right."},
