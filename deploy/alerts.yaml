@@ -1,5 +1,5 @@
 # "page" means that data is unavailable or one loss from it. "ticket" can wait for the morning.
-# docs/operating.md has a remedy for each health code.
+# docs/troubleshooting.md has a remedy for each health code.
 groups:
   - name: varve
     rules:

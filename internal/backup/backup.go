@@ -1,4 +1,4 @@
-// Package backup owns the copy of each namespace's metadata that lies on stores outside its replicas (docs/operating.md#backup).
+// Package backup owns the copy of each namespace's metadata that lies on stores outside its replicas (docs/troubleshooting.md#backup).
 //
 // A namespace's leader (Source) sends two stores (Keeper) its rows now and then, which is a base, and its applied entries each second.
 // Committed entries are the same on every replica, so a new leader just goes on from what a keeper says that it has.

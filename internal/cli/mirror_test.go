@@ -38,11 +38,12 @@ func TestTheManualsMirrorIsCitedAsItsSourceIs(t *testing.T) {
 		t.Errorf("a run that stops says %s", failure)
 	}
 
-	page, err := os.ReadFile("../../docs/operating.md")
+	page, err := os.ReadFile("../../docs/mirrors.md")
 	must(t, err)
-	page, script := regexp.MustCompile("(?s)\n## Mirrors\n.*?\n## ").Find(page), ""
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
-		script += string(block[1])
+	onMirrors, _, _ := strings.Cut(string(page), "\n## An off-site copy\n")
+	script := ""
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(onMirrors, -1) {
+		script += block[1]
 	}
 	sh := exec.CommandContext(t.Context(), "sh", "-ec", script)
 	sh.Dir, sh.Env = dir, []string{"VARVE_CONFIG=" + s.config, "PATH=" + filepath.Dir(harness.Binary("varve")) + ":" + os.Getenv("PATH")}

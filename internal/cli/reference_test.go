@@ -120,12 +120,12 @@ func (r *reference) api() {
 }
 
 func (r *reference) healthCodes() {
-	r.line("\n## Health codes\n\n[The operator's guide](operating.md#health-codes) says what each means.")
+	r.line("\n## Health codes\n\n[When things break](troubleshooting.md#health-codes) says what each means.")
 	r.table("code", "remedy")
-	guide := r.read("docs/operating.md")
+	guide := r.read("docs/troubleshooting.md")
 	for _, remedy := range admin.Remedies() {
 		if r.row("`"+remedy.Code+"`", remedy.Text); !strings.Contains(guide, "| `"+remedy.Code+"` |") {
-			r.t.Errorf("the operator's guide has no row for %s", remedy.Code)
+			r.t.Errorf("troubleshooting.md has no row for %s", remedy.Code)
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (a *app) statusCommand() *cobra.Command {
 			_, err = io.WriteString(a.output(a.stdout), drawStatus(status, width))
 			return err
 		})
-	command.Long = "Show whether the data is safe. Each problem has a stable code, its culprits and a remedy; docs/operating.md says more of each."
+	command.Long = "Show whether the data is safe. Each problem has a stable code, its culprits and a remedy; docs/troubleshooting.md says more of each."
 	command.Flags().BoolVarP(&watch, "watch", "w", false, "look again and again, until Ctrl-C or --timeout; with --json, print a line for each look")
 	command.Flags().DurationVar(&every, "every", 2*time.Second, "the least pause between the looks of --watch")
 	return command

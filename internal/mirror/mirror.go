@@ -1,4 +1,4 @@
-// Package mirror brings a namespace from one cluster to another, with its numbers, times, snapshots and branches (docs/operating.md).
+// Package mirror brings a namespace from one cluster to another, with its numbers, times, snapshots and branches (docs/mirrors.md).
 //
 // It is a client of both and keeps nothing. How far it has come is in the mirror's own log, which applies a version only to
 // the one before it. So it can stop at any moment, and can run twice at once.

@@ -60,7 +60,7 @@ def report(folder, args):
     doubts += [f"no call by {door} was answered" for door, promise in DOORS.items() if not verdict.checked[promise]]
     doubts += [f"{f['kind']} at {f['clock']} cut no packet" for f in rec["faults"] if f["kind"].startswith(("cut", "flap")) and not f.get("cut_packets")]
     doubts += [f"the machine stood still for {end - begin:.0f} s" for begin, end in rec.get("stalls", [])]
-    doubts += [f"known bug {bug} did not show: if it is fixed, take it out of KNOWN_BUGS and docs/known-issues.md" for (promise, what), (bug, kind) in KNOWN_BUGS.items()
+    doubts += [f"known bug {bug} did not show: if it is fixed, take it out of KNOWN_BUGS and the README" for (promise, what), (bug, kind) in KNOWN_BUGS.items()
                if any(f["kind"] == kind for f in rec["faults"]) and not any(b["what"] == what for b in verdict.breaches.get(promise, []))]
     doubts += [f"a lie passed: {promise}, {what}" for promise, what, caught in lies if caught is False]
     calls = [t for w in rec["writes"] for t in w["tries"]] + rec["reads"] + rec["pins"] + rec["layouts"] + rec["sightings"] + rec["revoked"]

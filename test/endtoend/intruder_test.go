@@ -123,7 +123,7 @@ func TestANodeJoinsOnlyWithTheTokenAndNeverRunsAgainWithout(t *testing.T) {
 	}
 }
 
-// This is the recipe of docs/operating.md#security.
+// This is the recipe of docs/security.md.
 func TestAClusterIsSetUpFromATokenWithTheOperatorsCertificate(t *testing.T) {
 	dir, address := t.TempDir(), fmt.Sprint("127.0.0.1:", harness.Ports(t, 1))
 	in := func(name string) string { return filepath.Join(dir, name) }

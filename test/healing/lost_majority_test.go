@@ -32,7 +32,7 @@ func newDrill(t *testing.T, nodes int) (o operator, root, replicas []string) {
 // drill runs the commands under a heading of the operator's guide, as they are written, and returns what they print.
 func (o operator) drill(heading string, env ...string) string {
 	o.t.Helper()
-	guide, err := os.ReadFile("../../docs/operating.md")
+	guide, err := os.ReadFile("../../docs/troubleshooting.md")
 	o.must(err)
 	block := regexp.MustCompile("\n### " + heading + "\n(?s).*?```sh\n(.*?)```").FindSubmatch(guide)
 	if block == nil {

@@ -1,6 +1,6 @@
 package admin
 
-// Remedy is what an operator does about a health code. docs/operating.md says more of each.
+// Remedy is what an operator does about a health code. docs/troubleshooting.md says more of each.
 type Remedy struct{ Code, Text string }
 
 // Remedies has one for every code.

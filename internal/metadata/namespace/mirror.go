@@ -15,7 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A mirror is a namespace that is filled from another's feed (docs/operating.md). It has its own leases and packs, so every rule
+// A mirror is a namespace that is filled from another's feed (docs/mirrors.md). It has its own leases and packs, so every rule
 // about bytes holds as anywhere. This file has its life, and import.go its versions.
 
 const (
