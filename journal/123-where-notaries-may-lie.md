@@ -1,5 +1,7 @@
 # 123. Where notaries may lie
 
+> **Superseded** by [strict sets](bug-old-voter-old-notary.md), which hold every commit.
+
 ## The problem
 
 [Notaries](../docs/design/metadata.md#notaries) let a restarted voter pass over a silent one. The rule has a model, but the choice of nodes was called "only policy", and had none.

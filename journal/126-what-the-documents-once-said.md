@@ -1,11 +1,11 @@
 # 126. The list of promises loses its diary, and its changed rows are audited
 
-**The problem.** [The list](../docs/promise-list.md) ended in 90 lines on past runs, and on what the documents of five earlier commits had said against it. Much of that had been fixed, so a reader
+**The problem.** [The list](../lab/promise-check/promise-list.md) ended in 90 lines on past runs, and on what the documents of five earlier commits had said against it. Much of that had been fixed, so a reader
 could not tell what is true today. Fixes had also begun to edit those tables, which made them untrue of the past.
 
 | option | result |
 | --- | --- |
-| Keep the tables up to date | They would repeat [the known issues](../docs/known-issues.md) and [the limits](../docs/limits.md), and drift from them. |
+| Keep the tables up to date | They would repeat [the known issues](../README.md#known-issues) and [the limits](../docs/limits.md), and drift from them. |
 | Delete them | The record of which promise each old limit broke would go. |
 | Move them here, and leave the latest verdict | Chosen. f68191e has them as they were before the edits. |
 
@@ -40,7 +40,7 @@ Two small fixes to the servers came after it: `ok-to-stop` asks about fewer grou
 | not covered by the runs | P90, P109, P112, P114 to P126 |
 | held | the other 107, some of them checked only in part. |
 
-"Held" means that this load and these faults showed no breach. The [known issues](../docs/known-issues.md) break some of those too, in ways that the run does not try.
+"Held" means that this load and these faults showed no breach. The [known issues](../README.md#known-issues) break some of those too, in ways that the run does not try.
 
 Before that, at 539d911, one of the seeds 8201 to 8206 failed on P28: a gateway that was cut off with a replaced replica listed a removed snapshot. That has [since been narrowed](bug-21-removed-snapshot.md), and 8205 then passed.
 At c2b5526 the seeds 8401 to 8403 passed (443,630 calls), with the same breaches as above. P109, P112, P114 and P115 held there by hand, on real processes, as did parts of P116, P117 and P119.
@@ -68,7 +68,7 @@ A promise stays on the list whatever a document says. The documents at c3c69dd s
 | A snapshot that holds both `a` and `a/b` cannot be downloaded as a folder. | P2, P32 |
 | There is no authentication and no TLS. | P57 |
 
-Those at 97a8a78 withdrew or weakened these too. Many in both tables have since been fixed; the [known issues](../docs/known-issues.md) have those that are left.
+Those at 97a8a78 withdrew or weakened these too. Many in both tables have since been fixed; the [known issues](../README.md#known-issues) have those that are left.
 
 | the documents say | against |
 | --- | --- |

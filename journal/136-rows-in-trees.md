@@ -1,5 +1,7 @@
 # 136. A tree in memory for each table
 
+> **Superseded** by [entry 190](190-rows-in-hashed-pages.md), which replaced the trees by hashed pages.
+
 **The problem.** At the rate that each of twelve nodes would see at the goal, three nodes fell from 9,000 to 3,400 commits a second within 20 s. The tables kept five generations of 64 MiB,
 which is some seconds of that load, and then forgot rows however much memory the machine had. Every scan and every view also opened an iterator of Pebble's.
 In a profile of `publish.json --load 0.6 --data 0.2` (twelve nodes on 16 cores, data in memory), lookups in Pebble were 4% of the CPU, scans 6%, writing back 3% and compactions 5%.

@@ -1,5 +1,7 @@
 # 137. A redo log, so that young rows never reach Pebble
 
+> **Superseded** in part by [entry 191](191-a-redo-log-of-net-changes.md): the redo log now has only net changes.
+
 **The problem.** A commit sent 44 rows to Pebble on its three replicas, and writing and compacting them took about 190 µs. Most live for 10 or 20 s, and a generation lasted 5 ([entry 53](53-writing-back.md)).
 
 | option | |

@@ -1,5 +1,7 @@
 # What a copy has the stores read, and what its refs mean
 
+> **Superseded** in part by [a later fix](bug-copy-names-rot.md): the stores read all that a copy names again. What it says of refs stands.
+
 **The problem.** A copy, move or rollback had every byte that it named read first. A rename of 100 TB would take about eight hours, and made no byte safer: the version before it named the same blocks,
 and every commit names all the other files unread. Besides, `~1` meant the version before the new one, so a large copy from a busy folder could never succeed.
 

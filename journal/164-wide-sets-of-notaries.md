@@ -1,5 +1,7 @@
 # 164. Wide sets of notaries, and a clock that stops
 
+> **Superseded** by [strict sets](bug-old-voter-old-notary.md), which hold every commit.
+
 ## The problem
 
 The promise check's seed 9104 cut five nodes from seven, and groups stopped on both sides ([entry 125](125-machines-that-stay-dead.md)). One side had most voters, and the other most of five notaries.

@@ -31,6 +31,6 @@ The counter is only an alarm, and a node without its ledger begins a new one. Th
 It is not automatic, because the right disk may still turn up.
 
 Of 90 more seeds one failed: 2000000096 gave version 15 twice, with no recovery of that namespace. The root's majority had been emptied and its two survivors put back by 0.2 s, unseen, and those were all three disks of a namespace.
-That is the first of [the limits on old disks](../docs/limits.md#old-disks): what is left looks just like one emptied disk. The runs no longer draw that one combination.
+That is the first of [the limits on old disks](../docs/guarantees.md#the-price-of-losing-nothing): what is left looks just like one emptied disk. The runs no longer draw that one combination.
 
 The judge had been eased twice. Once a file was lost it allowed any number of absent shards; now the lost files must account for their number. A root that waited excused any failure; now only after a survivor's restart, and never when the root's own majority was taken.

@@ -1,5 +1,7 @@
 # 184. The figures on 32 cores
 
+> **Superseded** by [entry 315](315-the-figures-a-fourth-time.md), which has later figures.
+
 The question was what e70f86ef holds beside the release f68191e. Earlier runs had mostly been short, with a fifth of the data, and none had passed the tables' first write-back at 60 s.
 These have all the data and every default: twelve new nodes and the generator on a virtual machine of 32 cores (AMD EPYC) and 128 GiB, by `scripts/main-job.sh`, each build with its own generator.
 
@@ -142,7 +144,7 @@ bin/varve-lab load workloads/publish.json --config $D/cluster.json --data 0.2 --
 
 ### Separate machines
 
-Each host runs `scripts/fleet.sh`, as in [scale.md](../docs/scale.md#separate-machines). Runs up to 58cdba4 also had the scrubbing and the digests of `varve dev`, which are far more frequent than the defaults.
+Each host runs `scripts/fleet.sh`, as in [scale.md](../docs/scale.md#the-method). Runs up to 58cdba4 also had the scrubbing and the digests of `varve dev`, which are far more frequent than the defaults.
 
 ```sh
 $F load hot workloads/hot.json --duration 300s --rest 12s

@@ -1,5 +1,7 @@
 # Probation: a voter that may have forgotten
 
+> **Superseded** by [entry 42](42-every-start-is-a-recovery.md): probation is now called recovery, and every start has one.
+
 Raft trusts a disk to keep three promises: the term, the vote, and the entries that were acknowledged. After a crash nothing proves
 that the disk is not an older image. The tests in `internal/consensus/probation_test.go` run three scenarios with and without probation.
 Without it, acknowledged commands are lost while their only other holder is cut off, and one term gets two leaders.

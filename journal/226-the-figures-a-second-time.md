@@ -1,5 +1,7 @@
 # 226. The figures on 32 cores, a second time
 
+> **Superseded** by [entry 315](315-the-figures-a-fourth-time.md), which has later figures.
+
 The question was whether the work of journals 185 to 213 holds 40,000 commits a second. **`hot.json` does. `publish.json` holds 30,300, and not 40,000.**
 
 Each run has twelve new nodes and the generator on a virtual machine of 32 cores (AMD EPYC) and 128 GiB, by `scripts/main-job.sh`. It has all the data, every default and no rest, and its data is in memory unless it says otherwise.

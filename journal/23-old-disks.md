@@ -1,5 +1,7 @@
 # 23. Old disks: a counter to find them, and a ticket to prove a clean stop
 
+> **Superseded** in part by [entry 42](42-every-start-is-a-recovery.md), which deleted the ticket. The counter stands.
+
 A node that starts from a backup has forgotten votes and shards that others still count on, and looks perfectly sound to itself. Probation
 (entry 22) makes that safe for votes, at a price: with one voter away, a restart of another makes the group wait. So there are two questions. Is this
 disk old, so that it should be replaced? And when may a start skip probation?

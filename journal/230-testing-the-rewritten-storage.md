@@ -30,7 +30,7 @@ Power cuts were tried only in the simulation, and an upgrade on a full disk not 
 **A stream that outgrew the cap was once told `overloaded`.** The message was not kept, and 14 runs on one crowded core did not show it. Making a store lose one piece's packs gives just that answer, at 20 MiB of 30.
 They are written again, and both copies are staged. A store that is 100 ms late now has the same effect. The answer is true, since another try might fit. So the test now judges only a stream that was not written again, and another has this case.
 
-**A repeated write can be `full`.** That breaks no promise: the error is not `settled`, so it speaks of its own attempt alone. `varve put --key` answers rightly. It is among [the known issues](../docs/known-issues.md).
+**A repeated write can be `full`.** That breaks no promise: the error is not `settled`, so it speaks of its own attempt alone. `varve put --key` answers rightly. It is among [the known issues](../README.md#known-issues).
 
 ## A wrong guess
 

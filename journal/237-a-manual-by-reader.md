@@ -1,5 +1,7 @@
 # A manual by reader
 
+> **Superseded** by [entry 357](357-a-manual-for-newcomers.md).
+
 The documents had grown to 40 pages and 87,000 words, a page for each mechanism as it was built. An operator needed seven of them, and a researcher five.
 The pages on the design listed most of the code's timers, so each change of a constant outdated one.
 

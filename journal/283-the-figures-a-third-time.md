@@ -1,5 +1,7 @@
 # 283. The figures on 32 cores, a third time
 
+> **Superseded** by [entry 315](315-the-figures-a-fourth-time.md), which has later figures.
+
 The question was the highest load at which `publish.json` is met after the work of journals 240 to 254. **Load 3.3 is, which is 32,300 commits a second. Our guess of 3.6 failed its one run.**
 
 The method is that of [journal 226](226-the-figures-a-second-time.md): `scripts/main-job.sh`, all the data, in memory, with no rest. All runs had one virtual machine of 32 cores (AMD EPYC), of whose 128 GiB 111 were touched first.

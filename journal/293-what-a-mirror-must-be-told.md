@@ -48,4 +48,4 @@ So the command refuses such a source until the names are given, or are said to b
 
 ## What is left
 
-[The known issues](../docs/known-issues.md#mirrors) have it: all needs a word that the source cannot give.
+[The known issues](../docs/mirrors.md#version-numbers-afterwards) have it: all needs a word that the source cannot give.

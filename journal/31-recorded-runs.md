@@ -1,5 +1,7 @@
 # 31. Recorded runs: one rule in the place of the ticket
 
+> **Superseded** by [entry 42](42-every-start-is-a-recovery.md), which deleted this fast path.
+
 Entry 23 left four gaps. Two could give a wrong answer, and tests now show both on the code of that time: after commit 5, the namespace said that its head was 3.
 
 - A run voted before most witnesses of its stop had saved its start. An image of that stop then still counted as clean.

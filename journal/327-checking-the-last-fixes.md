@@ -35,7 +35,7 @@ So starvation is the likely cause. The faults `restart_beside_dead`, `power_cut_
 
 ## The cost
 
-The main job ran twice in turn with de1d3e55. [The manual](../docs/performance.md#beside-the-last-release) has the second set. In the first, at a600d043, the host withheld the cores for up to 817 s of a run, and only the last run held. None had a wrong answer.
+The main job ran twice in turn with de1d3e55. [The manual](../docs/performance.md#the-figures) has the second set. In the first, at a600d043, the host withheld the cores for up to 817 s of a run, and only the last run held. None had a wrong answer.
 
 | build | commits a second | p99 of publishes, ms | servers' µs a commit |
 | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # Faults from a seed
 
 Until now every fault in a test was one that somebody had thought of, in the order that they had thought of. We wanted faults that meet by chance, on real
-processes and in the simulation alike, with no root and no switch in the shipped binary. [faults](../docs/testing.md#faults-on-real-processes) says what was built.
+processes and in the simulation alike, with no root and no switch in the shipped binary. [faults](../lab/faults/README.md) says what was built.
 
 ## Choices
 

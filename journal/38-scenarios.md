@@ -1,6 +1,6 @@
 # 38. Scenarios: how others lost data
 
-Eleven failures were to be named tests ([scenarios](../docs/testing.md#scenarios)). The question for each was whether a test that we had
+Eleven failures were to be named tests ([scenarios](../test/scenarios/README.md)). The question for each was whether a test that we had
 was really that story, and whether it would notice the bug. We read excerpts of the reports. Those of SeaweedFS #7700, Amoro #2925 and
 Ceph's pull request 4752 could not be found, so there we went by their neighbours (SeaweedFS #7730, Amoro #915, Ceph #55042).
 

@@ -1,5 +1,7 @@
 # 53. Writing back, against writing through
 
+> **Superseded** by [entry 190](190-rows-in-hashed-pages.md) and [entry 191](191-a-redo-log-of-net-changes.md), which have the tables' present design.
+
 **The problem.** Each applied batch was an indexed batch of Pebble's. Every write went into two skip lists, and every read, even of a key that could not exist, through each level.
 A replica of the hot namespace spent more CPU in its tables than a whole commit may cost on a slow core.
 

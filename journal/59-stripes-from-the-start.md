@@ -1,5 +1,7 @@
 # Writing a large batch as a stripe from the start
 
+> **Superseded** by [entry 205](205-stripes-at-once.md), which writes large batches as stripes at once.
+
 A gateway's batch is written as three copies, and re-coded later. If it is large it could be a stripe at once, and spare all that. The gate already takes a pack that is stronger than asked, so the trial
 was three lines in the gateway's `entry.pack`, and was never committed:
 

@@ -1,5 +1,7 @@
 # Twelve nodes on one machine
 
+> **Superseded** by [entry 315](315-the-figures-a-fourth-time.md), which has later figures.
+
 The aim on one 32-core machine was 500 µs of server CPU for each commit of `publish.json`, and ten times the rate that etcd holds, on `publish.json` and
 on `hot.json`. **Neither was reached.** A commit costs 1,606 µs, half of the 3,304 before. `publish.json` holds 9,750 commits a second against
 etcd's 999, and `hot.json` 13,112 against 1,622: about 9.8 and 8.1 times. Only fixed loads were tried, without `--find-max`, so the ratios are rough:

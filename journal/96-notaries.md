@@ -1,5 +1,7 @@
 # 96. Notaries: going on without a silent voter
 
+> **Superseded** in part by [strict sets](bug-old-voter-old-notary.md), which hold every commit. The reason for having notaries stands.
+
 Since entry 42 a restarted voter waited for every other. So a machine that stayed down after a power cut stopped all its groups until an operator removed it,
 and so did any restart beside a dead voter or a lost zone. If 0.5% of 400 machines fail to return, 87% of power cuts end that way.
 

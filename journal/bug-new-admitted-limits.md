@@ -1,6 +1,6 @@
 # Bug. Admitted limits that break a promise
 
-They were found by holding each line of [the limits](../docs/limits.md) against [the promises](../docs/promise-list.md). What is open of each has a test that is expected to fail.
+They were found by holding each line of [the limits](../docs/limits.md) against [the promises](../lab/promise-check/promise-list.md). What is open of each has a test that is expected to fail.
 
 **restarted-in-an-outage (P37).** A replica that restarts while its group has no majority serves no snapshot until the majority is back. A restart cannot be told from a disk that has gone back,
 and such a disk may have a snapshot whose removal was acknowledged. To serve it would break P11 and P28, so the right answer wins. `TestAReplicaThatRestartsInAnOutageGivesNoWrongAnswerOfASnapshot` in `internal/node`.

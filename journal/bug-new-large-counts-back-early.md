@@ -18,7 +18,7 @@ The libraries send it again for as long as their patience lasts. It is not `conf
 | A large write to a branch or transaction | It takes effect at the entry that resolves its ref, since nobody can read or write there until it ends. |
 | Its search of a folder that has no file, over several entries | It could say `not_found` if `~N` slid meanwhile to a version whose file lay behind the search. Now `unavailable`. |
 | `cp` and `rollback`, and `Copy` and `Restore` in Go and Python | They send the ref as it is. |
-| `revert`, fsspec's copy, `cp` from the newest version into a branch or between namespaces, S3's copy | By reading: each reads one version during the call, and then writes from that. They are two steps, and [limits](../docs/limits.md#large-commits) now says so. `revert` has a condition on every path. A copy overwrites only its target, which undid a write [in one case](bug-new-fsspec-copy-onto-itself.md). |
+| `revert`, fsspec's copy, `cp` from the newest version into a branch or between namespaces, S3's copy | By reading: each reads one version during the call, and then writes from that. They are two steps, and [limits](../docs/limits.md#commits) now says so. `revert` has a condition on every path. A copy overwrites only its target, which undid a write [in one case](bug-new-fsspec-copy-onto-itself.md). |
 
 **Found afterwards.** Each has a test in `sources_mixed_test.go` that failed first.
 

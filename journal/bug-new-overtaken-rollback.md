@@ -30,7 +30,7 @@ A copy from `~1` had the same fault, since every commit makes that another old v
 **Tests.** `overtaken_test.go` in both packages. Each but `TestRollbacksEndUnderSteadyWriters`, which guards against starving, fails without the fix.
 
 **Cost.** New fields: `asked_head` and `asked_stamp` in a `Commit`, `overtaken` and `holding_index` in a `StagedCommit`, and two in answers. Entries of format 2.10 lack them, and apply as they did.
-A rollback, or a copy from `~N`, takes one more round, and such a copy joins no batch. What an overtaken one costs is in [limits](../docs/limits.md#between-the-question-and-the-commit).
+A rollback, or a copy from `~N`, takes one more round, and such a copy joins no batch. What an overtaken one costs is in [limits](../docs/guarantees.md#where-the-promises-end).
 
 ## Under attack
 

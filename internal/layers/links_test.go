@@ -58,7 +58,7 @@ func checkTarget(t *testing.T, from, target, anchor string) {
 }
 
 func TestEveryLinkOfTheManualLeadsSomewhere(t *testing.T) {
-	for _, page := range filesMatching(t, "*.md", "{docs,examples,lab,test}/**/*.md") {
+	for _, page := range filesMatching(t, "*.md", "journal/README.md", "{docs,examples,lab,test}/**/*.md") {
 		for _, match := range matchesIn(t, page, link) {
 			target := page
 			if match[1] != "" {
