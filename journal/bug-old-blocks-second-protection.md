@@ -41,3 +41,8 @@ A block is still missed if it is a stripe and the copies were raised, if the str
 Each looks just like a block that is owed nothing, so a mend would take room from namespaces that never chose a second protection, or change their kind. Both attempts that did so filled disks.
 `TestTheUpgradeMendsABlockWhoseSecondProtectionWasLoweredAndRaisedAgain` checks that the rows are equal. It is expected to fail, as is `TestTheUpgradeMendsAStripeThatWasPutAsCopiesWhichWereRaisedBefore`.
 Any later raise of that kind mends the block, and so does another put.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code, and it holds: a test shows that the old rows are equal whichever protection was asked for. So the promises end here, and it is no longer listed as a bug.
+The three expected failures are now the tests `TestARaiseMends…`. Each block keeps what it had through the upgrade and while the setting is lowered, and has its parity once that is raised again.

@@ -5,7 +5,7 @@
  * the leader makes its passes and re-codes, and the block's pack may be degraded for a time. A d_step is one entry.
  * The block may be from before level 2, with a row that does not say all that was asked. If it is copies, the stripe may have been raised
  * before that level, too. It is then named twice, the stripe takes no more room, and the settings have never been below their first, by which the upgrade goes.
- * Where that is not so, the upgrade sees no more than with NO_FIRST_SETTINGS. That is the open bug old-blocks-second-protection.
+ * Where that is not so, the upgrade sees no more than with NO_FIRST_SETTINGS. The promises end there (journal/bug-old-blocks-second-protection.md).
  *
  * check: holds
  * check: weakIsNoticed -DNO_PRESENT_SCHEME
