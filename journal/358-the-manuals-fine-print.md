@@ -604,6 +604,26 @@ If a namespace's stripe has more parity than at its birth, copies that several f
 
 A gateway logs the writes that fail or take over a second, at most 20 a second. With `log-level: debug` it logs every write, and so does the namespace's leader.
 
+### From earlier formats
+
+**From format 4.10 (f68191e) to 5.10**, stop every node, and then start them all with the new binary. Then finish the upgrade, and upgrade the clients.
+Versions, snapshots and their citations, branches, open transactions, multipart uploads, idempotency keys and access keys all stay, even if the old build crashed.
+A cluster of one or two meta nodes must be given `single-voter: true` as it starts. Without that it refuses requests, and says so. `varve dev` sets it by itself.
+
+```sh
+for n in $NAMES; do scp bin/varve $n:/usr/local/bin/varve.new && ssh $n mv /usr/local/bin/varve.new /usr/local/bin/varve; done
+for n in $NAMES; do ssh $n systemctl stop varve; done
+for n in $NAMES; do ssh $n systemctl start varve; done
+```
+
+There is no way back: a node marks its directory as it starts, and the old binary refuses it from then on. Do not go node by node. The two builds refuse each other's links, so each takes the other's nodes for down,
+as across a cut in the network, and `ok-to-stop` soon says no. If you have begun so, nothing is lost: restart all the rest with the new binary now. The same goes for a node that was off during the upgrade.
+
+**From format 2.10 or 3.10**, first go to f68191e in the same way, and wait for `health ok`.
+
+A node opens directories of format 4.10, of 5.10 and of its own. It refuses any other, and changes nothing in it. It joins only a cluster of de1d3e55 or later, at a level that it knows.
+A build whose `varve version` names no format has format 1. To leave it, start a new cluster beside it, and mirror each namespace.
+
 | | |
 | --- | --- |
 | versions | Every one that is retained, with its number, time, author, committer and message. What expires at the source before it is read has expired here too. |
@@ -620,6 +640,16 @@ A root that has been recovered may have forgotten a name, so there a mirror need
 The source also notes where each of its mirrors goes on, which is all that the command leaves there. With n of them, each has at least 10¹²/n numbers before another's, or before those of a source that is itself a mirror.
 One access key gets 100 such places in a namespace. Beyond those, or while the source is full, a new mirror is refused.
 At level 2, mirrors of mirrors get places that no other in the family gives, at least 10⁸ numbers apart. That holds for a source's first 99 mirrors, the first 14 of each of those, and fewer further down: a line of first mirrors may be five long.
+Beyond that, or once the source has been recovered, a place is drawn by chance. An earlier release sets nothing aside, and its mirrors keep apart only by chance.
+
+### From earlier releases
+
+Those have no feed, so the command asks about each version and file, which is slower.
+
+- They do not list removed snapshots, whose names must never be given again. So the command is refused until you name them, as in `--removed-snapshots draft-1,draft-2`, or say with `--removed-snapshots=` that there are none. It checks each with the source.
+- They do not tell the deletions of expired versions, so a path's log may end with `perhaps deleted`. A branch whose base is older than those may need your decision to merge.
+- They do not tell S3's ETags, folder markers, or what a branch has moved, deleted as a folder or written on a condition. Format 1 had none of those. From 2.10 to 4.10, upgrade the source first to keep them, and the names of removed snapshots.
+- In format 1 a snapshot could be named like a day, such as `2027-06-01`. It keeps its name, which in that namespace means the snapshot and not the date.
 
 New writes follow at once. If the new settings survive more losses, the namespace's leader also goes through all its packs, those of old versions and
 snapshots too, and has each weaker block moved to a new pack, just as re-coding does. That includes blocks whose commit had asked for less. The old shards
