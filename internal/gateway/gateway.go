@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
@@ -47,6 +48,8 @@ type Config struct {
 	Notaries func(group uint64, voters []consensus.ReplicaID) consensus.Notaries
 	// CheckNothingLeft fails if a namespace that has lost its replicas may yet be recovered.
 	CheckNothingLeft func(context.Context, *clusterpb.Namespace) error
+	// Stages, if not nil, is told how long requests wait.
+	Stages *stages.Times
 	// SmallCluster, if not 0, is the number of stores whose suggested protection is the default of new namespaces.
 	SmallCluster int
 	// MemoryBytes bounds what requests in flight may hold. 0 means admit.DefaultMemoryBytes.
@@ -91,7 +94,7 @@ type Gateway struct {
 // New starts a gateway.
 func New(c Config) *Gateway {
 	g := &Gateway{
-		Limits: admit.NewLimits(c.MemoryBytes, c.QueueDelay), Records: admit.NewRecords(c.Log),
+		Limits: admit.NewLimits(c.MemoryBytes, c.QueueDelay), Records: admit.NewRecords(c.Log, c.Stages),
 		net: c.Net, maps: c.Maps, meta: c.Meta, meter: newMeter(), smallCluster: c.SmallCluster, deposit: c.Deposit,
 		checkNothingLeft: c.CheckNothingLeft, notaries: c.Notaries,
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/backup"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/api"
 	"github.com/tidewater-imaging/varve/internal/doors/console"
@@ -70,6 +71,7 @@ type running struct {
 	salvage     *salvage.Salvage
 	keeper      *backup.Keeper // nil without the store role
 	disks       []*watchedFS
+	times       *stages.Times
 	monitor     *limp.Monitor
 	guard       *access.Guard
 	connections *connections

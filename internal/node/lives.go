@@ -64,7 +64,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	withdrawals := new(host.Withdrawals)
 	for renewals, resumed, served := 0, false, false; ; renewals++ {
 		n := &node{Config: config, syncs: &rollback.Syncs{FS: config.FS}, rolledBack: rolledBack, resumed: resumed, withdrawals: withdrawals}
-		n.storeFS, n.metaFS = watchFS(n.syncs), watchFS(n.syncs)
+		n.storeFS, n.metaFS, n.ownFS = watchFS(n.syncs, &n.times), watchFS(n.syncs, &n.times), watchFS(n.FS, &n.times)
 		n.Listener = port.turn(ctx)
 		err := n.run(ctx)
 		resumed, served = n.resumable, served || n.served

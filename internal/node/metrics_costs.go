@@ -13,6 +13,11 @@ func costMetrics(current func() *running) []prometheus.Collector {
 		})
 	}
 	return []prometheus.Collector{
+		collectorFunc(func(to chan<- prometheus.Metric) {
+			if r := current(); r != nil {
+				r.times.Collect(to)
+			}
+		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "varve_links", Help: "Open links that this node has dialled."}, func() float64 {
 			if r := current(); r != nil {
 				return float64(r.parts.Net.Links())
@@ -21,7 +26,7 @@ func costMetrics(current func() *running) []prometheus.Collector {
 		}),
 		counter("varve_messages_total", "Writes to the links between nodes, each of any number of requests or answers.",
 			func(r *running) uint64 { return r.parts.Net.Messages() }),
-		counter("varve_syncs_total", "Syncs of the store, the log and the tables.", func(r *running) (syncs uint64) {
+		counter("varve_syncs_total", "Syncs of the store, the log, the tables, the notary and the map.", func(r *running) (syncs uint64) {
 			for _, disk := range r.disks {
 				syncs += disk.syncs.Load()
 			}

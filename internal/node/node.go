@@ -20,6 +20,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/build"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/doors/access"
 	"github.com/tidewater-imaging/varve/internal/doors/api"
@@ -68,8 +69,11 @@ type node struct {
 	witness *rollback.Witness
 	// storeFS and metaFS lie over syncs, and tell when a role's disk hangs.
 	storeFS, metaFS *watchedFS
-	storeSyncs      limp.Delays
-	ballast         []byte
+	// ownFS has the notary's notes and the map. It is watched only so that their syncs are counted.
+	ownFS      *watchedFS
+	times      stages.Times
+	storeSyncs limp.Delays
+	ballast    []byte
 	// rolledBack is why this life must be a new incarnation, or nil. newborn says that it chose its disk's ID.
 	rolledBack *membership.RolledBack
 	newborn    bool
@@ -164,7 +168,7 @@ func (n *node) introduce(identity *membershippb.Identity, address string) (err e
 	n.record.Address, n.record.DiskId, n.wasMember = address, identity.DiskId, identity.ClusterId != ""
 	n.record.Cores = uint32(min(runtime.GOMAXPROCS(0), runtime.NumCPU()))
 	n.members = membership.Config{
-		FS: n.FS, Dir: n.Dir, Address: address, Join: n.Join, DownAfter: n.DownAfter, RepairAfter: n.RepairAfter, Dial: n.Dial, Log: n.Log,
+		FS: n.ownFS, Dir: n.Dir, Address: address, Join: n.Join, DownAfter: n.DownAfter, RepairAfter: n.RepairAfter, Dial: n.Dial, Log: n.Log,
 		Cores: n.record.Cores, Formats: Formats(), Reinstate: func() (bool, error) { return rollback.Reinstate(n.FS, n.Dir) },
 	}
 	return cluster.CheckNode(n.record)
@@ -236,7 +240,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		confirming := confirm.Start(parts.Net, parts.Maps, parts.Meta, n.server)
 		n.onClose(func() error { confirming.Close(); return nil })
 	}
-	running.disks = []*watchedFS{n.storeFS, n.metaFS}
+	running.disks, running.times = []*watchedFS{n.storeFS, n.metaFS, n.ownFS}, &n.times
 	running.guard = n.startGuard(parts, fleet)
 	n.startRepair(running)
 	n.startKeeper(running)
@@ -244,7 +248,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 		door := gateway.New(gateway.Config{
 			Net: parts.Net, Maps: parts.Maps, Meta: parts.Meta, MemoryBytes: n.GatewayMemoryBytes, FixedCacheBytes: n.fixedCacheBytes(), SmallCluster: n.SmallCluster, Deposit: membership.Deposit,
 			LeaseLife: n.LeaseLife, TransactionLife: n.TransactionLife, Beat: n.Beat, Cores: int(n.record.Cores), QueueDelay: n.QueueDelay, Log: n.Log,
-			CheckNothingLeft: running.salvage.CheckNothingLeft, Notaries: n.witness.PresumedNotaries,
+			CheckNothingLeft: running.salvage.CheckNothingLeft, Notaries: n.witness.PresumedNotaries, Stages: &n.times,
 			Spool: &upload.Spool{FS: owingFS{n.FS, n}, Path: n.FS.PathJoin(n.Dir, spoolFile), ReserveBytes: n.ReserveBytes},
 		})
 		n.onClose(func() error { door.Close(); return nil })

@@ -118,7 +118,7 @@ func listsFormer(m *cluster.Map, self transport.Peer) bool {
 // openWitness comes before the roles serve, since it refuses a disk that is known to be old.
 func (n *node) openWitness(parts membership.Parts) (err error) {
 	n.witness, err = rollback.Open(rollback.Config{
-		FS: n.FS, Dir: n.Dir, Syncs: n.syncs, Newborn: n.newborn, HasRun: parts.Identity.HasRun, SingleVoter: n.SingleVoter,
+		FS: n.ownFS, Dir: n.Dir, Syncs: n.syncs, Newborn: n.newborn, HasRun: parts.Identity.HasRun, SingleVoter: n.SingleVoter,
 		Net: parts.Net, Maps: parts.Maps, Addresses: parts.Addresses, Meta: parts.Meta, Dial: n.Dial, Log: n.Log,
 	})
 	return err

@@ -3,7 +3,7 @@ package node
 import "testing"
 
 func TestOnlyACallThatOutlastsTheBoundMakesADiskHungAndOnlyCalmEndsThat(t *testing.T) {
-	disk, v := watchFS(nil), &verdict{}
+	disk, v := watchFS(nil, nil), &verdict{}
 	callFor := func(ticks int) {
 		_ = disk.do(func() error {
 			for range ticks {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/fleet/limp"
 )
 
@@ -21,13 +22,16 @@ type watchedFS struct {
 	syncs              atomic.Uint64
 	// logSyncs are those of Raft's log.
 	logSyncs limp.Delays
+	times    *stages.Times
 
 	mu    sync.Mutex
 	ticks uint64
 	calls map[uint64]int // those under way, by the tick in which they began
 }
 
-func watchFS(files vfs.FS) *watchedFS { return &watchedFS{FS: files, calls: map[uint64]int{}} }
+func watchFS(files vfs.FS, times *stages.Times) *watchedFS {
+	return &watchedFS{FS: files, times: times, calls: map[uint64]int{}}
+}
 
 // tick returns the age of the oldest call.
 func (w *watchedFS) tick() (ageTicks uint64) {
@@ -70,7 +74,9 @@ func (w *watchedFS) noteFailure(err error) {
 func (w *watchedFS) sync(call func() error) error {
 	w.syncs.Add(1)
 	return w.do(func() error {
+		began := time.Now()
 		err := call()
+		w.times.Note(stages.Sync, time.Since(began))
 		if err != nil {
 			w.noteFailure(err)
 		}

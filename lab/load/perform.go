@@ -69,7 +69,7 @@ func (o *operation) finish(ctx context.Context, ended time.Time, bytes int64, er
 
 func (o *operation) way() report.Way {
 	if conn, routed := o.conn.(target.Routed); routed && o.group.judged {
-		return report.Way{Gateway: conn.Gateway(), Home: o.homes[o.index]}
+		return report.Way{Gateway: conn.Gateway(), Home: o.homes[o.index], Namespace: o.namespace.Name}
 	}
 	return report.Way{}
 }

@@ -22,6 +22,7 @@ import (
 const (
 	cpuName       = "process_cpu_seconds_total"
 	startName     = "process_start_time_seconds"
+	messagesName  = "varve_messages_total"
 	collectedName = "varve_collected_bytes_total"
 	recodedName   = "varve_recoded_bytes_total"
 
@@ -29,7 +30,7 @@ const (
 	maxPageBytes = 16 << 20
 )
 
-// Values holds a number for each name, added up over its labels.
+// Values holds a number for each name, added up over its labels. Only the stages keep theirs.
 type Values map[string]float64
 
 // server is what one server's counters have grown by.
@@ -74,18 +75,21 @@ func (m *Meter) Measure(ctx context.Context, end time.Time, into *report.Report)
 	watching.Wait()
 
 	sum, missed, mostElections := Values{}, 0, 0.0
-	for _, s := range servers {
+	into.Servers = map[string]report.Server{}
+	for i, s := range servers {
 		for name, grown := range s.grown {
 			sum[name] += grown
 		}
+		into.Servers[metrics.URLs[i]] = report.Server{CPUS: s.grown[cpuName], SyncS: s.grown[syncTimeName], Messages: s.grown[messagesName]}
 		mostElections = max(mostElections, s.grown[metrics.Elections])
 		if s.missed {
 			missed++
 		}
 	}
+	into.Stages = stagesOf(sum)
 	into.ServerCPUS = math.Round(sum[cpuName]*100) / 100
 	into.Counts = report.Counts{
-		Messages: sum["varve_messages_total"], Syncs: sum["varve_syncs_total"],
+		Messages: sum[messagesName], Syncs: sum["varve_syncs_total"],
 		TableReads: sum["varve_table_reads_total"], TableWrites: sum["varve_table_writes_total"],
 		Cost: report.Cost{Allocations: sum["go_memstats_mallocs_total"], CPUUs: math.Round(sum[cpuName] * 1e6)},
 	}
@@ -190,7 +194,11 @@ func Read(ctx context.Context, client *http.Client, url string) (Values, error) 
 		if nameEnd <= 0 || line[0] == '#' {
 			continue
 		}
-		text, _, _ := strings.Cut(strings.TrimSpace(line[max(nameEnd, strings.LastIndexByte(line, '}')+1):]), " ")
+		labelsEnd := max(nameEnd, strings.LastIndexByte(line, '}')+1)
+		if strings.HasPrefix(line, stagesName) {
+			nameEnd = labelsEnd
+		}
+		text, _, _ := strings.Cut(strings.TrimSpace(line[labelsEnd:]), " ")
 		if value, err := strconv.ParseFloat(text, 64); err == nil {
 			page[line[:nameEnd]] += value
 		}

@@ -47,6 +47,29 @@ func TestOnlyWhatServersDidInTheTimedPartCountsEvenAcrossARestart(t *testing.T) 
 	}
 }
 
+func TestStagesAreAddedUpOverServersByTheirLabels(t *testing.T) {
+	stagePage := func(quick, slow int) string {
+		return fmt.Sprintf(`varve_stage_seconds_bucket{stage="sync",le="0.001"} %d
+varve_stage_seconds_bucket{stage="sync",le="0.003"} %d
+varve_stage_seconds_bucket{stage="sync",le="+Inf"} %[2]d
+varve_stage_seconds_sum{stage="sync"} %g
+varve_stage_seconds_count{stage="sync"} %[2]d
+varve_stage_seconds_count{stage="idle"} 7
+`, quick, quick+slow, 0.0005*float64(quick)+0.002*float64(slow))
+	}
+	quick, slow := serve(t, stagePage(10, 0), stagePage(60, 0)), serve(t, stagePage(0, 10), stagePage(0, 60))
+	r := report.Report{DurationS: 1}
+	(&Meter{target.Metrics{URLs: []string{quick, slow}}, http.DefaultClient}).Measure(t.Context(), time.Now().Add(time.Second), &r)
+	r.Derive()
+	got := r.Stages["sync"]
+	if len(r.Stages) != 1 || got.Count != 100 || got.MeanMs != 1.25 || got.P50Ms != 1 || got.P99Ms != 2.96 {
+		t.Errorf("%d stages, and the syncs are %+v", len(r.Stages), got)
+	}
+	if spent := r.Servers[slow].SyncS; spent < 0.099 || spent > 0.101 {
+		t.Errorf("the slow server has synced for %v s", spent)
+	}
+}
+
 func TestUpkeepsPaceIsThatOfTheWorstServerAtTheEnd(t *testing.T) {
 	urls := []string{serve(t, "overdue 60\n", "overdue 1\n"), serve(t, "overdue 0\n", "overdue 7.5\n"), serve(t, "overdue 99\n", "other 1\n")}
 	var r report.Report

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -19,6 +20,7 @@ func Merge(parts []*Report) (*Report, error) {
 	sum := &Report{
 		Load: first.Load, Workload: first.Workload, Target: first.Target, Run: first.Run, Data: first.Data,
 		DurationS: first.DurationS, StartedUnixMs: first.StartedUnixMs, PartsInAll: first.PartsInAll, Trials: first.Trials,
+		Servers: map[string]Server{},
 	}
 	for i, part := range parts {
 		if err := sum.accepts(part); err != nil {
@@ -66,7 +68,7 @@ func (r *Report) whole() bool {
 			}
 		}
 	}
-	return r.Gateways.whole() && r.Homes.whole()
+	return r.Gateways.whole() && r.Homes.whole() && r.Namespaces.whole() && r.Stages.whole()
 }
 
 func (r *Report) add(part *Report) {
@@ -83,6 +85,8 @@ func (r *Report) add(part *Report) {
 	// Each server was read by one part.
 	r.ServerCPUS = round(r.ServerCPUS + part.ServerCPUS)
 	r.Counts = r.Counts.plus(part.Counts)
+	r.Stages.add(part.Stages)
+	maps.Copy(r.Servers, part.Servers)
 	r.Elections += part.Elections
 	r.HandOvers += part.HandOvers
 	r.CollectedBytes += part.CollectedBytes
@@ -95,6 +99,7 @@ func (r *Report) add(part *Report) {
 	r.FailedWith = addNew(r.FailedWith, part.FailedWith, max(len(r.FailedWith), len(part.FailedWith), MaxExamples))
 	r.Gateways.add(part.Gateways)
 	r.Homes.add(part.Homes)
+	r.Namespaces.add(part.Namespaces)
 	for name, g := range part.Groups {
 		r.addGroup(name, g)
 	}

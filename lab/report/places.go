@@ -11,10 +11,10 @@ import (
 // placesShown is how many of the worst the text names.
 const placesShown = 4
 
-// Way is where an operation went. Either name may be empty.
-type Way struct{ Gateway, Home string }
+// Way is where an operation went. Any name may be empty.
+type Way struct{ Gateway, Home, Namespace string }
 
-// Places has the figures of the judged groups, by gateway or by home.
+// Places has the figures of the judged groups, by gateway, by home or by namespace.
 type Places map[string]*Figures
 
 func (p *Places) at(name string) *Figures {

@@ -37,15 +37,15 @@ type Recorder struct {
 	start    time.Time
 	duration time.Duration
 
-	// Operations are counted many at a time, since each would else wait for five histograms to come from another core.
+	// Operations are counted many at a time, since each would else wait for six histograms to come from another core.
 	gathering sync.Mutex
 	gathered  []ending
 
-	mu              sync.Mutex
-	spare           []ending
-	total           Figures
-	seconds         []Figures
-	gateways, homes Places
+	mu                          sync.Mutex
+	spare                       []ending
+	total                       Figures
+	seconds                     []Figures
+	gateways, homes, namespaces Places
 }
 
 // ending is an operation that has yet to be counted. Its times are from the start.
@@ -68,7 +68,7 @@ func (r *Recorder) Record(due, ended time.Time, result Result, bytes int64) {
 	r.RecordBy(Way{}, due, ended, result, bytes)
 }
 
-// RecordBy also counts the operation for its gateway and its home.
+// RecordBy also counts the operation for its gateway, its home and its namespace.
 func (r *Recorder) RecordBy(way Way, due, ended time.Time, result Result, bytes int64) {
 	e := ending{way, due.Sub(r.start), ended.Sub(r.start), result, bytes}
 	r.gathering.Lock()
@@ -97,12 +97,15 @@ func (r *Recorder) count(e *ending) {
 		// A fast refusal must not improve the percentiles.
 		latency = max(latency, Deadline+time.Microsecond)
 	}
-	places := make([]*Figures, 0, 4)
+	places := make([]*Figures, 0, 5)
 	if way.Gateway != "" {
 		places = append(places, r.gateways.at(way.Gateway))
 	}
 	if way.Home != "" {
 		places = append(places, r.homes.at(way.Home))
+	}
+	if way.Namespace != "" {
+		places = append(places, r.namespaces.at(way.Namespace))
 	}
 	r.total.count(result, latency, runDigits)
 	for _, f := range append(places, r.second(e.due)) {
@@ -161,6 +164,7 @@ func (r *Report) AddGroup(name string, group Group, recorder *Recorder) {
 	r.addGroup(name, &group)
 	r.Gateways.add(recorder.gateways)
 	r.Homes.add(recorder.homes)
+	r.Namespaces.add(recorder.namespaces)
 	for i := range recorder.seconds {
 		r.addSecond(i, name, &recorder.seconds[i])
 	}

@@ -64,8 +64,13 @@ type Report struct {
 	FailedWith    []string `json:"failed_with,omitempty"`
 	Trials        []Trial  `json:"trials,omitempty"`
 
-	Gateways Places `json:"gateways,omitempty"`
-	Homes    Places `json:"homes,omitempty"`
+	Gateways   Places `json:"gateways,omitempty"`
+	Homes      Places `json:"homes,omitempty"`
+	Namespaces Places `json:"namespaces,omitempty"`
+
+	Stages Stages `json:"stages,omitempty"`
+	// Servers go by the address of their metrics.
+	Servers map[string]Server `json:"servers,omitempty"`
 
 	Groups  map[string]*Group `json:"groups"`
 	Seconds []Second          `json:"seconds"`
@@ -173,6 +178,8 @@ func (r *Report) Derive() {
 	}
 	r.Gateways.derive(r.DurationS)
 	r.Homes.derive(r.DurationS)
+	r.Namespaces.derive(r.DurationS)
+	r.Stages.derive()
 	r.CommitsPerS = round(r.CommitsPerS)
 	commits := r.CommitsPerS * r.DurationS
 	r.PerCommit = r.Counts.per(commits)

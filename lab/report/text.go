@@ -18,7 +18,7 @@ func (r *Report) Text() string {
 	fmt.Fprintf(&text, "%s on %s at load %g for %g s: %.0f commits/s, %d wrong; the run %s\n\n",
 		r.Workload, r.Target, r.Load, r.DurationS, r.CommitsPerS, r.Wrong, verdict)
 	r.writeGroups(&text)
-	text.WriteString(r.Gateways.text("gateway") + r.Homes.text("home"))
+	text.WriteString(r.Gateways.text("gateway") + r.Homes.text("home") + r.Namespaces.text("namespace") + r.Stages.text(r.DurationS))
 	fmt.Fprintf(&text, "\nservers: %.1f s of CPU, %d elections, %d hand-overs, %d bytes collected, %d re-coded, upkeep %.1f s behind; generator: %.1f s of CPU\n",
 		r.ServerCPUS, r.Elections, r.HandOvers, r.CollectedBytes, r.RecodedBytes, r.UpkeepOverdueS, r.GeneratorCPUS)
 	fmt.Fprintf(&text, "each commit: %v\nand in the generator: %v\n", r.PerCommit, r.GeneratorPerCommit)

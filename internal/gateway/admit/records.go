@@ -12,6 +12,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -24,6 +25,9 @@ const (
 
 // Records has the metrics of requests, and the log of writes. A write that goes well costs it a few atomic additions.
 type Records struct {
+	// Stages may be nil.
+	Stages *stages.Times
+
 	log           *slog.Logger
 	seconds       *prometheus.HistogramVec
 	writes, reads prometheus.Observer
@@ -34,10 +38,10 @@ type Records struct {
 	lines, omitted int
 }
 
-// NewRecords begins a gateway's records. The log may be nil.
-func NewRecords(log *slog.Logger) *Records {
+// NewRecords begins a gateway's records. Either argument may be nil.
+func NewRecords(log *slog.Logger, times *stages.Times) *Records {
 	r := &Records{
-		log: cmp.Or(log, slog.Default()),
+		Stages: times, log: cmp.Or(log, slog.Default()),
 		seconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "varve_request_seconds", Help: "How long this gateway took to commit a write whose bytes it had, or to look up a read, if that succeeded.",
 			Buckets: []float64{.002, .005, .01, .02, .05, .1, .25, .5, 1, 2.5, 10},

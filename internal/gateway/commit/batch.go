@@ -62,6 +62,8 @@ type batcher struct {
 type member struct {
 	ns    *clusterpb.Namespace
 	piece *pb.Commit
+	// joined is when it began to wait for a batch.
+	joined time.Time
 	// command has the request's ID, and the piece already encoded.
 	command pb.Command
 	// upload has its bytes, complete and hashed, and is nil if there are none.
@@ -131,7 +133,8 @@ func (b *batcher) join(m *member) []*member {
 	if m.upload != nil {
 		b.bytes += m.upload.GatheredBytes()
 	}
-	wait := time.Until(b.nextBeat())
+	m.joined = time.Now()
+	wait := b.nextBeat().Sub(m.joined)
 	switch {
 	case wait <= 0 || b.inside.Load() == 1 && b.lastSize == 1 || changes >= maxBatchChanges || b.bytes >= maxBatchBytes:
 		return b.take()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/poison"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
@@ -83,3 +84,8 @@ func New(c Config) *Pipeline {
 
 // Close stops renewing leases. Their leaders end them.
 func (pl *Pipeline) Close() { pl.leases.Close() }
+
+// noteSince counts a stage that ends now, for so many publishes.
+func (pl *Pipeline) noteSince(stage stages.Stage, began time.Time, publishes int) {
+	pl.records.Stages.NoteEach(stage, time.Since(began), publishes)
+}

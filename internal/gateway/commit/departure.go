@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 )
 
@@ -34,6 +35,9 @@ func (b *batcher) send(batch []*member) {
 		return
 	}
 	d, unwritten := &departure{batcher: b, began: time.Now(), entries: entriesOf(batch)}, make([]*packs.Unwritten, 0, len(batch))
+	for _, m := range batch {
+		b.pl.records.Stages.Note(stages.WriteBeat, d.began.Sub(m.joined))
+	}
 	for _, e := range d.entries {
 		unwritten = e.pack(unwritten)
 	}
@@ -75,6 +79,7 @@ func (d *departure) leave() {
 	}
 	if first {
 		for _, m := range d.takeThoseWithoutBytes() {
+			d.pl.noteSince(stages.WriteBeat, m.joined, 1)
 			d.entries = addLate(d.entries, m)
 		}
 		next = d.nextBatchWithin()
@@ -87,6 +92,7 @@ func (d *departure) leave() {
 		d.entries = slices.DeleteFunc(d.entries, func(e *entry) bool {
 			stored := e.stored()
 			if stored {
+				d.pl.noteSince(stages.WriteStore, d.began, e.uploads())
 				e.propose(d.pl, noteRound)
 			}
 			return stored

@@ -3,9 +3,11 @@ package commit
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -92,6 +94,15 @@ func (e *entry) stored() bool {
 	return !slices.ContainsFunc(e.packs, func(u *packs.Unwritten) bool { return !u.Ended() })
 }
 
+func (e *entry) uploads() (count int) {
+	for _, m := range e.members {
+		if m.upload != nil {
+			count++
+		}
+	}
+	return count
+}
+
 // propose offers the entry to its log. If some pack was not stored, the members that have bytes fail without it (rule 2).
 func (e *entry) propose(pl *Pipeline, ended func()) {
 	batch, command := &e.batch, &e.command
@@ -124,7 +135,9 @@ func (e *entry) propose(pl *Pipeline, ended func()) {
 	}
 	answered := pl.leases.Attach(e.ns, command)
 	evidence := pl.evidence(e.ns, batch.Packs, on)
+	began := time.Now()
 	pl.meta.Start(e.ns, command, evidence, func(result *pb.Result, doubt route.Doubt, err error) {
+		pl.noteSince(stages.WriteLog, began, len(e.members))
 		answered(result)
 		if ended(); evidence.Failed() {
 			err = nil // That may be one member's source, and the others still have their bytes. Each goes on by itself.

@@ -51,6 +51,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
@@ -276,6 +277,7 @@ func (p *Publish) AddLogged(added *pb.Change, content upload.Content) (err error
 func (p *Publish) Commit(options *varvepb.CommitOptions) (*varvepb.Outcome, error) {
 	w := admit.Write{Began: time.Now(), Namespace: p.ns, ID: options.GetRequestId()}
 	turn := p.ticket.Await()
+	p.pl.noteSince(stages.WriteAdmit, w.Began, 1)
 	outcome, err := p.commit(options, &w)
 	err = p.repeat.explain(err)
 	if turn.End(err); err != nil && errs.From(err, "").InProgress {
@@ -303,7 +305,11 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 		return p.rerun.answer(options)
 	}
 	spills := p.spill != nil || p.to.Transaction == "" && (p.blocks > pieceBlocks || p.upload != nil && p.upload.WrittenBytes() > readBackUploadBytes)
+	began := time.Now()
 	unread, err := p.confirmPiece(r, spills)
+	if len(p.grounds.references) > 0 {
+		p.pl.noteSince(stages.WriteVerify, began, 1)
+	}
 	if err != nil {
 		return nil, r.doubt.Explain(err)
 	}
@@ -349,7 +355,9 @@ func (p *Publish) describePiece(piece *pb.Commit) *pb.Commit {
 // store gives a piece packs of its own, and waits for every shard's receipt. The next piece may then begin.
 func (p *Publish) store(piece *pb.Commit) (err error) {
 	if p.upload != nil && p.repeat.noRoom == nil {
+		began := time.Now()
 		piece.Packs, err = p.upload.Flush()
+		p.pl.noteSince(stages.WriteStore, began, 1)
 		p.fresh, p.heard, err = p.upload.Fresh(), p.upload.Heard(), p.repeat.unlessNoRoom(err)
 	}
 	p.pl.limits.Changes.Give(p.ticket.Flow, p.changeBytes)
@@ -417,7 +425,9 @@ func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Resul
 	if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
 		r.evidence = p.evidence(piece, r)
 	}
+	began := time.Now()
 	result, err := r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
+	p.pl.noteSince(stages.WriteLog, began, 1)
 	if r.evidence.Failed() && p.stillAsking != nil {
 		err = p.errStillReading(r, p.stillAsking)
 	}

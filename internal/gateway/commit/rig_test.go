@@ -89,7 +89,7 @@ func newRigOn(t *testing.T, storeFS vfs.FS, settings *varvepb.Settings, leaseLif
 	maps.Merge(first)
 	net := mesh.Net(gatewayNode)
 	spool := &upload.Spool{FS: vfs.Default, Path: filepath.Join(t.TempDir(), "spool")}
-	meta, limits, records := route.NewClient(net, maps), admit.NewLimits(0, 0), admit.NewRecords(log)
+	meta, limits, records := route.NewClient(net, maps), admit.NewLimits(0, 0), admit.NewRecords(log, nil)
 	leaseLife = cmp.Or(leaseLife, time.Minute)
 	namespaces, stored := bind.New(maps, meta, leaseLife, func(uint64) {}), packs.New(net, maps, limits.Buffers)
 	pl := New(Config{Net: net, Meta: meta, Packs: stored, Namespaces: namespaces, Limits: limits, Records: records, Log: log, Spool: spool, LeaseLife: leaseLife})

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -199,7 +200,10 @@ func (rd *Reader) admitted(flow admission.Flow, ask func() error) error {
 	}
 	began := time.Now()
 	turn := ticket.Await()
+	admitted := time.Now()
 	err = ask()
+	rd.records.Stages.Note(stages.ReadAdmit, admitted.Sub(began))
+	rd.records.Stages.Note(stages.ReadAsk, time.Since(admitted))
 	turn.End(err)
 	rd.records.NoteRead(began, err)
 	return err

@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -293,7 +294,9 @@ func (d *Download) eachPiece(ctx context.Context, visit func(piece) error) error
 // read fills data with a piece. The place may be out of date, so before it calls a block damaged it looks
 // it up again, freshly (rule 6). If the block still lies there, a pack that it lay in before may have it too.
 func (d *Download) read(ctx context.Context, p piece, data []byte) error {
+	began := time.Now()
 	err := d.rd.packs.Read(ctx, d.ns.Id, p.place, p.offset, data)
+	d.rd.records.Stages.Note(stages.ReadFetch, time.Since(began))
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
