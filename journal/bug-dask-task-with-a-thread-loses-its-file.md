@@ -21,3 +21,8 @@ To hold a result back until its neighbours have ended can deadlock tasks that wa
 At the task's end the worker sees just what it would if a plugin, an actor or another task were still writing the file, and to drop it would lose a sound one. The worker names the file at its exit, and its status is 1.
 
 **Test.** `check_other_threads` in `python/tests/dask_tasks.py` fails without the fix, and also has sound tasks beside those. `TestOtherLibrariesHideNoFailure/dask_tasks` expects the rest.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds: the file is never closed, so nothing says that it was saved, and a file that is held may be a sound one. So the promises end here, and it is no longer listed as a bug.
+`TestOtherLibrariesHideNoFailure/dask_tasks` now wants no part of the file published, and its name in the worker's last words.

@@ -13,3 +13,8 @@ B, C and the empty A then hold just what they hold above, so they must act alike
 That was not built: a volume that is only unmounted would then use up one of the two faulty disks.
 
 **Test.** `TestANamespaceWaitsForAnEmptyVoterWhileTheRootIsDown` is expected to fail.
+
+## Verdict: a chosen wait
+
+A checker (a model) who had not written this read it against the test. The wait is the price of losing nothing, so it is now in the guarantees, and no longer listed as a bug.
+The test now wants `unavailable` throughout the wait, and then the next commit at the next number.

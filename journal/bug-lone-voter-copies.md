@@ -16,3 +16,8 @@ An original that is cut off sees just that loss, so both commit.
 **Tests.** `TestALoneVoterWithASetDecidesNothingOnceItsCopyHasRun`, `TestALoneVoterOnThreeMachinesBearsTheLossOfOneAndIsStoppedByItsCopy`, and two `TestOnThreeMachinesASingleVoter…` in `internal/node`. `TestTwoCopiesOfALoneVoterDoNotBothServe` shows what is left.
 
 **Cost.** Each of its commits waits for a notary on three machines, and for two or more on more. Its restart waits as any group's does, so on three machines for both others or `node rm`. It stops while both are away.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds on one machine and on two. So the promises end here, and it is no longer listed as a bug.
+`TestEachCopyOfALoneVoterHasWhatWasCommittedBeforeItWasCopied` replaces the expected failure.

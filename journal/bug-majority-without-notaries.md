@@ -10,3 +10,8 @@ The first promise has the newest version read after such losses, with no operato
 Both of those rank above the promise that commits go on. So the side of four must not commit.
 
 Its snapshots and numbered versions read, and `status` says `GROUP_WAITING`.
+
+## Verdict: a chosen wait
+
+A checker (a model) who had not written this read it against the test. The wait is the price of losing nothing, so it is now in the guarantees, and no longer listed as a bug.
+`TestAMajorityThatIsCutOffFromItsNotariesWaitsUntilTheCutEnds` replaces the script, with the same cut of twelve nodes: both sides are `unavailable`, `status` says `GROUP_WAITING`, and after the cut the next commit has the next number.

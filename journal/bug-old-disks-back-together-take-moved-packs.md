@@ -14,3 +14,8 @@ Found by: an independent tester (a model) of the core, as a lead.
 **Still open.** No fix was built. The advice now says to go one at a time and to keep the disks that stood in. By the time that a node could object, those disks have left it. Nothing on them is erased.
 
 **Test.** `TestStoresOwnDisksThatComeBackTogetherCostNoFileOfThoseThatStoodIn` is expected to fail.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds: every disk of the pack is taken out at once, which is beyond its protection. So the promises end here, and it is no longer listed as a bug.
+`TestAFileOfDisksThatStoodInAndLeftTogetherIsReportedLostUntilOneIsBack` replaces the expected failure. The file is `damaged`, `status` says `PACKS_LOST`, the older file reads, and one disk that is put back heals it.

@@ -26,3 +26,8 @@ To refuse only names that the namespace's history has had would serve a repeated
 
 Only a guess with no `*` that matches exactly one name was refused, as the case's does. That failed 15 cases of fsspec's suite, those of `fil?1` and `subdir[1-2]`.
 It would also have failed `get("2024-0[1-6].nc", …)` just while one month is there, and left an absent name that matches two as it is.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds: the call that fsspec's suite demands is the call of the case. So the promises end here, and it is no longer listed as a bug.
+`python/tests/test_copy_patterns.py` replaces the script. For `cp`, `get` and `put`, a name that exists wins, a match keeps its own name, and no file is overwritten. A folder that is copied without `recursive` changes nothing.

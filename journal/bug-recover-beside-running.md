@@ -21,3 +21,8 @@ The unforced recovery was refused at 62.9 s, since those replicas "may only be c
 **Test.** `TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery`.
 
 **Cost.** Below ten machines a recovery mostly needs `node rm` first, or `--force`.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds: no message reaches the old side, which must go on when the other machines have died. So the promises end here, and it is no longer listed as a bug.
+`TestWhatReplicasAcknowledgeBehindACutAfterAForcedRecoveryIsReportedAsLost` replaces the expected failure. If the old side commits, the recovery has not said that nothing was lost. After the cut, nodes of both sides say that this version is lost, and the snapshot is kept.

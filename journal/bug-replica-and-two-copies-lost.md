@@ -16,3 +16,8 @@ A namespace whose protection covers more than three losses gets no smaller *k* f
 **Tests.** `TestWhatAStrictSetBearsGoesByTheMachines` and `TestAGroupGoesOnWithoutAVoterAndAllThatItsProtectionCovers`.
 
 **Cost.** Up to seven machines a restart bears no silent node, on eight it bears one, and on nine two.
+
+## Verdict: a chosen wait
+
+A checker (a model) who had not written this read it against the test. The wait is the price of losing nothing, so it is now in the guarantees, and no longer listed as a bug.
+`TestFiveMachinesWithoutAVoterAndTwoOthersWaitUntilOneReturns` replaces the expected failure: reads are `unavailable`, `status` says `GROUP_WAITING`, and with one machine back the next commit has the next number.

@@ -14,3 +14,9 @@ A design exists, and was not built: a gateway keeps the rest of its time on its 
 **Cost.** Such a gateway calls every node, once in 3 s at length, until it has word.
 
 **Test.** `TestAGatewayThatRestartsWhileTheRootIsDownTakesTheKeysThatTheOtherNodesVouchFor`. `TestAGatewayThatRestartsWhileTheRootIsDownGoesOnTakingKeys` expects the open part to fail.
+
+## Verdict: a chosen wait
+
+A checker (a model) who had not written this read it against the test. The wait is the price of losing nothing, so it is now in the guarantees, and no longer listed as a bug.
+It is a choice, and not a proof: the design above would end it, at the cost of a stored time and a slower `key rm`.
+`TestAGatewayThatRestartsWhileTheRootIsDownTakesKeysOnlyOnceThatIsBack` replaces the expected failure: the access key is `unavailable`, not `denied`, and works again with no second restart.

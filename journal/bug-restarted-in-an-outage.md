@@ -16,3 +16,8 @@ I first asked only two of those, and a tester (a model) had machines that had jo
 **Tests.** `TestAReplicaThatRestartsInAnOutageReadsItsSnapshots`, `TestAGroupThatWaitsAfterAPowerCutReadsItsSnapshotsAndVersions` and `TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved`.
 
 **Cost.** A removal takes a fresh read, and two syncs on every machine. On four to six machines it is pending while any is away.
+
+## Verdict: a chosen wait
+
+A checker (a model) who had not written this read it against the test. The wait is the price of losing nothing, so it is now in the guarantees, and no longer listed as a bug.
+`TestTwoOfThreeMachinesReadSnapshotsAfterAPowerCutOnlyOnceTheThirdIsBack` replaces the expected failure: the snapshot is `unavailable`, `status` names the machine, and the snapshot reads once that is back.

@@ -9,3 +9,8 @@ It must answer the second caller, since a public namespace is read with no key, 
 Varve's own clients keep to the cluster that has answered them once.
 
 **Test.** `TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn` expects it.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds: the two callers send the same bytes. So the promises end here, and it is no longer listed as a bug.
+`TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn` now also shows that a Go client with no access key refuses the second cluster, once the first has answered it.

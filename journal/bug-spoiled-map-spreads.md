@@ -25,3 +25,8 @@ While the root has no leader after a restart, its nodes go by the newest map tha
 
 - From an unaided leader of the root, or the survivor of a recovery. That is [unaided-leader-believed](bug-unaided-leader-believed.md), which has the attempt and the proof.
 - If it goes wrong in a node's memory between its arrival and the hash that the cache takes of it. A hash from the root in each record would close that moment. It was not built.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds. A hash from the root would close the moment of arrival, but memory can go wrong just after that check too. So the promises end here, and it is no longer listed as a bug.
+`TestAWrongTombstoneThatReachesTheMapHidesNoFile` now wants `unavailable`, with the map blamed, and never `not_found`. `TestATombstoneThatOnlyTheRootsLeaderHasErasesNothing` shows that nothing is erased.

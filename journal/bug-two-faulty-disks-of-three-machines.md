@@ -10,3 +10,8 @@ To ask for `--force` there would put the same loss behind a flag that every such
 With `node rm` the operator's word takes the place of A's empty disk. It says that A is gone, which is true in both cases, so it cannot tell them apart.
 
 On four or more machines [strict sets](bug-old-voter-old-notary.md) mend both.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds: nothing on the three disks tells this from one lost disk. So the promises end here, and it is no longer listed as a bug.
+`TestAGroupWithNoNotariesLosesOnlyWhatAnEmptiedDiskAndAnUnseenRollbackAloneHad` replaces the expected failure. The group goes on with all that any disk still has.

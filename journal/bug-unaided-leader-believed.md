@@ -22,3 +22,8 @@ That replica has the same rows and digests in both, and hears nothing more. The 
 To wait with each acknowledgement until every replica has heard a second's digest would stop commits at the loss of one (P39). And memory can go wrong just after any check.
 
 **Still open.** `TestTheLastReplicaInAnOutageServesNoWrongRows` and `TestAWrongCountIsNotGivenWhileNoVoterCanObject` expect it.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds: a replica that hears nobody has the same rows and digests in both histories above. So the promises end here, and it is no longer listed as a bug.
+`TestALeadersOwnCountStandsOnlyWhileNoVoterCanObject` replaces one expected failure, and shows that the wrong count ends once the voters answer.

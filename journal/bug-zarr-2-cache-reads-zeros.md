@@ -12,3 +12,8 @@ Found by: the author (a model) of [the fix for Zarr 2 without a cache](bug-zarr-
 And with nothing listening at the address the array also read as zeros, where without the cache it raised. No code of Varve's runs in that case, on either side.
 
 **Test.** `TestOtherLibrariesHideNoFailure/zarr_2_over_s3fs` expects it.
+
+## Verdict: no design prevents it
+
+A checker (a model) who had not written this read the reason against the code and the test. It holds, and was run again with nothing listening. So the promises end here, and it is no longer listed as a bug.
+`TestOtherLibrariesHideNoFailure/zarr_2_over_s3fs` now makes that run, and wants an error for every fault without the cache.

@@ -6,22 +6,26 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
-// answersSoon asks for much longer than watchers take.
-func (o *outage) answersSoon(via string) bool {
+// waitsLong is much longer than watchers take.
+const waitsLong = 10 * time.Second
+
+// expectUnavailable wants every read of a ref to be refused for so long, and with no other error.
+func (o *outage) expectUnavailable(via, ref string, long time.Duration) {
+	o.t.Helper()
 	c := o.client(o.nodes[via])
-	ctx, cancel := context.WithTimeout(o.t.Context(), 10*time.Second)
+	ctx, cancel := context.WithTimeout(o.t.Context(), long)
 	defer cancel()
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		if _, err := c.GetNamespace(ctx, "tiles"); err == nil {
-			return true
+		_, err := c.List(ctx, client.Address{Namespace: "tiles", Ref: ref}, client.ListOptions{})
+		if client.Code(err) != client.Unavailable {
+			o.t.Fatalf("a read of %q through %s gives %v", ref, via, err)
 		}
 	}
-	return false
 }
 
 func TestAnEmptyNodeThatNamesNoOtherToJoinIsNotWaitedFor(t *testing.T) {
@@ -58,7 +62,7 @@ func TestANamespaceWaitsForAnEmptyVoterWhileTheRootIsDown(t *testing.T) {
 			o.run(disk)
 		}
 	}
-	knownbug.Expect(t, "empty-while-root-down", !o.answersSoon(o.voters[1]), "two sound voters of three wait for the root to admit the third's empty disk")
+	o.expectUnavailable(o.voters[1], "", waitsLong)
 	o.run(*diskOf(disks, away[0]), *diskOf(disks, away[1]))
 	o.commit(o.voters[1])
 }
@@ -72,7 +76,7 @@ func TestTheRootWaitsForAVoterThatIsBackEmptyAtANewAddress(t *testing.T) {
 	moved := empty
 	moved.Advertise, moved.Join = "elsewhere:1", []string{o.voters[1] + ":1"}
 	o.run(moved, disks[1], disks[2])
-	knownbug.Expect(t, "empty-and-moved", !o.answersSoon(o.voters[1]), "two sound voters of three wait for the third, whose empty disk has a new address")
+	o.expectUnavailable(o.voters[1], "", waitsLong)
 	o.awaitNamedWait("tiles")
 	o.stopSeen(moved.Name)
 	o.run(empty)

@@ -1,13 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 )
 
@@ -36,11 +37,14 @@ func TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn(t *testing.T) {
 	if a := get(first); a.status != http.StatusForbidden {
 		t.Errorf("the first key gets %d %s once it is revoked", a.status, a.body)
 	}
+	reader, file := l.clientWith(client.Key{}, l.nodes[0]), client.Address{Namespace: "tiles", Path: "a"}
+	_, err = reader.Stat(t.Context(), file)
+	must(t, err)
 	must(t, l.nodes[0].stop())
 	found()
 
 	for name, key := range keys {
-		_, err := l.clientWith(key, l.nodes[0]).Stat(t.Context(), client.Address{Namespace: "tiles", Path: "a"})
+		_, err := l.clientWith(key, l.nodes[0]).Stat(t.Context(), file)
 		if a := get(key); a.status != http.StatusForbidden || !errs.Is(err, errs.Denied) {
 			t.Errorf("the other cluster answers %s with %d %s, and with %v", name, a.status, a.body, err)
 		}
@@ -48,6 +52,13 @@ func TestNoKeyTakesASecondClusterWithTheSameTokenForItsOwn(t *testing.T) {
 	if a := get(olderFirstKey(token)); a.status != http.StatusForbidden {
 		t.Errorf("the other cluster answers the first key of an older config with %d %s", a.status, a.body)
 	}
-	knownbug.Expect(t, "second-cluster", strings.Contains(get(client.Key{}).body, "NoSuchKey"),
-		"another cluster at the same address tells a caller with no access key that an acknowledged file is not there")
+	// The second cluster must answer its own public readers, whose requests are the same bytes.
+	if a := get(client.Key{}); !strings.Contains(a.body, "NoSuchKey") {
+		t.Errorf("the other cluster answers a caller with no access key with %d %s", a.status, a.body)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := reader.Stat(ctx, file); err == nil || !strings.Contains(err.Error(), "cluster") || errs.Is(err, errs.NotFound) {
+		t.Errorf("a client with no access key that the first cluster has answered gets %v", err)
+	}
 }

@@ -120,9 +120,10 @@ if __name__ == "__main__":
         actor.go_on(f"{ns}/second").result()
         dask.submit(write, f"{ns}/9", True).result()
         actor.end().result()
-        print("kept by a coroutine:", dask.submit(in_a_coroutine, keep_open, f"{ns}/held").exception())
+        # A file that is still held looks like one that a plugin is writing, so these succeed. The worker names it at its exit.
+        dask.submit(in_a_coroutine, keep_open, f"{ns}/held").result()
         dask.run(lambda: worker().kept.discard())
-        print("kept by a thread:", dask.submit(in_a_thread, keep_open, f"{ns}/held").exception())
+        dask.submit(in_a_thread, keep_open, f"{ns}/held").result()
     assert errors[1::2] == [None] * 4, errors
     assert all(isinstance(errors[n], varve.Invalid) and f"{ns}/{n} " in str(errors[n]) for n in range(0, 8, 2)), errors
     assert [file.path for file in varve.Client().ls(ns)] == [

@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 from contextlib import suppress
 from pathlib import Path
 
@@ -41,9 +42,16 @@ for bucket, changed, plain in (
 with suppress(Exception):
     print("exists", refused.fs.exists(f"{ns}-deleted/2024"))
 assert not refused.fs.exists(f"{ns}-deleted/scan.tif")
-cached = zarr.Array(zarr.LRUStoreCache(store, None))
+# Zarr's own cache takes any error for an absent chunk. It does so with no gateway at all, so no reply could prevent it.
+with socket.socket() as deaf:
+    deaf.bind(("127.0.0.1", 0))
+    nowhere = zarr.storage.FSStore(
+        f"s3://{ns}--work/cube", **options | {"endpoint_url": f"http://127.0.0.1:{deaf.getsockname()[1]}"}
+    )
+    nowhere.fs.retries = 1
+    assert zarr.Array(store, chunk_store=zarr.LRUStoreCache(nowhere, None))[:].tolist() == [0] * 6
+    with pytest.raises(Exception, match="Could not connect"):
+        print(zarr.Array(store, chunk_store=nowhere)[:])
 branch.commit()
 with pytest.raises(Exception, match="0xa7"):
     print(array[:])
-with suppress(Exception):
-    print("cached", cached[:].tolist())

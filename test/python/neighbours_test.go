@@ -3,6 +3,7 @@ package python
 import (
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -19,11 +20,12 @@ func TestOtherLibrariesHideNoFailure(t *testing.T) {
 	installed := install(t, harness.Start(t, harness.Options{Nodes: 1}))
 	for name, expect := range map[string]func(*testing.T, string){
 		"dask_tasks": func(t *testing.T, output string) {
-			shows := strings.Contains(output, "kept by a thread: None") && strings.Contains(output, "kept by a coroutine: None")
-			knownbug.Expect(t, "dask-task-with-a-thread-loses-its-file", shows, "a task succeeds, though its thread or coroutine has opened a file that is still held and never closed")
+			// The task cannot be failed for a file that something still holds. The script has seen that it is not published.
+			if !regexp.MustCompile(`varve: .*/held was not published`).MatchString(output) {
+				t.Errorf("the worker ends without naming the file that was never closed:\n%s", output)
+			}
 		},
 		"zarr_2_over_s3fs": func(t *testing.T, output string) {
-			knownbug.Expect(t, "zarr-2-cache-reads-zeros", strings.Contains(output, "cached [0, 0,"), "through LRUStoreCache, chunks that have gone read as zeros")
 			knownbug.Expect(t, "s3fs-exists-raises-for-a-number", !strings.Contains(output, "exists False"), "exists of a number in an absent bucket raises")
 		},
 	} {

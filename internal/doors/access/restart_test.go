@@ -7,33 +7,41 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/trust"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 )
 
-func TestAGatewayThatRestartsWhileTheRootIsDownGoesOnTakingKeys(t *testing.T) {
+// Its disk could be from before a revocation, and here no other node can vouch for it.
+func TestAGatewayThatRestartsWhileTheRootIsDownTakesKeysOnlyOnceThatIsBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		authority, err := trust.NewAuthority(trust.NewToken())
 		wantCode(t, err, "")
 		root := &farRoot{truth: cluster.NewCache(), gateway: cluster.NewCache()}
 		root.put(writerOf("tiles"))
-		startAndRead := func() error {
+		start := func() (read func() error, stop func()) {
 			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
 			guard := New(authority, root.gateway, root)
 			guard.TrustFor(time.Hour)
 			go guard.KeepWord(ctx)
-			time.Sleep(time.Minute)
-			caller, err := guard.Caller(ctx, "K")
-			if err != nil {
-				return err
-			}
-			return caller.May(ctx, Read, "tiles")
+			return func() error {
+				time.Sleep(time.Minute)
+				caller, err := guard.Caller(ctx, "K")
+				if err != nil {
+					return err
+				}
+				return caller.May(ctx, Read, "tiles")
+			}, stop
 		}
-		wantCode(t, startAndRead(), "")
+		read, stop := start()
+		wantCode(t, read(), "")
+		stop()
+
 		root.setDown(true)
-		knownbug.Expect(t, "restart-in-an-outage", errs.Is(startAndRead(), errs.Unavailable), "it refuses an access key that the root confirmed two minutes before")
+		read, stop = start()
+		defer stop()
+		wantCode(t, read(), errs.Unavailable)
+		root.setDown(false)
+		wantCode(t, read(), "")
 	})
 }

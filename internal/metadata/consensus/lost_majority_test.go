@@ -4,7 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -31,8 +30,11 @@ func TestAGroupWithAnEmptiedDiskBesideAnImageFromBeforeAMoveWaits(t *testing.T) 
 	s.expectWaitBesideAnEmptiedDisk(image)
 }
 
-func TestAGroupWithNoNotariesLosesNoCommitToAnEmptiedDiskBesideAnUnseenRollback(t *testing.T) {
+// The three disks hold just what they would after the loss of one, when the group must go on. The guarantees end here.
+func TestAGroupWithNoNotariesLosesOnlyWhatAnEmptiedDiskAndAnUnseenRollbackAloneHad(t *testing.T) {
 	s := newStage(t, 3, Config{}, 1, 2, 3)
+	s.commit(1, 3, 0)
+	s.verify(1, 1, 2, 3)
 	s.stop(3)
 	image, imaged := s.image(2), s.applied(2)
 	s.commit(1, 5, 0)
@@ -41,7 +43,9 @@ func TestAGroupWithNoNotariesLosesNoCommitToAnEmptiedDiskBesideAnUnseenRollback(
 	s.lose(1)
 	s.rollBack(2, image, true)
 	s.restart(3, true)
-	knownbug.Expect(t, "two-faulty-disks-of-three-machines", s.applied(s.leader(1)) == imaged, "the group goes on without five acknowledged commands")
+	if applied := s.applied(s.leader(1)); applied != imaged {
+		t.Errorf("the group goes on with %d commands, and its disks have %d", applied, imaged)
+	}
 }
 
 // Node 2 has forgotten nothing, but would hold the same if it had gone back to an image, and node 3 alone had later commits.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
@@ -14,20 +13,29 @@ import (
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
-func TestADeletedNamespaceIsErasedWhileOneReplicaOfTheRootIsLeft(t *testing.T) {
+func TestADeletedNamespaceIsErasedOnlyOnceASecondReplicaOfTheRootAnswers(t *testing.T) {
 	withTrio(t, func(g *trio) {
-		g.nets[2].Close()
+		heal := g.cutOff(2)
 		g.nets[3].Close()
 		g.foundRoot(3, 3, &clusterpb.Namespace{Tombstone: &clusterpb.Tombstone{SealIndex: 1}})
 		time.Sleep(time.Minute)
-		knownbug.Expect(g.t, "garbage-waits", !g.client.DeletionIsSeconded(g.t.Context(), g.ns.Id), "the shards of a deleted namespace may not be erased")
-		knownbug.Expect(g.t, "garbage-waits", slices.Contains(g.hosts[1].Groups(), g.ns.Id), "a deleted namespace's replica is kept")
+		if g.client.DeletionIsSeconded(g.t.Context(), g.ns.Id) || !slices.Contains(g.hosts[1].Groups(), g.ns.Id) {
+			g.t.Fatal("shards or a replica are erased on the word of one of the root's replicas")
+		}
+		heal()
+		for range 60 { // A node is probed only while somebody asks for it, as each round of collection does.
+			g.client.DeletionIsSeconded(g.t.Context(), g.ns.Id)
+			time.Sleep(time.Second)
+		}
+		if !g.client.DeletionIsSeconded(g.t.Context(), g.ns.Id) || slices.Contains(g.hosts[1].Groups(), g.ns.Id) {
+			g.t.Errorf("two of the root's replicas have the tombstone, and shards are kept, or one of the replicas %v", g.hosts[1].Groups())
+		}
 	})
 }
 
-func TestARemovalWhoseGatewayDiedEndsWhileOneReplicaIsLeft(t *testing.T) {
+func TestARemovalWhoseGatewayDiedEndsOnlyOnceASecondReplicaAnswers(t *testing.T) {
 	withSeals(t, 3, func(g *trio) {
-		g.nets[2].Close()
+		heal := g.cutOff(2)
 		g.nets[3].Close()
 		var told atomic.Bool
 		g.nets[4].Handle(route.KindPropose, func(_ transport.Peer, _ []byte, reply transport.Reply) {
@@ -37,6 +45,13 @@ func TestARemovalWhoseGatewayDiedEndsWhileOneReplicaIsLeft(t *testing.T) {
 		root := uint64(consensus.NewReplicaID(g.nets[4].Self(), 1))
 		g.maps[1].Merge(&clusterpb.Delta{ClusterId: "c", Epoch: 1, Root: []uint64{root}, Namespaces: []*clusterpb.Namespace{g.ns}})
 		time.Sleep(time.Minute)
-		knownbug.Expect(g.t, "garbage-waits", !told.Load(), "the root is not told of a namespace that is sealed")
+		if told.Load() {
+			g.t.Fatal("the root is told to delete a namespace on one replica's word")
+		}
+		heal()
+		time.Sleep(time.Minute)
+		if !told.Load() {
+			g.t.Error("the root is not told, though two replicas have the seal")
+		}
 	})
 }

@@ -40,6 +40,9 @@ type trio struct {
 	servers    [4]*Server
 	hosts      [4]*consensus.Host
 	maps       [4]*cluster.Cache
+	// away is by node: whether it is cut off. pipes has the ends of all its connections.
+	away  [5]atomic.Bool
+	pipes [5]sync.Map
 	// memoryBytes are those of the tables.
 	memoryBytes int64
 	// Each query that is run holds its worker for so long.
@@ -95,7 +98,7 @@ func withPreparedTrio(t *testing.T, prepare, test func(g *trio)) {
 		for node := uint32(1); node <= 4; node++ {
 			self := transport.Peer{Node: node, Incarnation: 1}
 			g.nets[node] = transport.New(transport.Config{
-				ClusterID: "c", Self: self, Dial: g.dial,
+				ClusterID: "c", Self: self, Dial: g.dialFrom(node),
 				Address: func(node uint32) (string, bool) { return strconv.Itoa(int(node)), true },
 			})
 			defer g.nets[node].Close()
@@ -115,11 +118,36 @@ func withPreparedTrio(t *testing.T, prepare, test func(g *trio)) {
 	})
 }
 
-func (g *trio) dial(_ context.Context, address string) (net.Conn, error) {
-	node, err := strconv.Atoi(address)
-	near, far := net.Pipe()
-	g.doors[node] <- far
-	return near, err
+func (g *trio) dialFrom(from uint32) func(context.Context, string) (net.Conn, error) {
+	return func(_ context.Context, address string) (net.Conn, error) {
+		node, err := strconv.Atoi(address)
+		if g.away[from].Load() || g.away[node].Load() {
+			return nil, net.ErrClosed
+		}
+		near, far := net.Pipe()
+		g.pipes[from].Store(near, nil)
+		g.pipes[node].Store(far, nil)
+		g.doors[node] <- far
+		return near, err
+	}
+}
+
+// cutOff has nodes reach nobody until heal is called.
+func (g *trio) cutOff(nodes ...uint32) (heal func()) {
+	for _, node := range nodes {
+		g.away[node].Store(true)
+	}
+	synctest.Wait() // A dial that is under way ends first.
+	for _, node := range nodes {
+		for pipe := range g.pipes[node].Range {
+			_ = pipe.(net.Conn).Close()
+		}
+	}
+	return func() {
+		for _, node := range nodes {
+			g.away[node].Store(false)
+		}
+	}
 }
 
 func (g *trio) serve(n *transport.Net, founders []consensus.ReplicaID) *Server {
