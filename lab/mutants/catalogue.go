@@ -182,7 +182,7 @@ func passOverUnasked() mutant {
 func forgetOutcome() mutant {
 	return mutant{"forget-an-outcome", []sign{{"applied-once", ""}, {"refused-is-final", ""}}, []edit{
 		{"internal/metadata/namespace/requests.go", "if result := s.recorded(id); result != nil {",
-			"if result := s.recorded(id); result != nil && s.header.LoggedMs < id.BirthMs+20_000 {"},
+			"if result := s.recorded(id); result != nil && s.Header.LoggedMs < id.BirthMs+20_000 {"},
 	}}
 }
 

@@ -34,7 +34,15 @@ func clauses() []clause {
 	return slices.Concat(notaryClauses(), swapClauses(), sumClauses(), copyClauses(), readClauses(), eraClauses(), mirrorClauses(), backupClauses(), upgradeClauses(), lapseClauses(), mapClauses(), storeClauses(), upkeepClauses(), roomClauses())
 }
 
-func (c clause) folder() string { return "./" + cmp.Or(c.testFolder, filepath.Dir(c.edits[0].file)) }
+// folder is that of the test. The parts of a namespace's state machine are tested through the whole.
+func (c clause) folder() string {
+	const namespaceFolder = "internal/metadata/namespace"
+	own := filepath.Dir(c.edits[0].file)
+	if filepath.Dir(own) == namespaceFolder {
+		own = namespaceFolder
+	}
+	return "./" + cmp.Or(c.testFolder, own)
+}
 
 // notaryClauses are those of going on without a silent voter (rule 8).
 func notaryClauses() []clause {

@@ -11,7 +11,7 @@ func inMirror(name, test, file, find, with string) clause {
 func mirrorClauses() []clause {
 	const imports, life = "metadata/namespace/import.go", "metadata/namespace/mirror.go"
 	return []clause{
-		inFile("mirror-a-version-twice", "TestAnImportedVersionAppliesOnlyToTheOneBeforeIt", imports, "case v.After != s.header.Head:", "case v.After > s.header.Head:"),
+		inFile("mirror-a-version-twice", "TestAnImportedVersionAppliesOnlyToTheOneBeforeIt", imports, "case v.After != s.Header.Head:", "case v.After > s.Header.Head:"),
 		inFile("mirror-past-a-missing-part", "TestAStagedVersionIsMadeOnlyOfAllItsParts", imports, "part.From == m.Staged.GetNext()", "part.From >= m.Staged.GetNext()"),
 		inFile("mirror-half-a-version", "TestAStagedVersionIsMadeOnlyOfAllItsParts", life, ` && m.Staged.Next == ""`, ""),
 		inFile("mirror-past-the-gate", "TestAnImportNeedsEveryBlockWhole", imports, "lease.Id); refused != nil", "lease.Id); false"),
@@ -38,7 +38,7 @@ func mirrorClauses() []clause {
 		inFile("forget-what-came-and-went", "TestABranchOfAnOldSnapshotConflictsWithAFileThatCameAndWentInExpiredVersions",
 			"metadata/namespace/expiry.go", "s.noteDeletion(path, death)", ""),
 		inFile("mirror-trusts-half-its-deletions", "TestAMirrorThatLacksAnyPageOfDeletionsDoubtsWhatItCannotKnow", life, "h.DeletionsForgotten = deletionsForgotten(h)", ""),
-		inFile("mirror-at-its-siblings-place", "TestASourceGivesItsMirrorsPlacesFarFromEachOtherAndFromItsOwn", life, "s.batch.Put(tableKey(tablePlaces), places)", ""),
+		inFile("mirror-at-its-siblings-place", "TestASourceGivesItsMirrorsPlacesFarFromEachOtherAndFromItsOwn", life, "s.Batch.Put(schema.TableKey(schema.Places), places)", ""),
 		inFile("name-a-lost-block-after-the-mirror", "TestABlockThatTheSourceHasLostIsLostInTheMirrorUntilItIsUploaded",
 			"metadata/namespace/mirror_lost.go", "h.Mirror != nil && ", ""),
 		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),

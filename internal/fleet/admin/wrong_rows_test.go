@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
@@ -106,7 +107,7 @@ func (r *oddRig) startServer(id uint32) {
 }
 
 func (r *oddRig) editRows(disk vfs.FS, edit func(*tables.Reader, *tables.Batch)) {
-	db, err := tables.Open(tables.Options{FS: disk, Dir: "meta/tables", Parts: namespace.Parts()})
+	db, err := tables.Open(tables.Options{FS: disk, Dir: "meta/tables", Parts: schema.Parts()})
 	must(r.t, err)
 	rows, batch := db.View(r.ns.Id), db.Batch(r.ns.Id)
 	edit(rows, batch)

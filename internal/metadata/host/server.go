@@ -25,7 +25,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -132,7 +132,7 @@ func Open(c Config) (*Server, error) {
 		Uptime: &s.uptime, Outage: s.stopClock,
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
-		Parts: namespace.Parts(), Unordered: namespace.Unordered(), MemoryBytes: c.MemoryBytes,
+		Parts: schema.Parts(), Unordered: schema.Unordered(), MemoryBytes: c.MemoryBytes,
 		MustExist: c.MustExist, Recovering: c.Recovering, Directory: c.Directory,
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -26,7 +27,7 @@ func folderOf(path string) string {
 }
 
 func (s step) heedsArrays(t *pb.Transaction) bool {
-	return s.header.Level >= level.One && t.Kind == pb.Transaction_KIND_LONG
+	return s.Header.Level >= level.One && t.Kind == pb.Transaction_KIND_LONG
 }
 
 // metadataFile is one that the newest version has, or that has changed since a transaction's base, or that this has written.
@@ -59,7 +60,7 @@ func (a arrays) above(folder string) []metadataFile {
 		if file, m.changed = a.head().lastChange(m.path); file == nil && m.changed <= a.lease.Transaction.Base {
 			m.changed = 0
 		}
-		if own := a.intentAt(a.lease.Id, m.path); !own.GetImplied() {
+		if own := intentAt(a.Rows, a.lease.Id, m.path); !own.GetImplied() {
 			m.own = own
 		}
 		if m.changed != 0 || m.own.GetFile() != nil {
@@ -78,7 +79,7 @@ func (a arrays) check(l *pb.StagedCommit, path string) {
 	t := a.lease.Transaction
 	for _, m := range a.above(folderOf(path)) {
 		if a.mayReplace(m, path) {
-			a.guardArray(a.lease, m.path, a.header.Level >= level.Two && m.path == path && !a.claimed(a.lease.Id, folderOf(path)))
+			a.guardArray(a.lease, m.path, a.Header.Level >= level.Two && m.path == path && !claimed(a.Rows, a.lease.Id, folderOf(path)))
 		}
 		if m.path != path && m.changed > max(t.Base, m.own.GetBase()) && !a.overridesArray(a.lease, m.path) {
 			a.addConflict(l, m.path)
@@ -90,12 +91,12 @@ func (a arrays) check(l *pb.StagedCommit, path string) {
 // A folder that was deleted or restored needs none, unless "theirs" would keep chunks there.
 func (a arrays) mayReplace(m metadataFile, path string) bool {
 	switch {
-	case m.own == nil || m.own.Base != 0 && a.header.Level < level.Two || m.changed == 0:
+	case m.own == nil || m.own.Base != 0 && a.Header.Level < level.Two || m.changed == 0:
 		return false
-	case a.claimed(a.lease.Id, folderOf(m.path)):
+	case claimed(a.Rows, a.lease.Id, folderOf(m.path)):
 		return m.own.File != nil && a.lease.Transaction.OnConflict == theirs
 	}
-	return m.path != path || m.own.File != nil && a.header.Level >= level.Two
+	return m.path != path || m.own.File != nil && a.Header.Level >= level.Two
 }
 
 // liesBeneath reports whether a path in the folder of some metadata belongs to an array or a group further down.
@@ -117,7 +118,7 @@ func pastFolder(folder string) string { return folder[:len(folder)-1] + string('
 // overridesArray reports whether the commit makes an array's whole folder what the transaction sees. Any other choice of a side
 // would leave the chunks of one under the metadata of the other.
 func (s step) overridesArray(lease *pb.Lease, metadata string) bool {
-	return lease.Transaction.OnConflict == ours && s.claimed(lease.Id, folderOf(metadata))
+	return lease.Transaction.OnConflict == ours && claimed(s.Rows, lease.Id, folderOf(metadata))
 }
 
 // guardArray is for a transaction that deletes an array's metadata, or writes both that and chunks. That is how a tool replaces an
@@ -126,30 +127,30 @@ func (s step) overridesArray(lease *pb.Lease, metadata string) bool {
 //
 // A shallow guard is for one that only overwrites the metadata. That may be a group's, which the arrays in it do not rest on.
 func (s step) guardArray(lease *pb.Lease, metadata string, shallow bool) {
-	switch key := numberTextKey(tableClaims, lease.Id, metadata); {
-	case marked(s.rows, key) && (shallow || !s.isShallow(lease.Id, metadata)):
+	switch key := schema.NumberTextKey(schema.Claims, lease.Id, metadata); {
+	case schema.Marked(s.Rows, key) && (shallow || !s.isShallow(lease.Id, metadata)):
 	case s.review != nil:
 		s.review.guard(metadata, shallow)
 	default:
-		s.batch.Put(key, &pb.Claim{Shallow: shallow})
-		s.leases.renew(lease, s.header.LoggedMs)
+		s.Batch.Put(key, &pb.Claim{Shallow: shallow})
+		s.leases.renew(lease, s.Header.LoggedMs)
 	}
 }
 
 func (s step) isShallow(lease uint64, claimed string) bool {
 	claim := &pb.Claim{}
-	return s.header.Level >= level.Two && names.IsZarrMetadata(claimed) && s.rows.Get(numberTextKey(tableClaims, lease, claimed), claim) && claim.Shallow
+	return s.Header.Level >= level.Two && names.IsZarrMetadata(claimed) && s.Rows.Get(schema.NumberTextKey(schema.Claims, lease, claimed), claim) && claim.Shallow
 }
 
 // checkGuard is for a path in a guarded array's folder that another commit has changed, last at the given version.
 func (s step) checkGuard(l *pb.StagedCommit, lease *pb.Lease, metadata, path string, changed uint64) {
-	t, intent := lease.Transaction, s.intentAt(lease.Id, path)
-	kept := t.OnConflict == theirs || intent == nil && !s.claimed(lease.Id, path)
+	t, intent := lease.Transaction, intentAt(s.Rows, lease.Id, path)
+	kept := t.OnConflict == theirs || intent == nil && !claimed(s.Rows, lease.Id, path)
 	if !kept || path == metadata || changed <= max(t.Base, intent.GetBase()) {
 		return
 	}
 	// To write the metadata again answers for the chunks that were there at its conflict, and for no later ones.
-	if answered := s.intentAt(lease.Id, metadata).GetBase(); answered == 0 || changed > answered && s.header.Level >= level.Two {
+	if answered := intentAt(s.Rows, lease.Id, metadata).GetBase(); answered == 0 || changed > answered && s.Header.Level >= level.Two {
 		s.addConflict(l, metadata)
 	}
 }
@@ -160,7 +161,7 @@ func (s step) meetGuards(l *pb.StagedCommit, lease *pb.Lease, path string) {
 		folder = folderOf(folder)
 		for _, name := range names.ZarrMetadata() {
 			switch metadata := folder + name; {
-			case !marked(s.rows, numberTextKey(tableClaims, lease.Id, metadata)):
+			case !schema.Marked(s.Rows, schema.NumberTextKey(schema.Claims, lease.Id, metadata)):
 			case !s.isShallow(lease.Id, metadata) || folder == folderOf(path):
 				s.checkGuard(l, lease, metadata, path, math.MaxUint64)
 			default:
@@ -178,7 +179,7 @@ func (s step) judgeGuardsMet() {
 	if len(s.guardsMet) == 0 {
 		return
 	}
-	l := s.header.StagedCommit
+	l := s.Header.StagedCommit
 	arrays := s.arraysOf(s.leases.open[l.Lease])
 	for _, met := range s.guardsMet {
 		if !arrays.liesBeneath(met.metadata, met.path) {
@@ -200,16 +201,16 @@ func (s step) meetArray(l *pb.StagedCommit, metadata string) {
 		return // One more change to it decides nothing.
 	}
 	folder, arrays := folderOf(metadata), s.arraysOf(lease)
-	intents := s.rows.ScanPrefix(numberTextKey(tableIntents, lease.Id, folder))
+	intents := s.Rows.ScanPrefix(schema.NumberTextKey(schema.Intents, lease.Id, folder))
 	defer intents.Close()
-	for n := 0; intents.Valid() && checked(l, pathOf(intents, numberedBytes, 0)); n++ {
-		path := pathOf(intents, numberedBytes, 0)
+	for n := 0; intents.Valid() && checked(l, pathOf(intents, schema.NumberedBytes, 0)); n++ {
+		path := pathOf(intents, schema.NumberedBytes, 0)
 		switch nearest := arrays.above(folderOf(path)); {
 		case n == maxArraysToMeet:
 			l.Recheck = true
 			return
 		case len(nearest) > 0 && len(folderOf(nearest[0].path)) > len(folder):
-			intents.Seek(tables.After(numberTextKey(tableIntents, lease.Id, folderOf(nearest[0].path))))
+			intents.Seek(tables.After(schema.NumberTextKey(schema.Intents, lease.Id, folderOf(nearest[0].path))))
 		case again && path == metadata:
 			intents.Next() // It is contested as any path is.
 		default:

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -17,14 +18,14 @@ import (
 // is told to send its bytes, which records no outcome.
 func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 	if err := s.checkPacks(batch.GetPacks()); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	s.expectRows(batch)
-	room := s.budget()
-	room.until += (piecesPerEntry - 1) * s.pieceWork
+	room := s.Budget()
+	room.Extend(piecesPerEntry - 1)
 	switch shared := (&pb.Commit{Packs: batch.GetPacks(), Protection: batch.GetProtection()}); {
 	case s.gateShared(shared) != nil:
-	case s.header.Level >= level.Two:
+	case s.Header.Level >= level.Two:
 		s.enterPacks(shared) // Only a commit that succeeds asks anything of a block.
 	default:
 		s.enterCommit(shared)
@@ -32,7 +33,7 @@ func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 	s.unentered = s.leftOut(batch.GetPacks())
 	result := s.newBatchResult(len(batch.GetCommands()))
 	for i, command := range batch.GetCommands() {
-		if i > 0 && room.spent() {
+		if i > 0 && room.Spent() {
 			break
 		}
 		s.addResult(result, s.commitMember(command))
@@ -43,7 +44,7 @@ func (s step) commitBatch(batch *pb.Batch) *pb.Result {
 func (s step) commitMember(command *pb.Command) *pb.Result {
 	commit := command.GetCommit()
 	if command.Request == nil || commit == nil {
-		return failed(errs.New(errs.Invalid, "a batch holds only commits with request IDs"))
+		return apply.Failed(errs.New(errs.Invalid, "a batch holds only commits with request IDs"))
 	}
 	if commit.Transaction != "" || slices.ContainsFunc(commit.Changes, readsHistory) {
 		s.saveHistory()
@@ -55,7 +56,7 @@ func (s step) commitMember(command *pb.Command) *pb.Result {
 func (s step) leftOut(packs []*blockpb.Pack) (blocks map[block.Hash]bool) {
 	for _, pack := range packs {
 		for _, b := range pack.Blocks {
-			at := s.blocks.get(s.rows, b.Sha256).GetPack()
+			at := s.blocks.get(s.Rows, b.Sha256).GetPack()
 			if at != nil && !slices.ContainsFunc(packs, func(each *blockpb.Pack) bool { return samePack(each.Id, at) }) {
 				if blocks == nil {
 					blocks = map[block.Hash]bool{}

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -19,18 +20,18 @@ type success struct {
 
 // madeVersion is succeeded, without an allocation for a commit of a batch.
 func (s step) madeVersion(version uint64) *pb.Result {
-	if s.decoded.command.GetBatch() == nil || s.header.Level == level.Zero {
-		return succeeded(version)
+	if s.decoded.command.GetBatch() == nil || s.Header.Level == level.Zero {
+		return apply.Succeeded(version)
 	}
 	s.made.result.Outcome, s.made.outcome.Version = &s.made.outcome, version
 	return &s.made.result
 }
 
 func (s step) newBatchResult(commits int) *pb.Result {
-	if s.header.Level == level.Zero {
+	if s.Header.Level == level.Zero {
 		return &pb.Result{}
 	}
-	return &pb.Result{Versions: make([]uint64, 0, commits), LoggedMs: s.header.LoggedMs}
+	return &pb.Result{Versions: make([]uint64, 0, commits), LoggedMs: s.Header.LoggedMs}
 }
 
 // addResult takes that of a batch's next commit.
@@ -40,9 +41,9 @@ func (s step) addResult(batch, commit *pb.Result) {
 		return
 	}
 	if commit = s.detached(commit); commit.Outcome != nil {
-		commit.Outcome.LoggedMs = s.header.LoggedMs
+		commit.Outcome.LoggedMs = s.Header.LoggedMs
 	}
-	if batch.Results = append(batch.Results, commit); s.header.Level >= level.One {
+	if batch.Results = append(batch.Results, commit); s.Header.Level >= level.One {
 		batch.Versions = append(batch.Versions, 0)
 	}
 }
@@ -51,7 +52,7 @@ func (s step) addResult(batch, commit *pb.Result) {
 func (s step) detached(result *pb.Result) *pb.Result {
 	encoded, copied := s.arena.Bytes(result.SizeVT()), &pb.Result{}
 	_, err := result.MarshalToSizedBufferVT(encoded)
-	s.rows.Fail(cmp.Or(err, copied.UnmarshalVT(encoded)))
+	s.Rows.Fail(cmp.Or(err, copied.UnmarshalVT(encoded)))
 	return copied
 }
 

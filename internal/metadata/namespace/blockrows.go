@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -13,8 +15,10 @@ import (
 // blockRows holds the rows of the blocks and packs that one entry or query touches, so that each is read and written
 // once, and so that a block which loses its last reference and gains another in the same entry stays.
 type blockRows struct {
-	blocks  rowSet[block.Hash, blockRow]
-	packs   rowSet[packName, packRow]
+	blocks sets.RowSet[block.Hash, blockRow]
+	packs  sets.RowSet[packName, packRow]
+	// touched counts the blocks.
+	touched int
 	vacated []*packRow
 	memory  packMemory
 	// moves lists the blocks that the entry has taken to other packs.
@@ -57,22 +61,21 @@ const keptBlocks, keptPacks = 4096, 1024
 
 // reset ends the life of every row, so nothing that outlasts an entry may point into one.
 func (known *blockRows) reset() {
-	known.blocks.reset(keptBlocks)
-	known.packs.reset(keptPacks)
+	known.blocks.Reset(keptBlocks)
+	known.touched = 0
+	known.packs.Reset(keptPacks)
 	known.memory.reset()
 	known.vacated, known.sources = slices.Delete(known.vacated, 0, len(known.vacated)), slices.Delete(known.sources, 0, len(known.sources))
 	m := &known.moves
 	m.Successors, m.Packs, m.Blocks = m.Successors[:0], m.Packs[:0], m.Blocks[:0]
 }
 
-// touched counts the blocks.
-func (known *blockRows) touched() int { return len(known.blocks.rows) }
-
 func (known *blockRows) unread(hash []byte) *blockRow {
-	entry := known.blocks.find(block.Hash(hash))
+	entry := known.blocks.Find(block.Hash(hash))
 	if entry == nil {
-		entry = known.blocks.add(block.Hash(hash))
-		entry.key[0] = tableBlocks
+		entry = known.blocks.Add(block.Hash(hash))
+		known.touched++
+		entry.key[0] = schema.Blocks
 		copy(entry.key[1:], hash)
 	}
 	return entry
@@ -102,7 +105,7 @@ func (known *blockRows) follow(rows *tables.Reader, entry *blockRow) {
 // readAll reads the rows that have not been read yet, together.
 func (known *blockRows) readAll(rows *tables.Reader) {
 	unloaded := known.unloaded
-	for _, entry := range known.blocks.rows {
+	for _, entry := range known.blocks.Rows {
 		if !entry.read {
 			unloaded = append(unloaded, entry)
 		}
@@ -167,19 +170,19 @@ func (known *blockRows) vacate(entry *blockRow) *packRow {
 
 // saveBlocks ends an entry. A block that nothing names loses its row here, and nowhere else.
 func (s step) saveBlocks() {
-	s.blocks.readAll(s.rows)
-	for _, entry := range s.blocks.blocks.rows {
+	s.blocks.readAll(s.Rows)
+	for _, entry := range s.blocks.blocks.Rows {
 		switch row := entry.row; {
 		case row.GetReferences() < entry.released:
-			s.rows.Fail(fmt.Errorf("block %x is released more often than it was named", entry.key[1:]))
+			s.Rows.Fail(fmt.Errorf("block %x is released more often than it was named", entry.key[1:]))
 		case row == nil || !entry.changed && entry.released == 0:
 		case row.References > entry.released:
 			if row.References -= entry.released; entry.via != nil {
 				row.Pack, row.Offset = entry.via.name.into(&entry.packRoom), entry.viaOffset
 			}
-			s.batch.Put(entry.key[:], row)
+			s.Batch.Put(entry.key[:], row)
 		default:
-			s.batch.Delete(entry.key[:])
+			s.Batch.Delete(entry.key[:])
 			s.blocks.vacate(entry)
 		}
 	}

@@ -12,11 +12,11 @@ import (
 
 // changeBlock returns a named block's row, to be changed.
 func (s step) changeBlock(hash []byte) *pb.Block {
-	entry := s.blocks.entry(s.rows, hash)
+	entry := s.blocks.entry(s.Rows, hash)
 	if entry.changed = true; entry.row != nil {
 		return entry.row
 	}
-	return s.blocks.named(s.rows, hash)
+	return s.blocks.named(s.Rows, hash)
 }
 
 func (s step) reference(file *pb.File) {
@@ -55,7 +55,7 @@ func (s step) enter(pack *blockpb.Pack, take func(i int, offset uint32) (moved, 
 
 // point makes a block's row, which it may not have yet, name a place in a new pack.
 func (s step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
-	entry := s.blocks.entry(s.rows, b.Sha256)
+	entry := s.blocks.entry(s.Rows, b.Sha256)
 	if entry.row != nil {
 		entry.row.Asked = uint32(s.askedOf(entry.row))
 		s.blocks.noteMove(b, s.blocks.vacate(entry), entry.row.Offset, nameOf(pack.Id))
@@ -73,7 +73,7 @@ func (s step) spend(id, bytes uint64) {
 	lease := s.leases.open[id]
 	lease.PublishedBytes += bytes
 	s.lastSpent = lease
-	s.leases.renew(lease, s.header.LoggedMs)
+	s.leases.renew(lease, s.Header.LoggedMs)
 }
 
 func comparePacks(a, b *blockpb.PackId) int {
@@ -87,10 +87,10 @@ func (s step) enterCommit(commit *pb.Commit) {
 	s.enterPacks(commit)
 	ask := func(b *blockpb.Block) {
 		row := s.changeBlock(b.Sha256)
-		if s.header.Level >= level.Two {
+		if s.Header.Level >= level.Two {
 			row.Asked = uint32(s.askedOf(row) | asking(commit.Protection))
 		}
-		row.ParityAsked = max(row.ParityAsked, block.SchemeFor(s.header.Settings, commit.Protection, int(b.Size)).GetParity())
+		row.ParityAsked = max(row.ParityAsked, block.SchemeFor(s.Header.Settings, commit.Protection, int(b.Size)).GetParity())
 	}
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
@@ -111,7 +111,7 @@ func (s step) enterCommit(commit *pb.Commit) {
 // the stores have just vouched for the new one, while the old may have rotted without anyone knowing.
 // Only for a batch's pack does the gate leave an old copy that is stronger and whole, and that stays.
 func (s step) enterPacks(commit *pb.Commit) {
-	auto := cmp.Or(commit.Protection, s.header.Settings.GetProtection()) == block.Auto
+	auto := cmp.Or(commit.Protection, s.Header.Settings.GetProtection()) == block.Auto
 	for _, pack := range commit.Packs {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
 			if moved = s.takesOver(pack, pack.Blocks[i]); moved {
@@ -124,21 +124,21 @@ func (s step) enterPacks(commit *pb.Commit) {
 }
 
 func (s step) takesOver(pack *blockpb.Pack, b *blockpb.Block) bool {
-	row := s.blocks.get(s.rows, b.Sha256)
+	row := s.blocks.get(s.Rows, b.Sha256)
 	if row == nil || samePack(row.Pack, pack.Id) {
 		return row == nil
 	}
-	old := s.blocks.pack(s.rows, row.Pack).Pack
+	old := s.blocks.pack(s.Rows, row.Pack).Pack
 	return old == nil || s.stores.covers(pack.Scheme, old.Scheme) || !s.stores.whole(old)
 }
 
 // resumeStagedCommit follows work on some packs. If a commit waits for one of them that is progress, and
 // whatever is still degraded, the next piece of its check finds again.
 func (s step) resumeStagedCommit(packs ...*blockpb.PackId) {
-	l := s.header.StagedCommit
+	l := s.Header.StagedCommit
 	for _, awaited := range l.GetMend() {
 		if slices.ContainsFunc(packs, func(id *blockpb.PackId) bool { return samePack(id, awaited) }) {
-			l.Mend, l.StalledMs = nil, s.header.LoggedMs
+			l.Mend, l.StalledMs = nil, s.Header.LoggedMs
 			return
 		}
 	}
@@ -147,7 +147,7 @@ func (s step) resumeStagedCommit(packs ...*blockpb.PackId) {
 // packsOf calls visit with the pack of each of a file's blocks, for as long as that returns true.
 func (s step) packsOf(file *pb.File, visit func(*blockpb.Pack) bool) {
 	for _, b := range file.GetBlocks() {
-		if !visit(s.blocks.pack(s.rows, s.blocks.named(s.rows, b.Sha256).Pack).Pack) {
+		if !visit(s.blocks.pack(s.Rows, s.blocks.named(s.Rows, b.Sha256).Pack).Pack) {
 			return
 		}
 	}
@@ -155,7 +155,7 @@ func (s step) packsOf(file *pb.File, visit func(*blockpb.Pack) bool) {
 
 // knownLost reports whether a block of the file is gone for good. A node that is only down may return.
 func (s step) knownLost(file *pb.File) (lost bool) {
-	if s.stores.anyReplaced || s.header.FaultyPacks > 0 {
+	if s.stores.anyReplaced || s.Header.FaultyPacks > 0 {
 		s.packsOf(file, func(pack *blockpb.Pack) bool {
 			lost = beyondParity(pack, s.stores.lost)
 			return !lost

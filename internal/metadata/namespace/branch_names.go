@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -22,7 +24,7 @@ const branchRestMs = 24 * 3600_000
 const maxBranchesOfKey = 16
 
 func formerFateKey(name string, id uint64) []byte {
-	return textKey(tableFates, fmt.Sprintf("%s#%d", name, id))
+	return schema.TextKey(schema.Fates, fmt.Sprintf("%s#%d", name, id))
 }
 
 // previousFateKey is that of the branch before the name's last.
@@ -30,39 +32,39 @@ func previousFateKey(name string) []byte { return formerFateKey(name, 0) }
 
 // noteEnd completes the fate of a branch.
 func (s step) noteEnd(fate *pb.Fate, id uint64) {
-	if fate.BranchId = id; s.header.Level >= level.One {
-		fate.RestsUntilMs = s.header.LoggedMs + branchRestMs
+	if fate.BranchId = id; s.Header.Level >= level.One {
+		fate.RestsUntilMs = s.Header.LoggedMs + branchRestMs
 	}
 }
 
 // keepFormerFate comes before a name is given again.
 func (s step) keepFormerFate(name string) {
 	fate := &pb.Fate{}
-	if s.loggedBefore(format4) || !s.rows.Get(textKey(tableFates, name), fate) {
+	if s.LoggedBefore(apply.Format4) || !s.Rows.Get(schema.TextKey(schema.Fates, name), fate) {
 		return
 	}
 	if fate.BranchId != 0 {
-		s.batch.Put(formerFateKey(name, fate.BranchId), fate)
+		s.Batch.Put(formerFateKey(name, fate.BranchId), fate)
 	}
-	if s.header.Level >= level.One {
+	if s.Header.Level >= level.One {
 		// One that ended at level 0 may have done so just now.
-		fate.RestsUntilMs = cmp.Or(fate.RestsUntilMs, s.header.LoggedMs+branchRestMs)
-		s.batch.Put(previousFateKey(name), fate)
+		fate.RestsUntilMs = cmp.Or(fate.RestsUntilMs, s.Header.LoggedMs+branchRestMs)
+		s.Batch.Put(previousFateKey(name), fate)
 	}
 }
 
 // checkMeant refuses a merge or a deletion that gives only a name, while it may be a repeat of one that ended an earlier branch.
 // The fate is that of the name's last branch.
 func (s step) checkMeant(name string, id uint64, fate *pb.Fate, merges bool) error {
-	if id != 0 || s.header.Level < level.One || !names.IsName(name) {
+	if id != 0 || s.Header.Level < level.One || !names.IsName(name) {
 		return nil
 	}
 	if earlier := s.resting(name); earlier != nil {
 		return errs.New(errs.Invalid, "the name %q has been given again within a day, so say which branch is meant, with --branch-id or branch_id: "+
 			"%s, or the earlier %s; nothing was applied", name, describeFate(fate), describeFate(earlier))
 	}
-	if s.header.Level >= level.Two && s.header.EraOffset != 0 && (fate.Lease != 0 || hasEnded(fate)) && s.resting(names.AnyBranch) != nil &&
-		(!merges || !marked(s.rows, broughtKey(cmp.Or(fate.Lease, fate.BranchId)))) {
+	if s.Header.Level >= level.Two && s.Header.EraOffset != 0 && (fate.Lease != 0 || hasEnded(fate)) && s.resting(names.AnyBranch) != nil &&
+		(!merges || !schema.Marked(s.Rows, broughtKey(cmp.Or(fate.Lease, fate.BranchId)))) {
 		return errs.New(errs.Invalid, "the namespace was mirrored within a day from a source that does not tell which branches have ended, so say which %q is meant, "+
 			"with --branch-id or branch_id: %s; nothing was applied", name, describeFate(fate))
 	}
@@ -74,11 +76,11 @@ func (s step) checkMeant(name string, id uint64, fate *pb.Fate, merges bool) err
 func broughtKey(id uint64) []byte { return formerFateKey(names.AnyBranch, id) }
 
 // untoldKey marks a mirror whose own source is such a one.
-func untoldKey() []byte { return textKey(tableFates, names.AnyBranch) }
+func untoldKey() []byte { return schema.TextKey(schema.Fates, names.AnyBranch) }
 
 // resting returns the fate of the branch before a name's last, unless its day is over.
 func (s step) resting(name string) *pb.Fate {
-	if earlier := (&pb.Fate{}); s.rows.Get(previousFateKey(name), earlier) && earlier.RestsUntilMs > s.header.LoggedMs {
+	if earlier := (&pb.Fate{}); s.Rows.Get(previousFateKey(name), earlier) && earlier.RestsUntilMs > s.Header.LoggedMs {
 		return earlier
 	}
 	return nil
@@ -87,7 +89,7 @@ func (s step) resting(name string) *pb.Fate {
 // keyMerged reports whether a merge's key has the version of that branch, so that the answer is the same whichever it means.
 func (s step) keyMerged(options *varvepb.CommitOptions, fate *pb.Fate) bool {
 	used := &pb.Key{}
-	return fate.Version != 0 && findKey(s.rows, s.header, options.GetIdempotencyKey(), used) != nil && used.Version == fate.Version
+	return fate.Version != 0 && findKey(s.Rows, s.Header, options.GetIdempotencyKey(), used) != nil && used.Version == fate.Version
 }
 
 func describeFate(fate *pb.Fate) string {
@@ -104,16 +106,16 @@ func describeFate(fate *pb.Fate) string {
 
 // fateMeant is readFate for a request that may give a branch's ID.
 func (s step) fateMeant(ref string, id uint64) (*pb.Fate, error) {
-	fate, err := readFate(s.rows, s.header, ref)
+	fate, err := readFate(s.Rows, s.Header, ref)
 	if id == 0 || names.IsName(ref) && id == cmp.Or(fate.Lease, fate.BranchId) {
 		return fate, err
 	}
-	if fate = (&pb.Fate{}); !s.rows.Get(formerFateKey(ref, id), fate) {
+	if fate = (&pb.Fate{}); !s.Rows.Get(formerFateKey(ref, id), fate) {
 		return fate, errs.New(errs.NotFound, "no branch %.80q has had the ID %d", ref, id)
 	} else if fate.BranchId != id { // A mirror's source gave that ID.
 		return s.fateMeant(ref, fate.BranchId)
 	}
-	return fate, explainBranch(s.rows, ref, fate, true)
+	return fate, explainBranch(s.Rows, ref, fate, true)
 }
 
 // errIDTaken has a branch begin in a later entry, since a mirror's source has given this one's number to another of its name. It is not recorded.
@@ -127,7 +129,7 @@ func errIDTaken() error {
 func (s step) checkBranchMeant(name string, id uint64) error {
 	if id == 0 {
 		return nil
-	} else if s.header.Level < level.Two {
+	} else if s.Header.Level < level.Two {
 		return errLevelLags()
 	}
 	_, err := s.fateMeant(name, id)
@@ -145,7 +147,7 @@ func errLevelLags() error {
 func (s step) useTarget(upload *pb.Lease) error {
 	ref := upload.Transaction.Upload.GetTransaction()
 	target, err := s.use(ref)
-	if err == nil && target.Id > upload.Id && s.header.Level >= level.Two {
+	if err == nil && target.Id > upload.Id && s.Header.Level >= level.Two {
 		return errs.New(errs.NotFound, "the branch %q that the upload began in has ended, and another has its name", ref)
 	}
 	return err
@@ -155,10 +157,10 @@ func (s step) useTarget(upload *pb.Lease) error {
 func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Result {
 	name, options, used := commit.GetTransaction(), commit.GetOptions(), &pb.Key{}
 	key := options.GetIdempotencyKey()
-	if s.loggedBefore(format4) || !names.IsName(name) || key == "" {
+	if s.LoggedBefore(apply.Format4) || !names.IsName(name) || key == "" {
 		return nil
 	}
-	found := findKey(s.rows, s.header, key, used) != nil
+	found := findKey(s.Rows, s.Header, key, used) != nil
 	switch {
 	case fate.Version != 0 && (!found || used.Version == fate.Version):
 		if !found {
@@ -171,11 +173,11 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 	case commit.BranchId == 0 && slices.Contains(used.Branches, name) && !s.isRerun(fate, used):
 		if fate.Lease != 0 {
 			// It is a repeat, or it means the open branch. Success would be false of the second, and a merge of the first.
-			return failed(errs.New(errs.Invalid, "the idempotency key %q was answered with version %d, for an earlier branch %q; "+
+			return apply.Failed(errs.New(errs.Invalid, "the idempotency key %q was answered with version %d, for an earlier branch %q; "+
 				"the branch that is now open under that name has not been merged", key, used.Version, name))
 		}
-		if s.header.Level >= level.One {
-			return failed(errOtherBranch(key, used.Version, name))
+		if s.Header.Level >= level.One {
+			return apply.Failed(errOtherBranch(key, used.Version, name))
 		} else if len(options.KeyDigest) > 0 {
 			return s.replay(key, contents{}.compared(options))
 		}
@@ -183,7 +185,7 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 	case fate.Lease != 0:
 		return nil
 	case fate.Version != 0 || fate.Error != nil:
-		return failed(errOtherBranch(key, used.Version, name))
+		return apply.Failed(errOtherBranch(key, used.Version, name))
 	}
 	return nil
 }
@@ -200,12 +202,12 @@ func (s step) isRerun(fate *pb.Fate, used *pb.Key) bool {
 
 // noteMerge follows a transaction's commit that was answered with a version.
 func (s step) noteMerge(ref string, options *varvepb.CommitOptions) {
-	if s.loggedBefore(format4) || !names.IsName(ref) || options.GetIdempotencyKey() == "" {
+	if s.LoggedBefore(apply.Format4) || !names.IsName(ref) || options.GetIdempotencyKey() == "" {
 		return
 	}
 	used := &pb.Key{}
-	if key := findKey(s.rows, s.header, options.IdempotencyKey, used); key != nil && !slices.Contains(used.Branches, ref) {
+	if key := findKey(s.Rows, s.Header, options.IdempotencyKey, used); key != nil && !slices.Contains(used.Branches, ref) {
 		used.Branches = append(used.Branches[max(0, len(used.Branches)+1-maxBranchesOfKey):], ref)
-		s.batch.Put(key, used)
+		s.Batch.Put(key, used)
 	}
 }

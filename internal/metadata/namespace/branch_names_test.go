@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -153,7 +154,7 @@ func TestAJobThatRunsAgainEndsItsBranchOnlyIfThatHoldsTheSame(t *testing.T) {
 // A key that was used under format 3.10 knows no branch's name.
 func TestAKeyThatKnowsNoBranchGivesNoOtherBranchItsVersion(t *testing.T) {
 	b, _ := branched(t, 1)
-	b.wantVersion(b.applyBy(format3, b.merging("job", 0)), 1)
+	b.wantVersion(b.applyBy(apply.Format3, b.merging("job", 0)), 1)
 	b.wantVersion(b.mergeAs("", b.branchWith("theirs")), 2)
 	b.nowMs += branchRestMs
 	b.wantCode(b.mergeAs("job", 0).Error, errs.Invalid)

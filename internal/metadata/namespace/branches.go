@@ -7,6 +7,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -22,28 +24,28 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 	name := begin.Branch
 	switch {
 	case !names.IsName(name):
-		return failed(errs.New(errs.Invalid, "%.80q cannot name a branch", name))
+		return apply.Failed(errs.New(errs.Invalid, "%.80q cannot name a branch", name))
 	case begin.Kind != pb.Transaction_KIND_LONG || begin.Upload != nil || begin.LifeMs != 0 || begin.ReserveBytes != 0:
-		return failed(errs.New(errs.Invalid, "a branch takes writes, does not expire, and has no size"))
-	case s.rows.Get(textKey(tableSnapshots, name), &pb.Snapshot{}):
-		return failed(errs.New(errs.Conflict, "the name %q was given to a snapshot, and so can never be a branch's", name))
+		return apply.Failed(errs.New(errs.Invalid, "a branch takes writes, does not expire, and has no size"))
+	case s.Rows.Get(schema.TextKey(schema.Snapshots, name), &pb.Snapshot{}):
+		return apply.Failed(errs.New(errs.Conflict, "the name %q was given to a snapshot, and so can never be a branch's", name))
 	case s.leaseOf(name) != 0:
-		return failed(errs.New(errs.Conflict, "there is already a branch %q", name))
-	case s.header.Level >= level.Two && marked(s.rows, formerFateKey(name, s.index)):
-		return failed(errIDTaken())
+		return apply.Failed(errs.New(errs.Conflict, "there is already a branch %q", name))
+	case s.Header.Level >= level.Two && schema.Marked(s.Rows, formerFateKey(name, s.Index)):
+		return apply.Failed(errIDTaken())
 	case s.leases.branches >= maxBranches:
-		return failed(s.neverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
+		return apply.Failed(s.neverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
 	}
-	base, err := resolve(s.rows, s.header, begin.Ref)
+	base, err := resolve(s.Rows, s.Header, begin.Ref)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author})); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	s.pin(base, true)
 	s.keepFormerFate(name)
-	t := &pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.unixMs, Author: begin.Author}
-	result := s.open(&pb.Lease{LifeMs: never, Transaction: t}, base)
-	if !s.loggedBefore(format4) {
-		result.Outcome.BranchId = new(s.index)
+	t := &pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.UnixMs, Author: begin.Author}
+	result := s.open(&pb.Lease{LifeMs: schema.Never, Transaction: t}, base)
+	if !s.LoggedBefore(apply.Format4) {
+		result.Outcome.BranchId = new(s.Index)
 	}
 	return result
 }
@@ -56,10 +58,10 @@ func (s step) countVoid(t *pb.Transaction, path string, old, intent *pb.Intent) 
 	}
 	// One that answers a conflict deletes the other side's file.
 	deletesFromBase := intent != nil && intent.File == nil && intent.Base == 0
-	if !deletesFromBase || !t.Branch || s.header.Level < level.Three {
+	if !deletesFromBase || !t.Branch || s.Header.Level < level.Three {
 		return
 	}
-	intent.Void = treeAt(s.rows, s.header, t.Base).file(path) == nil
+	intent.Void = treeAt(s.Rows, s.Header, t.Base).file(path) == nil
 	if intent.Void {
 		t.VoidIntents++
 	}
@@ -68,13 +70,13 @@ func (s step) countVoid(t *pb.Transaction, path string, old, intent *pb.Intent) 
 // namesBranch reports whether a name has ever been a branch's. A replica that finds a snapshot under a name may
 // therefore serve it, however stale it is.
 func namesBranch(rows *tables.Reader, name string) bool {
-	return rows.Get(textKey(tableFates, name), &pb.Fate{})
+	return rows.Get(schema.TextKey(schema.Fates, name), &pb.Fate{})
 }
 
 // explainBranch is nil if a name is that of an open branch.
 func explainBranch(rows *tables.Reader, name string, fate *pb.Fate, found bool) error {
 	switch {
-	case !found && rows.Get(textKey(tableSnapshots, name), &pb.Snapshot{}):
+	case !found && rows.Get(schema.TextKey(schema.Snapshots, name), &pb.Snapshot{}):
 		return errs.New(errs.Invalid, "%q is a snapshot's name, and snapshots never change", name)
 	case !found:
 		return errs.New(errs.NotFound, "there is no branch %q", name)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -20,7 +22,7 @@ const maxAttemptBytes = MaxPieceChanges + 1024
 
 // callKey takes in the changes too, so that a name that is used again for others does not lose them.
 func callKey(span uint64, name, fingerprint []byte) []byte {
-	return numberTextKey(tableCalls, span, digestOf(slices.Concat(fingerprint, name))[:NonceBytes])
+	return schema.NumberTextKey(schema.Calls, span, digestOf(slices.Concat(fingerprint, name))[:NonceBytes])
 }
 
 // call is a write that has a name. The fingerprint is of its changes.
@@ -59,7 +61,7 @@ func mayRepeat(attempt, earlier *pb.Attempt, atLevel uint32) bool {
 
 // replayCall answers a write whose call has already succeeded, or that has been fenced. It is nil for any other.
 func (s step) replayCall(c call) *pb.Result {
-	if done := c.find(s.rows, s.header); done != nil {
+	if done := c.find(s.Rows, s.Header); done != nil {
 		s.noteRetry(c.attempt.GetTurn())
 		return replayed(done.Version)
 	}
@@ -76,7 +78,7 @@ func (s step) recordCall(c call, version uint64) {
 		c.attempt.Turn = nil
 	}
 	if len(c.name) > 0 {
-		s.batch.Put(callKey(s.header.LoggedMs/callSpanMs, c.name, c.fingerprint), &pb.Key{Version: version, Attempt: c.attempt})
+		s.Batch.Put(callKey(s.Header.LoggedMs/callSpanMs, c.name, c.fingerprint), &pb.Key{Version: version, Attempt: c.attempt})
 	}
 }
 
@@ -90,7 +92,7 @@ func (s step) fence(turn *pb.Turn) *pb.Result {
 	if s.writeTurns(turn, row); row.Applied {
 		return replayed(0)
 	}
-	return succeeded(0)
+	return apply.Succeeded(0)
 }
 
 // refuseFenced is nil if the attempt may go on, as one without a turn may.
@@ -98,7 +100,7 @@ func (s step) refuseFenced(turn *pb.Turn) *pb.Result {
 	if turn == nil || s.readTurns(turn).Fenced < turn.Number {
 		return nil
 	}
-	return failed(errFenced())
+	return apply.Failed(errFenced())
 }
 
 func errFenced() error {
@@ -106,15 +108,15 @@ func errFenced() error {
 }
 
 func (s step) readTurns(turn *pb.Turn) *pb.Key {
-	row, now := &pb.Key{}, s.header.LoggedMs/callSpanMs
-	if !s.rows.Get(turnsKey(now, turn), row) && now > 0 {
-		s.rows.Get(turnsKey(now-1, turn), row)
+	row, now := &pb.Key{}, s.Header.LoggedMs/callSpanMs
+	if !s.Rows.Get(turnsKey(now, turn), row) && now > 0 {
+		s.Rows.Get(turnsKey(now-1, turn), row)
 	}
 	return row
 }
 
 func (s step) writeTurns(turn *pb.Turn, row *pb.Key) {
-	s.batch.Put(turnsKey(s.header.LoggedMs/callSpanMs, turn), row)
+	s.Batch.Put(turnsKey(s.Header.LoggedMs/callSpanMs, turn), row)
 	s.noteRetry(turn)
 }
 
@@ -130,24 +132,24 @@ const (
 )
 
 func retriedPrefix(span uint64) []byte {
-	return numberTextKey(tableCalls, span, make([]byte, halfBytes))
+	return schema.NumberTextKey(schema.Calls, span, make([]byte, halfBytes))
 }
 
 func halfOf(turn *pb.Turn) []byte { return digestOf(turn.GetName())[:halfBytes] }
 
 func (s step) noteRetry(turn *pb.Turn) {
-	if s.header.Level == level.Zero && turn.GetNumber() > 1 {
-		key, row := append(retriedPrefix(s.header.LoggedMs/callSpanMs), halfOf(turn)...), &pb.Key{}
-		s.rows.Get(key, row)
-		s.batch.Put(key, &pb.Key{Fenced: max(row.Fenced, turn.Number)})
+	if s.Header.Level == level.Zero && turn.GetNumber() > 1 {
+		key, row := append(retriedPrefix(s.Header.LoggedMs/callSpanMs), halfOf(turn)...), &pb.Key{}
+		s.Rows.Get(key, row)
+		s.Batch.Put(key, &pb.Key{Fenced: max(row.Fenced, turn.Number)})
 	}
 }
 
 // listRetried begins with the present span.
 func (s step) listRetried() (list []byte) {
-	now := s.header.LoggedMs / callSpanMs
+	now := s.Header.LoggedMs / callSpanMs
 	for back := range min(now, 1) + 1 {
-		rows := s.rows.ScanPrefix(retriedPrefix(now - back))
+		rows := s.Rows.ScanPrefix(retriedPrefix(now - back))
 		for ; rows.Valid() && len(list) < maxRetried*retriedBytes; rows.Next() {
 			row := &pb.Key{}
 			rows.Read(row)
@@ -160,7 +162,7 @@ func (s step) listRetried() (list []byte) {
 
 // forgetCalls follows a step of logged time.
 func (s step) forgetCalls(beforeMs uint64) {
-	if from, to := max(beforeMs/callSpanMs, 1)-1, max(s.header.LoggedMs/callSpanMs, 1)-1; from < to {
-		s.batch.DeleteRange(numberKey(tableCalls, from), numberKey(tableCalls, to))
+	if from, to := max(beforeMs/callSpanMs, 1)-1, max(s.Header.LoggedMs/callSpanMs, 1)-1; from < to {
+		s.Batch.DeleteRange(schema.NumberKey(schema.Calls, from), schema.NumberKey(schema.Calls, to))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -25,7 +26,7 @@ func TestACallIsRememberedForASpanAndThenLeavesNoRow(t *testing.T) {
 	b.wantVersion(b.commit(put("a", "three")), 3)
 	view := b.db.View(b.group)
 	defer view.Close()
-	rows := view.ScanPrefix(tableKey(tableCalls))
+	rows := view.ScanPrefix(schema.TableKey(schema.Calls))
 	defer rows.Close()
 	if rows.Valid() {
 		t.Errorf("%q is still there", rows.Key())

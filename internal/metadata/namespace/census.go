@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -99,9 +100,9 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 		return page
 	}
 	// A file moves through the first three in this order, so none slips behind the pages.
-	order := []byte{tableFiles, tableVersions, tableDeadFiles, tableIntents}
+	order := []byte{schema.Files, schema.Versions, schema.DeadFiles, schema.Intents}
 	if len(from) == 0 || !slices.Contains(order, from[0]) {
-		from = tableKey(tableFiles)
+		from = schema.TableKey(schema.Files)
 	}
 	fallenBack := map[string]bool{}
 	for _, place := range fallbackPlaces(rows, func([]byte) bool { return true }) {
@@ -113,7 +114,7 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 	defer cursor.Close()
 	branchOf, listedBlocks := branchNames(rows), 0
 	for ; cursor.Valid(); cursor.Next() {
-		if len(page.Files) >= defaultPageFiles || listedBlocks >= MaxFileBlocks || spent(rows) && !bytes.Equal(cursor.Key(), from) {
+		if len(page.Files) >= defaultPageFiles || listedBlocks >= MaxFileBlocks || schema.PageIsSpent(rows) && !bytes.Equal(cursor.Key(), from) {
 			page.Next = bytes.Clone(cursor.Key())
 			return page
 		}
@@ -135,7 +136,7 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 		})
 	}
 	if next := slices.Index(order, from[0]) + 1; next < len(order) {
-		page.Next = tableKey(order[next])
+		page.Next = schema.TableKey(order[next])
 	}
 	return page
 }
@@ -143,24 +144,24 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 // eachFileIn visits the files of a row, and says where each is to be found.
 func eachFileIn(rows *tables.Reader, h *pb.Header, row *tables.Cursor, branchOf func(uint64) string, visit func(*pb.File, *varvepb.LostFile)) {
 	switch key, file := row.Key(), (&pb.File{}); {
-	case key[0] == tableFiles:
+	case key[0] == schema.Files:
 		row.Read(file)
 		visit(file, &varvepb.LostFile{Path: string(key[1:]), FromVersion: file.Birth})
-	case key[0] == tableDeadFiles:
+	case key[0] == schema.DeadFiles:
 		row.Read(file)
-		visit(file, &varvepb.LostFile{Path: pathOfDead(key), FromVersion: file.Birth, UntilVersion: deathOf(key)})
-	case key[0] == tableVersions && isHistory(key):
-		r := &changeReader{rows: rows, from: firstUndisposed(h), upTo: never}
-		r.yieldHistory(bytes.Clone(row.Value()), numberOf(key), func(death uint64, changed *pb.Changed) bool {
+		visit(file, &varvepb.LostFile{Path: schema.PathOfDead(key), FromVersion: file.Birth, UntilVersion: schema.DeathOf(key)})
+	case key[0] == schema.Versions && isHistory(key):
+		r := &changeReader{rows: rows, from: firstUndisposed(h), upTo: schema.Never}
+		r.yieldHistory(bytes.Clone(row.Value()), schema.NumberOf(key), func(death uint64, changed *pb.Changed) bool {
 			file := &pb.File{}
 			rows.Fail(file.UnmarshalVT(changed.File))
 			visit(file, &varvepb.LostFile{Path: strings.Clone(changed.Path), FromVersion: file.Birth, UntilVersion: death})
 			return true
 		})
-	case key[0] == tableIntents && branchOf(numberOf(key)) != "":
+	case key[0] == schema.Intents && branchOf(schema.NumberOf(key)) != "":
 		intent := &pb.Intent{}
 		if row.Read(intent); !intent.Implied {
-			visit(intent.File, &varvepb.LostFile{Path: string(key[numberedBytes:]), Branch: branchOf(numberOf(key))})
+			visit(intent.File, &varvepb.LostFile{Path: string(key[schema.NumberedBytes:]), Branch: branchOf(schema.NumberOf(key))})
 		}
 	}
 }
@@ -194,7 +195,7 @@ func branchNames(rows *tables.Reader) func(lease uint64) string {
 	return func(id uint64) string {
 		if id != last {
 			lease := &pb.Lease{}
-			if last, name = id, ""; rows.Get(numberKey(tableLeases, id), lease) && lease.Transaction.GetBranch() {
+			if last, name = id, ""; rows.Get(schema.NumberKey(schema.Leases, id), lease) && lease.Transaction.GetBranch() {
 				name = lease.Transaction.Ref
 			}
 		}

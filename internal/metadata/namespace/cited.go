@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -23,18 +24,18 @@ func backupOf(h *pb.Header) Backup {
 }
 
 func (s step) noteBackup(note *pb.NoteBackup) *pb.Result {
-	h := s.header
-	if h.BackedUp = max(h.BackedUp, min(note.GetBackedUp(), s.index)); note.GetKeepersEpoch() > h.KeepersEpoch {
-		h.KeepersEpoch, h.KeepersIndex = note.KeepersEpoch, s.index
+	h := s.Header
+	if h.BackedUp = max(h.BackedUp, min(note.GetBackedUp(), s.Index)); note.GetKeepersEpoch() > h.KeepersEpoch {
+		h.KeepersEpoch, h.KeepersIndex = note.KeepersEpoch, s.Index
 	}
 	return &pb.Result{}
 }
 
 func (s step) putSnapshot(name string, snapshot *pb.Snapshot) {
-	if s.header.Level >= level.One {
-		snapshot.ChangedIndex, s.header.SnapshotsIndex = s.index, s.index
+	if s.Header.Level >= level.One {
+		snapshot.ChangedIndex, s.Header.SnapshotsIndex = s.Index, s.Index
 	}
-	s.batch.Put(textKey(tableSnapshots, name), snapshot)
+	s.Batch.Put(schema.TextKey(schema.Snapshots, name), snapshot)
 }
 
 // showing adds a snapshot's last change to what is awaited, which may be nil.
@@ -61,7 +62,7 @@ func shownBy(awaited *pb.Awaited, rows *tables.Reader, h *pb.Header, changes []*
 		for _, text := range refs {
 			snapshot := &pb.Snapshot{}
 			name, _, _ := strings.Cut(text, "~")
-			if (names.IsName(name) || names.IsDayName(name)) && rows.Get(textKey(tableSnapshots, name), snapshot) {
+			if (names.IsName(name) || names.IsDayName(name)) && rows.Get(schema.TextKey(schema.Snapshots, name), snapshot) {
 				awaited = showing(awaited, h, snapshot)
 			}
 		}
@@ -71,9 +72,9 @@ func shownBy(awaited *pb.Awaited, rows *tables.Reader, h *pb.Header, changes []*
 
 // markShown comes before a result is recorded, so that a repeat or a Settle waits too.
 func (s step) markShown(command *pb.Command, result *pb.Result) *pb.Result {
-	if s.header.SnapshotsIndex > s.header.BackedUp {
+	if s.Header.SnapshotsIndex > s.Header.BackedUp {
 		create, begin, commit := command.GetCreateSnapshot(), command.GetBegin(), command.GetCommit()
-		return withAwaited(result, shownBy(result.Awaited, s.rows, s.header, commit.GetChanges(),
+		return withAwaited(result, shownBy(result.Awaited, s.Rows, s.Header, commit.GetChanges(),
 			create.GetName(), create.GetRef(), command.GetDeleteSnapshot().GetName(), begin.GetRef(), begin.GetBranch()))
 	}
 	return result
@@ -90,16 +91,16 @@ func withAwaited(result *pb.Result, awaited *pb.Awaited) *pb.Result {
 
 // awaitBackup ends an entry. A batch waits with its members. A seal's own result does not, since it goes only to the root.
 func (s step) awaitBackup(result *pb.Result) *pb.Result {
-	if s.header.SealIndex != 0 && result.Error == nil && result.Header.GetSealIndex() != 0 {
+	if s.Header.SealIndex != 0 && result.Error == nil && result.Header.GetSealIndex() != 0 {
 		return result
 	}
 	all := result.Awaited
-	for i := 0; s.header.SnapshotsIndex > s.header.BackedUp && i < len(result.Results); i++ {
+	for i := 0; s.Header.SnapshotsIndex > s.Header.BackedUp && i < len(result.Results); i++ {
 		if one := result.Results[i].GetAwaited(); one != nil {
 			all = &pb.Awaited{Made: max(all.GetMade(), one.Made), Removed: max(all.GetRemoved(), one.Removed)}
 		}
 	}
-	return withAwaited(result, stillAwaited(all, s.header))
+	return withAwaited(result, stillAwaited(all, s.Header))
 }
 
 // stillAwaited adds the seal, and leaves out what has been backed up since. An entry of an earlier era is backed up with this one's first.

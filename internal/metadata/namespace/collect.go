@@ -3,24 +3,18 @@ package namespace
 import (
 	"bytes"
 	"fmt"
-	"math"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
-
-// never is a logged time that does not come.
-const never = math.MaxUint64
-
-// later adds to a logged time without wrapping round.
-func later(ms, byMs uint64) uint64 { return ms + min(byMs, never-ms) }
 
 // collectionDueMs returns the logged time from which Advance has something to collect.
 func collectionDueMs(h *pb.Header) uint64 {
 	switch {
 	case h.CleanupsDone < h.CleanupsMade || h.FatesForgotten < h.FatesOld,
-		h.Oldest > h.Origin && !bytes.Equal(h.DisposedTo, numberKey(tableVersions, h.Oldest+1)),
-		h.Oldest > h.Origin && !bytes.Equal(h.ForgottenTo, numberKey(tableVersions, h.Oldest)),
+		h.Oldest > h.Origin && !bytes.Equal(h.DisposedTo, schema.NumberKey(schema.Versions, h.Oldest+1)),
+		h.Oldest > h.Origin && !bytes.Equal(h.ForgottenTo, schema.NumberKey(schema.Versions, h.Oldest)),
 		h.Oldest > h.Origin && !bytes.Equal(h.UntracedTo, firstUsefulTrace(h)):
 		return 0
 	case h.Oldest < expiryLimit(h):
@@ -31,10 +25,10 @@ func collectionDueMs(h *pb.Header) uint64 {
 
 // sweep visits a piece's worth of the rows between two keys, and returns where to go on.
 func (s step) sweep(from, to []byte, visit func(*tables.Cursor)) []byte {
-	b, rows := s.budget(), s.rows.Scan(from, to)
+	b, rows := s.Budget(), s.Rows.Scan(from, to)
 	defer rows.Close()
 	for n := 0; rows.Valid(); n++ {
-		if n > 0 && b.spent() {
+		if n > 0 && b.Spent() {
 			return bytes.Clone(rows.Key())
 		}
 		visit(rows)
@@ -47,44 +41,44 @@ func (s step) sweep(from, to []byte, visit func(*tables.Cursor)) []byte {
 func (s step) addCleanup(prefix []byte) { s.addRangeCleanup(prefix, tables.After(prefix)) }
 
 func (s step) addRangeCleanup(from, to []byte) {
-	rows := s.rows.Scan(from, to)
+	rows := s.Rows.Scan(from, to)
 	defer rows.Close()
 	if rows.Valid() {
-		s.batch.Put(numberKey(tableCleanups, s.header.CleanupsMade), &pb.Cleanup{From: from, To: to})
-		s.header.CleanupsMade++
+		s.Batch.Put(schema.NumberKey(schema.Cleanups, s.Header.CleanupsMade), &pb.Cleanup{From: from, To: to})
+		s.Header.CleanupsMade++
 	}
 }
 
 func (s step) doCleanups() {
-	for h, b := s.header, s.budget(); h.CleanupsDone < h.CleanupsMade && !b.spent(); h.CleanupsDone++ {
-		key, cleanup := numberKey(tableCleanups, h.CleanupsDone), &pb.Cleanup{}
-		if !s.rows.Get(key, cleanup) {
-			s.rows.Fail(fmt.Errorf("cleanup %d is missing", h.CleanupsDone))
+	for h, b := s.Header, s.Budget(); h.CleanupsDone < h.CleanupsMade && !b.Spent(); h.CleanupsDone++ {
+		key, cleanup := schema.NumberKey(schema.Cleanups, h.CleanupsDone), &pb.Cleanup{}
+		if !s.Rows.Get(key, cleanup) {
+			s.Rows.Fail(fmt.Errorf("cleanup %d is missing", h.CleanupsDone))
 			return
 		}
 		if cleanup.From = s.sweep(cleanup.From, cleanup.To, s.letGo); !bytes.Equal(cleanup.From, cleanup.To) {
-			s.batch.Put(key, cleanup)
+			s.Batch.Put(key, cleanup)
 			return
 		}
-		s.batch.Delete(key)
+		s.Batch.Delete(key)
 	}
 }
 
 func (s step) letGo(row *tables.Cursor) {
 	key := bytes.Clone(row.Key())
-	if key[0] == tableKept {
-		s.dispose(numberOf(key), (&changeReader{rows: s.rows}).readRow(row), true)
+	if key[0] == schema.Kept {
+		s.dispose(schema.NumberOf(key), (&changeReader{rows: s.Rows}).readRow(row), true)
 		return
 	}
-	s.batch.Delete(key)
+	s.Batch.Delete(key)
 	switch key[0] {
-	case tableIntents:
+	case schema.Intents:
 		intent := &pb.Intent{}
 		row.Read(intent)
 		s.release(intent.File)
-	case tableDeletions:
-		s.dropDeletion(numberOf(key), string(key[numberedBytes:]))
-	case tableHolds:
-		s.releaseBlock(key[numberedBytes:])
+	case schema.Deletions:
+		s.dropDeletion(schema.NumberOf(key), string(key[schema.NumberedBytes:]))
+	case schema.Holds:
+		s.releaseBlock(key[schema.NumberedBytes:])
 	}
 }

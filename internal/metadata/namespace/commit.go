@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -13,13 +15,13 @@ import (
 // commit makes the next version, or nothing. Its cost follows what it changes.
 func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := cmp.Or(checkCommit(commit), s.checkPacks(commit.GetPacks())); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	s.fallbacksAsked = commit.Unconfirmed.GetCode() == errs.Damaged
 	froze := s.thaw(id)
 	if commit.Transaction != "" {
 		if err := s.checkBranchMeant(commit.Transaction, commit.BranchId); err != nil {
-			return failed(err)
+			return apply.Failed(err)
 		}
 		return s.stage(commit, id, froze)
 	}
@@ -33,25 +35,25 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	}
 	completed := completedBy(commit.Changes)
 	if err := s.checkCompletion(completed); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	p := s.small.begin(s, s.head(), piecesPerEntry)
 	switch err := p.addAll(commit.Changes); {
 	case errors.Is(err, errPlanFull):
 		return &pb.Result{TooLarge: true, Error: errs.New(errs.Invalid, "the commit is too large for one entry")}
 	case err != nil:
-		return failed(err)
+		return apply.Failed(err)
 	case len(p.edited) == 0 && !slices.ContainsFunc(commit.Changes, restores):
-		return failed(errNothingToCommit())
+		return apply.Failed(errNothingToCommit())
 	case !froze && s.hasFreeze(0) && s.frozen(0, p.eachPath):
-		return failed(errHeldUp())
+		return apply.Failed(errHeldUp())
 	case commit.Unconfirmed == nil && (s.hasSlid(commit) || p.restoresUnasked(commit.AskedHead) || p.copiesUnasked(commit.CopiesHead)):
 		s.freeze(commit, id, 0, sourcesOf(commit.Changes, readsNewest))
 		refusal := refuseOvertaken()
 		refusal.Sources = s.presentSources(commit)
 		return refusal
-	case s.header.StagedCommit != nil && s.holdsUp(p.eachPath):
-		return failed(errHeldUp())
+	case s.Header.StagedCommit != nil && s.holdsUp(p.eachPath):
+		return apply.Failed(errHeldUp())
 	}
 	if refused := s.gateCommit(commit, 0); refused != nil {
 		return refused
@@ -65,12 +67,12 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		if s.reference(e.after); e.before != nil {
 			s.noteOverwrite(e.after)
 		}
-		s.header.Files += uint64(countOf(e.after) - countOf(e.before))
-		s.header.Bytes += e.after.GetSize() - e.before.GetSize()
-		if s.meetStagedCommit(path, e.before, e.after); s.header.StagedCommit.GetVersion() != 0 {
+		s.Header.Files += uint64(countOf(e.after) - countOf(e.before))
+		s.Header.Bytes += e.after.GetSize() - e.before.GetSize()
+		if s.meetStagedCommit(path, e.before, e.after); s.Header.StagedCommit.GetVersion() != 0 {
 			e.before = s.head().file(path) // If it was an intent, it has only now learned when its path was created.
 		}
-		by := layer{birth: s.header.Head, unixMs: s.unixMs}
+		by := layer{birth: s.Header.Head, unixMs: s.UnixMs}
 		if e.before != nil && e.after != nil && s.mayLieInline(e.before) {
 			s.countDeath(path, e.before)
 			s.buryInline(path, e.before, e.after)
@@ -80,9 +82,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		}
 	}
 	s.judgeGuardsMet()
-	s.complete(completed, s.header.Head)
-	s.recordCall(call, s.header.Head)
-	return s.madeVersion(s.header.Head)
+	s.complete(completed, s.Header.Head)
+	s.recordCall(call, s.Header.Head)
+	return s.madeVersion(s.Header.Head)
 }
 
 func restores(change *pb.Change) bool { return change.Change.GetRestore() != nil }
@@ -100,20 +102,20 @@ func (s step) prejudge(options *varvepb.CommitOptions, c contents) *pb.Result {
 	if replayed := s.replay(options.GetIdempotencyKey(), c.compared(options)); replayed != nil {
 		return replayed
 	}
-	if hasIfHead(options) && *options.IfHead != s.header.Head {
-		err := errs.New(errs.Conflict, "the head is version %d, not %d; nothing was applied", s.header.Head, *options.IfHead)
-		err.Head = s.header.Head
-		return failed(err)
+	if hasIfHead(options) && *options.IfHead != s.Header.Head {
+		err := errs.New(errs.Conflict, "the head is version %d, not %d; nothing was applied", s.Header.Head, *options.IfHead)
+		err.Head = s.Header.Head
+		return apply.Failed(err)
 	}
 	return nil
 }
 
 // newVersion moves the head. listed is as for addVersion.
 func (s step) newVersion(options *varvepb.CommitOptions, c contents, changes uint64, listed bool) {
-	h := s.header
+	h := s.Header
 	version := s.arena.Versions.New()
 	version.Message, version.Author, version.Committer = options.GetMessage(), options.GetAuthor(), options.GetCommitter()
-	version.UnixMs, version.Changes, version.ChangesBefore = s.unixMs, changes, h.Changes
+	version.UnixMs, version.Changes, version.ChangesBefore = s.UnixMs, changes, h.Changes
 	s.addVersion(version, listed)
 	h.Changes += changes
 	s.useKey(options.GetIdempotencyKey(), c.compared(options))
@@ -127,11 +129,11 @@ func (s step) change(path string, before, after *pb.File, by layer) {
 	}
 	s.addChange(by.birth, path, s.describeDeath(before, after == nil))
 	if before != nil {
-		s.batch.Put(deadFileKey(path, by.birth), before)
+		s.Batch.Put(schema.DeadFileKey(path, by.birth), before)
 		s.countDeath(path, before)
 	}
 	if after == nil {
-		s.batch.Delete(textKey(tableFiles, path))
+		s.Batch.Delete(schema.TextKey(schema.Files, path))
 		return
 	}
 	after.Earlier = nil
@@ -139,12 +141,12 @@ func (s step) change(path string, before, after *pb.File, by layer) {
 }
 
 func (s step) countDeath(path string, dead *pb.File) {
-	s.header.HistoricalBytes += dead.Size
-	s.header.DeletionBytes = less(s.header.DeletionBytes, s.deletionBytes(path, dead))
+	s.Header.HistoricalBytes += dead.Size
+	s.Header.DeletionBytes = schema.Less(s.Header.DeletionBytes, s.deletionBytes(path, dead))
 }
 
 func (s step) putFile(path string, before, after *pb.File, by layer) {
 	after.Birth, after.UnixMs, after.Created = by.birth, by.unixMs, cmp.Or(before.GetCreated(), by.birth)
-	s.batch.Put(textKey(tableFiles, path), after)
-	s.header.DeletionBytes += s.deletionBytes(path, after)
+	s.Batch.Put(schema.TextKey(schema.Files, path), after)
+	s.Header.DeletionBytes += s.deletionBytes(path, after)
 }

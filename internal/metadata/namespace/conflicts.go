@@ -7,6 +7,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -36,14 +38,14 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 	case intent != nil:
 		s.setYields(lease, path, intent, t.OnConflict == theirs)
 	case t.OnConflict == ours:
-		intent = &pb.Intent{File: treeAt(s.rows, s.header, t.Base).file(path), Implied: true}
+		intent = &pb.Intent{File: treeAt(s.Rows, s.Header, t.Base).file(path), Implied: true}
 		s.reference(intent.File)
-		s.batch.Put(numberTextKey(tableIntents, lease.Id, path), intent)
+		s.Batch.Put(schema.NumberTextKey(schema.Intents, lease.Id, path), intent)
 		t.Intents++
 		if s.noteLate(l, intent); intent.File != nil {
 			noteOvertaken(l)
 		}
-		s.leases.renew(lease, s.header.LoggedMs)
+		s.leases.renew(lease, s.Header.LoggedMs)
 	}
 	return intent
 }
@@ -51,7 +53,7 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 func (s step) setYields(lease *pb.Lease, path string, intent *pb.Intent, yields bool) {
 	if intent.Yields != yields && s.review == nil {
 		intent.Yields = yields
-		s.batch.Put(numberTextKey(tableIntents, lease.Id, path), intent)
+		s.Batch.Put(schema.NumberTextKey(schema.Intents, lease.Id, path), intent)
 	}
 }
 
@@ -75,7 +77,7 @@ func withPath(paths []string, path string) []string {
 func (s step) hasLost(l *pb.StagedCommit, t *pb.Transaction) bool {
 	spill := t.Kind == pb.Transaction_KIND_SPILL
 	enough := l.ClaimsChecked || len(l.Conflicts) == maxPathsInError || spill && l.IntentsChecked ||
-		s.header.Level < level.Two && (spill || len(l.Mend) > 0)
+		s.Header.Level < level.Two && (spill || len(l.Mend) > 0)
 	return len(l.Conflicts) > 0 && enough || len(l.Doubts) > 0 && l.ClaimsChecked
 }
 
@@ -101,15 +103,15 @@ func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
 	} else if t.OnConflict == theirs {
 		what = `a file was moved to where another commit came first, and "theirs" would leave it nowhere`
 	}
-	err := errConflict(s.header, what, paths)
+	err := errConflict(s.Header, what, paths)
 	if len(paths) == maxPathsInError {
 		err.Message += "; there may be more paths than are listed"
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
 		err.Message += "; " + t.Ref + " stays open, with all that it holds"
-		t.Contested, t.ContestedAt = lost, s.header.Head
+		t.Contested, t.ContestedAt = lost, s.Header.Head
 	}
-	result := failed(err)
+	result := apply.Failed(err)
 	s.conclude(lease, result)
 	return result
 }
@@ -120,7 +122,7 @@ func (p *plan) markConditions(changes []*pb.Change) {
 		if c.Change.IfVersion == nil && c.IfEtag == "" {
 			continue
 		}
-		if e := p.edits.find(c.Change.Path); e != nil {
+		if e := p.edits.Find(c.Change.Path); e != nil {
 			e.conditional = true
 		}
 		if c.Change.Recursive {
@@ -143,8 +145,8 @@ func (s step) rewrite(t *pb.Transaction, path string, old, intent *pb.Intent, e 
 
 // takesBack reports whether an edit only gets the transaction's own file out of the way. That says nothing of the other side's.
 func (s step) takesBack(t *pb.Transaction, old *pb.Intent, e *edit) bool {
-	return s.header.Level >= level.Two && e.after == nil &&
-		(e.movedAway || old.GetMoved() || e.before == nil || treeAt(s.rows, s.header, t.Base).file(e.path) == nil)
+	return s.Header.Level >= level.Two && e.after == nil &&
+		(e.movedAway || old.GetMoved() || e.before == nil || treeAt(s.Rows, s.Header, t.Base).file(e.path) == nil)
 }
 
 // movesFromBase reports whether a long transaction's move of a file takes away a path of its base, now or by an earlier move.
@@ -153,5 +155,5 @@ func (p *plan) movesFromBase(path string, file *pb.File) bool {
 	if p.lease == 0 || p.deferred {
 		return false
 	}
-	return file.Birth != unborn || p.intentAt(p.lease, path).GetMoved() || treeAt(p.rows, p.header, p.base.at).file(path) != nil
+	return file.Birth != unborn || intentAt(p.Rows, p.lease, path).GetMoved() || treeAt(p.Rows, p.Header, p.base.at).file(path) != nil
 }

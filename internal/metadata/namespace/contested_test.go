@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -33,7 +34,7 @@ func (b *rig) wantContested(want ...string) {
 	rows := b.db.View(b.group)
 	defer rows.Close()
 	for _, work := range []int{1, reviewWork} {
-		if got := reviewed(rows, readHeader(rows), "work", work); !slices.Equal(got, want) {
+		if got := reviewed(rows, schema.ReadHeader(rows), "work", work); !slices.Equal(got, want) {
 			b.t.Fatalf("the review marks %q, want %q", got, want)
 		}
 	}

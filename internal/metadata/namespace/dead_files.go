@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -23,28 +24,28 @@ const (
 // mayLieInline reports whether a file that the head has just overwritten can do without a row. One that a snapshot has will need
 // a row anyway, and is the likeliest to be read. A staged commit reads its base while the head's history is not yet saved.
 func (s step) mayLieInline(dead *pb.File) bool {
-	return s.header.Level >= level.One && s.header.StagedCommit == nil && len(s.unsaved.Versions) > 0 &&
-		len(dead.Earlier) < maxEarlierBytes && !s.pins.readerHas(dead.Birth, s.header.Head) && dead.SizeVT() <= maxInlineFileBytes
+	return s.Header.Level >= level.One && s.Header.StagedCommit == nil && len(s.unsaved.Versions) > 0 &&
+		len(dead.Earlier) < maxEarlierBytes && !s.pins.readerHas(dead.Birth, s.Header.Head) && dead.SizeVT() <= maxInlineFileBytes
 }
 
 // buryInline lists the head's change to a path with the file that it has overwritten.
 func (s step) buryInline(path string, dead, successor *pb.File) {
 	earlier := dead.Earlier
-	successor.Earlier = binary.AppendUvarint(s.arena.Bytes(binary.MaxVarintLen64 + len(earlier))[:0], s.header.Head-dead.Birth)
-	if !disposedOf(s.header, dead.Birth, path) {
+	successor.Earlier = binary.AppendUvarint(s.arena.Bytes(binary.MaxVarintLen64 + len(earlier))[:0], s.Header.Head-dead.Birth)
+	if !disposedOf(s.Header, dead.Birth, path) {
 		successor.Earlier = append(successor.Earlier, earlier...)
 	}
 	changed := s.arena.Changed.New()
 	dead.Earlier = nil
 	changed.Birth, changed.File = dead.Birth, s.arena.Bytes(dead.SizeVT())
 	_, err := dead.MarshalToSizedBufferVT(changed.File)
-	s.rows.Fail(err)
-	s.addChange(s.header.Head, path, changed)
+	s.Rows.Fail(err)
+	s.addChange(s.Header.Head, path, changed)
 }
 
 // disposedOf reports whether expiry has passed a change. The file that died in it then has a row, if any version needs it.
 func disposedOf(h *pb.Header, version uint64, path string) bool {
-	return version <= h.Oldest && bytes.Compare(numberTextKey(tableVersions, version, path), h.DisposedTo) < 0
+	return version <= h.Oldest && bytes.Compare(schema.NumberTextKey(schema.Versions, version, path), h.DisposedTo) < 0
 }
 
 // deadFile returns the file that a path had at this version, if that has since died. living is what the table of files has there, or nil.
@@ -55,7 +56,7 @@ func (t tree) deadFile(path string, living *pb.File) *pb.File {
 	if file := t.inlineBefore(path, living); file != nil {
 		return file
 	}
-	dead := t.rows.Scan(deadFileKey(path, t.at+1), afterDeadFiles(path))
+	dead := t.rows.Scan(schema.DeadFileKey(path, t.at+1), schema.AfterDeadFiles(path))
 	defer dead.Close()
 	if !dead.Valid() {
 		return nil
@@ -99,7 +100,7 @@ func (t tree) inlineFile(path string, birth, death uint64) *pb.File {
 	if disposedOf(t.header, death, path) {
 		return nil
 	}
-	for _, changed := range changesFrom(t.rows, numberTextKey(tableVersions, death, path), death) {
+	for _, changed := range changesFrom(t.rows, schema.NumberTextKey(schema.Versions, death, path), death) {
 		if file := (&pb.File{}); changed.Path == path && file.UnmarshalVT(changed.File) == nil && file.Birth == birth {
 			return file
 		}

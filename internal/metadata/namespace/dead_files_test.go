@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -19,7 +20,7 @@ func (b *rig) overwrite(path string, times int) {
 func (b *rig) deadRows() (count int) {
 	rows := b.db.View(b.group)
 	defer rows.Close()
-	dead := rows.ScanPrefix(tableKey(tableDeadFiles))
+	dead := rows.ScanPrefix(schema.TableKey(schema.DeadFiles))
 	defer dead.Close()
 	for ; dead.Valid(); dead.Next() {
 		count++
@@ -64,7 +65,7 @@ func TestALostFileThatLiesInlineIsListed(t *testing.T) {
 	rows := b.db.View(b.group)
 	defer rows.Close()
 	var lost []string
-	for page := (&varvepb.ListLostResponse{Next: tableKey(tableFiles)}); len(page.Next) > 0; {
+	for page := (&varvepb.ListLostResponse{Next: schema.TableKey(schema.Files)}); len(page.Next) > 0; {
 		page = listLost(rows, b.machine.header, page.Next, nil, false)
 		for _, file := range page.Files {
 			lost = append(lost, fmt.Sprint(file.Path, file.FromVersion, "-", file.UntilVersion))

@@ -3,6 +3,8 @@ package namespace
 import (
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -17,11 +19,11 @@ func TestTheRoomKeptForDeletingIsThatOfTheLivingFiles(t *testing.T) {
 		r := replica{db: s.db, group: s.group, batch: s.db.Batch(s.group)}
 		r.restart()
 		var living uint64
-		files := r.batch.ScanPrefix(tableKey(tableFiles))
+		files := r.batch.ScanPrefix(schema.TableKey(schema.Files))
 		for ; files.Valid(); files.Next() {
 			file := &pb.File{}
 			files.Read(file)
-			living += step{scratch: &scratch{applying: applying{loggedBy: format4}}}.deletionBytes(string(files.Key()[1:]), file)
+			living += step{scratch: &scratch{applying: applying{Context: apply.Context{LoggedBy: apply.Format4}}}}.deletionBytes(string(files.Key()[1:]), file)
 		}
 		files.Close()
 		if kept := r.machine.header.DeletionBytes; kept != living {

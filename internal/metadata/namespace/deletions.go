@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -29,11 +30,11 @@ func topFolderOf(path string) string { return path[:strings.IndexByte(path, '/')
 
 // noteDeletion takes one that has no row, and that some pin is older than.
 func (s step) noteDeletion(path string, death uint64) {
-	switch h := s.header; {
+	switch h := s.Header; {
 	case h.Level == level.Zero:
 	case h.NotedDeletions < s.maxTombstones:
-		s.batch.Put(deadFileKey(path, death), &pb.File{Birth: tombstoneBirth})
-		s.batch.PutValue(numberTextKey(tableDeletions, death, path), nil)
+		s.Batch.Put(schema.DeadFileKey(path, death), &pb.File{Birth: tombstoneBirth})
+		s.Batch.PutValue(schema.NumberTextKey(schema.Deletions, death, path), nil)
 		h.NotedDeletions++
 	default:
 		s.forgetIn(folderOf(path), death)
@@ -50,7 +51,7 @@ func (s step) forgetIn(folder string, death uint64) {
 // forgetUnder is forgetIn for all that lies under a topmost folder.
 func (s step) forgetUnder(top string, death uint64) {
 	if top == "" || !s.noteForgotten(top+underFolder, death, s.maxTombstones+s.maxTombstones/25) {
-		s.header.DeletionsForgotten = max(s.header.DeletionsForgotten, death)
+		s.Header.DeletionsForgotten = max(s.Header.DeletionsForgotten, death)
 	}
 }
 
@@ -60,47 +61,47 @@ func (s step) noteForgotten(where string, death, mostRows uint64) bool {
 	case last >= death:
 		return true
 	case last != 0:
-		s.batch.Delete(numberTextKey(tableDeletions, last, where))
-	case s.header.NotedDeletions >= mostRows:
+		s.Batch.Delete(schema.NumberTextKey(schema.Deletions, last, where))
+	case s.Header.NotedDeletions >= mostRows:
 		return false
 	default:
-		s.header.NotedDeletions++
+		s.Header.NotedDeletions++
 	}
-	s.batch.Put(textKey(tableForgotten, where), &pb.Forgotten{Version: death})
-	s.batch.PutValue(numberTextKey(tableDeletions, death, where), nil)
+	s.Batch.Put(schema.TextKey(schema.Forgotten, where), &pb.Forgotten{Version: death})
+	s.Batch.PutValue(schema.NumberTextKey(schema.Deletions, death, where), nil)
 	return true
 }
 
 func (s step) lastForgotten(where string) uint64 {
 	row := &pb.Forgotten{}
-	s.rows.Get(textKey(tableForgotten, where), row)
+	s.Rows.Get(schema.TextKey(schema.Forgotten, where), row)
 	return row.Version
 }
 
 // releaseDeletions follows the removal of a pin. No version before the oldest that is retained can be pinned again.
 func (s step) releaseDeletions(unpinned uint64) {
-	if upTo := min(s.pins.versions.firstFrom(0), s.header.Oldest); upTo > unpinned && s.header.NotedDeletions > 0 {
-		s.addRangeCleanup(numberKey(tableDeletions, unpinned+1), numberKey(tableDeletions, upTo+1))
+	if upTo := min(s.pins.versions.FirstFrom(0), s.Header.Oldest); upTo > unpinned && s.Header.NotedDeletions > 0 {
+		s.addRangeCleanup(schema.NumberKey(schema.Deletions, unpinned+1), schema.NumberKey(schema.Deletions, upTo+1))
 	}
 }
 
 // dropDeletion deletes what a row of the index leads to.
 func (s step) dropDeletion(death uint64, what string) {
-	if s.header.NotedDeletions--; strings.Contains(what, inFolder) {
-		s.batch.Delete(textKey(tableForgotten, what))
+	if s.Header.NotedDeletions--; strings.Contains(what, inFolder) {
+		s.Batch.Delete(schema.TextKey(schema.Forgotten, what))
 	} else {
-		s.batch.Delete(deadFileKey(what, death))
+		s.Batch.Delete(schema.DeadFileKey(what, death))
 	}
 }
 
 // mayDoubt is false for a transaction that began at the newest version, since its pin has kept every deletion.
 func (s step) mayDoubt(t *pb.Transaction) bool {
-	return t.Branch && t.Base < s.header.Oldest && s.header.Level >= level.One
+	return t.Branch && t.Base < s.Header.Oldest && s.Header.Level >= level.One
 }
 
 // forgottenAt returns the last version that may have deleted a path without leaving a row.
 func (s step) forgottenAt(path string) uint64 {
-	return max(s.header.DeletionsForgotten, s.lastForgotten(folderOf(path)+inFolder), s.lastForgotten(topFolderOf(path)+underFolder))
+	return max(s.Header.DeletionsForgotten, s.lastForgotten(folderOf(path)+inFolder), s.lastForgotten(topFolderOf(path)+underFolder))
 }
 
 // doubtPath is for a written path that is not known to be contested. It passes one whose merge would be the same if it were.
@@ -116,7 +117,7 @@ func (s step) doubtFolder(l *pb.StagedCommit, t *pb.Transaction, folder string) 
 	if t.OnConflict != "" || !s.mayDoubt(t) {
 		return
 	}
-	last, within := s.forgottenAt(folder), s.rows.ScanPrefix(textKey(tableForgotten, folder))
+	last, within := s.forgottenAt(folder), s.Rows.ScanPrefix(schema.TextKey(schema.Forgotten, folder))
 	defer within.Close()
 	for ; last <= t.Base && within.Valid(); within.Next() {
 		row := &pb.Forgotten{}

@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -24,32 +26,32 @@ const (
 //
 // It makes a version with no changes, whose number is the entry's index. So the head never goes back, and a condition on an older one fails.
 func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
-	h := s.header
-	if !era.Begins(s.index) || s.index <= h.Head && h.Mirror == nil {
-		return failed(errs.New(errs.Invalid, "entry %d cannot begin an era", s.index))
+	h := s.Header
+	if !era.Begins(s.Index) || s.Index <= h.Head && h.Mirror == nil {
+		return apply.Failed(errs.New(errs.Invalid, "entry %d cannot begin an era", s.Index))
 	}
 	gap := &pb.Gap{
 		Recovery: &varvepb.Recovery{
-			LastVersion: h.Head, LastVersionUnixMs: readVersion(s.rows, h.Head).GetUnixMs(), ResumedVersion: s.index + h.EraOffset, UnixMs: s.unixMs,
+			LastVersion: h.Head, LastVersionUnixMs: readVersion(s.Rows, h.Head).GetUnixMs(), ResumedVersion: s.Index + h.EraOffset, UnixMs: s.UnixMs,
 			Complete: told.GetComplete(), MissingEntries: told.GetMissingEntries(),
 		},
 		// No leader's clock has stamped this entry, so the last one before it is another clock's.
 		LastTransaction: h.TransactionsBegun, FirstLease: h.OtherClockIndex + 1,
 	}
 	if !told.GetComplete() {
-		gap.QuarantinedUntilMs = later(h.LoggedMs, quarantineMs)
+		gap.QuarantinedUntilMs = schema.Later(h.LoggedMs, quarantineMs)
 	}
-	passed := era.Of(s.index) - era.Of(h.OtherClockIndex)
+	passed := era.Of(s.Index) - era.Of(h.OtherClockIndex)
 	gap.ResumedTransaction = h.TransactionsBegun + uint64(passed)*transactionsPerEra
 	s.endAllButBranches(gap)
 	s.doubtStores()
-	h.Gaps, h.TransactionsBegun = append(passedGaps(h), gap), gap.ResumedTransaction
+	h.Gaps, h.TransactionsBegun = append(schema.PassedGaps(h), gap), gap.ResumedTransaction
 	if h.Mirror != nil {
 		return s.resumeMirror(gap)
 	}
 	message := fmt.Sprintf("recovered from version %d", gap.Recovery.LastVersion)
-	s.addVersion(&pb.Version{UnixMs: s.unixMs, Message: message, ChangesBefore: h.Changes}, false)
-	return succeeded(h.Head)
+	s.addVersion(&pb.Version{UnixMs: s.UnixMs, Message: message, ChangesBefore: h.Changes}, false)
+	return apply.Succeeded(h.Head)
 }
 
 // endAllButBranches ends the leases, whose shards the lost log may have had erased, and the transactions, which may lack writes
@@ -59,8 +61,8 @@ func (s step) endAllButBranches(gap *pb.Gap) {
 		switch lease := s.leases.open[id]; {
 		case lease == nil:
 		case lease.Transaction.GetBranch():
-			if lease.Transaction.Commit != nil && s.header.Level >= level.Two {
-				s.stopWaiting(lease, failed(errs.New(errs.Unavailable, "the namespace was recovered while the merge waited; nothing was applied")))
+			if lease.Transaction.Commit != nil && s.Header.Level >= level.Two {
+				s.stopWaiting(lease, apply.Failed(errs.New(errs.Unavailable, "the namespace was recovered while the merge waited; nothing was applied")))
 			}
 		case lease.Transaction == nil:
 			gap.FirstLease = min(gap.FirstLease, id)
@@ -78,7 +80,7 @@ func (s step) endAllButBranches(gap *pb.Gap) {
 func (s step) doubtStores() {
 	for _, node := range slices.Sorted(maps.Keys(s.stores.byNode)) {
 		if store := s.stores.byNode[node]; store.Layouts > 0 && !store.Absent {
-			store.CrashIndex = s.index
+			store.CrashIndex = s.Index
 			s.putStore(store)
 		}
 	}

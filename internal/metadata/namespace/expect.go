@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -26,7 +27,7 @@ func (m *Machine) expectSettings() {
 	h := m.header
 	prefetch.Object(h.Settings)
 	prefetch.Object(h.Open)
-	prefetch.Slice(m.leases.byDue.runs[:min(len(m.leases.byDue.runs), 1)])
+	m.leases.byDue.ExpectRuns()
 	prefetch.Map(m.leases.counted)
 	for _, key := range [...][]byte{h.DisposedTo, h.ForgottenTo, h.UntracedTo} {
 		prefetch.Bytes(key)
@@ -37,17 +38,15 @@ func (m *Machine) expectSettings() {
 func (s step) expectRows(batch *pb.Batch) {
 	for _, pack := range batch.GetPacks() {
 		layout, _ := s.blocks.layoutOf(pack)
-		s.rows.Expect(layout)
-		s.rows.Expect(s.blocks.packKey(nameOf(pack.Id)))
+		s.Rows.Expect(layout)
+		s.Rows.Expect(s.blocks.packKey(nameOf(pack.Id)))
 	}
 	for _, command := range batch.GetCommands() {
-		s.eachKeyRead(command.GetCommit(), s.rows.Expect)
+		s.eachKeyRead(command.GetCommit(), s.Rows.Expect)
 		s.outcomes.expect(command.Request)
 	}
-	if runs := s.leases.byDue.runs; len(runs) > 0 {
-		prefetch.Slice(runs[0][:min(len(runs[0]), fewRows)])
-	}
-	if settings := s.header.Settings; settings != nil {
+	s.leases.byDue.ExpectFirst()
+	if settings := s.Header.Settings; settings != nil {
 		prefetch.Object(settings.BlockSize)
 		prefetch.Object(settings.Protection)
 		prefetch.Object(settings.Copies)
@@ -62,12 +61,12 @@ func (s *scratch) eachKeyRead(commit *pb.Commit, visit func(key []byte)) {
 	for _, c := range commit.GetChanges() {
 		for _, path := range [...]string{c.GetChange().GetPath(), c.GetChange().GetCopy().GetFrom()} {
 			if path != "" {
-				s.key = append(append(s.key[:0], tableFiles), path...)
+				s.key = append(append(s.key[:0], schema.Files), path...)
 				visit(s.key)
 			}
 		}
 		for _, b := range c.GetBlocks() {
-			s.key = append(append(s.key[:0], tableBlocks), b.GetSha256()...)
+			s.key = append(append(s.key[:0], schema.Blocks), b.GetSha256()...)
 			visit(s.key)
 		}
 	}

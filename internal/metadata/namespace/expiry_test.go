@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -32,9 +33,9 @@ func TestACommitOfNewPathsHasOneRowOfHistoryAndExpiresInOnePieceUnlessAPinNeedsI
 			has := func(table byte) bool {
 				rows := b.db.View(b.group)
 				defer rows.Close()
-				return marked(rows, numberTextKey(table, 2, folder+"0")) && marked(rows, numberTextKey(table, 2, folder+"99"))
+				return schema.Marked(rows, schema.NumberTextKey(table, 2, folder+"0")) && schema.Marked(rows, schema.NumberTextKey(table, 2, folder+"99"))
 			}
-			if listed := with == "nothing" || with == "a pin"; has(tableVersions) == listed {
+			if listed := with == "nothing" || with == "a pin"; has(schema.Versions) == listed {
 				t.Errorf("its changes have rows: %v", listed)
 			}
 			b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(1))}}})
@@ -42,8 +43,8 @@ func TestACommitOfNewPathsHasOneRowOfHistoryAndExpiresInOnePieceUnlessAPinNeedsI
 			for b.apply(advancing()).More {
 				pieces++
 			}
-			if with == "nothing" && pieces > 1 || b.deadRows() != 0 || has(tableTraces) != (with == "a pin") {
-				t.Errorf("%d pieces have left %d dead files; traces: %v", pieces, b.deadRows(), has(tableTraces))
+			if with == "nothing" && pieces > 1 || b.deadRows() != 0 || has(schema.Traces) != (with == "a pin") {
+				t.Errorf("%d pieces have left %d dead files; traces: %v", pieces, b.deadRows(), has(schema.Traces))
 			}
 		})
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -43,7 +45,7 @@ func eachFallback(rows *tables.Reader, visit func(*pb.Fallback)) {
 		entry string
 	}
 	seen := map[made]bool{}
-	cursor := rows.ScanPrefix(tableKey(tableFallbacks))
+	cursor := rows.ScanPrefix(schema.TableKey(schema.Fallbacks))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		entry := string(cursor.Key()[max(0, len(cursor.Key())-8):])
@@ -86,7 +88,7 @@ func fallbacksOf(rows *tables.Reader, id *blockpb.PackId) (packs []*blockpb.Pack
 // errLost refuses a file that is knownLost. It is not damaged if fallbacks have all that it has lost, since the leader moves that again.
 func (s step) errLost(file *pb.File, subject, path string) *errs.Error {
 	damaged := errs.New(errs.Damaged, subject+" has lost more than its protection covers; nothing was applied", path)
-	if s.fallbacksAsked || s.loggedBefore(format4) || s.header.Fallbacks == 0 {
+	if s.fallbacksAsked || s.LoggedBefore(apply.Format4) || s.Header.Fallbacks == 0 {
 		return damaged
 	}
 	lost := map[string]bool{}
@@ -95,7 +97,7 @@ func (s step) errLost(file *pb.File, subject, path string) *errs.Error {
 			lost[string(b.Sha256)] = true
 		}
 	}
-	for _, place := range fallbackPlaces(s.rows, func(hash []byte) bool { return lost[string(hash)] }) {
+	for _, place := range fallbackPlaces(s.Rows, func(hash []byte) bool { return lost[string(hash)] }) {
 		if !beyondParity(place.Pack, s.stores.lost) {
 			delete(lost, string(place.Block.Sha256))
 		}
@@ -135,12 +137,12 @@ type fallbackPage struct {
 // fallbacks takes previous copies until their blocks are many, or the packs that have those now are large.
 // It passes over those that have no such shard, unless it is brief.
 func (s *surveyor) fallbacks(settings *varvepb.Settings, such func(*blockpb.Shard) bool) *pb.Fallbacks {
-	p, from := &fallbackPage{surveyor: s, page: &pb.Fallbacks{Settings: settings}, successors: map[packName]uint32{}}, textKey(tableFallbacks, s.Fallbacks)
+	p, from := &fallbackPage{surveyor: s, page: &pb.Fallbacks{Settings: settings}, successors: map[packName]uint32{}}, schema.TextKey(schema.Fallbacks, s.Fallbacks)
 	firstRow := from
 	if len(from) == previousKeyBytes {
 		firstRow = from[:movesKeyBytes]
 	}
-	cursor := s.rows.Scan(firstRow, tables.After(tableKey(tableFallbacks)))
+	cursor := s.rows.Scan(firstRow, tables.After(schema.TableKey(schema.Fallbacks)))
 	defer cursor.Close()
 	for ; cursor.Valid() && p.hasRoom(cursor.Key()); cursor.Next() {
 		if s.Brief && len(cursor.Key()) == movesKeyBytes && p.addBrief(cursor.Key(), readMoves(s.rows, cursor)) {
@@ -167,16 +169,16 @@ func (p *fallbackPage) hasRoom(key []byte) bool {
 // addBrief names the packs that an entry has moved blocks to, if they all still have some. A block that has left one of them
 // since has that as its previous copy in turn, so it is enough if they read.
 func (p *fallbackPage) addBrief(key []byte, moves *pb.Moves) bool {
-	for id := range slices.Chunk(moves.Successors, packIDBytes) {
+	for id := range slices.Chunk(moves.Successors, schema.PackIDBytes) {
 		if !p.known.findPack(p.rows, parsePackName(id)).living() {
 			return false
 		}
 	}
 	found := &pb.Fallbacks_Found{Key: bytes.Clone(key)}
-	for id := range slices.Chunk(moves.Successors, packIDBytes) {
+	for id := range slices.Chunk(moves.Successors, schema.PackIDBytes) {
 		found.Successors = append(found.Successors, p.successor(parsePackName(id)))
 	}
-	p.page.Found, p.count = append(p.page.Found, found), p.count+len(moves.Packs)/packIDBytes
+	p.page.Found, p.count = append(p.page.Found, found), p.count+len(moves.Packs)/schema.PackIDBytes
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -73,14 +74,14 @@ func TestACopyIsDamagedOnlyIfItsFallbackIsLostTooOrItsEntryIsOld(t *testing.T) {
 	for node := uint32(1); node <= 4; node++ {
 		b.tell(node, 2, false)
 	}
-	wantCopy := func(format dataFormat, code string) {
+	wantCopy := func(format apply.DataFormat, code string) {
 		t.Helper()
 		b.wantCode(b.applyBy(format, b.request(nil, cp("a", "b", false))).Error, code)
 	}
-	wantCopy(format4, errs.Unavailable)
-	wantCopy(format3, errs.Damaged)
+	wantCopy(apply.Format4, errs.Unavailable)
+	wantCopy(apply.Format3, errs.Damaged)
 	for node := uint32(10); node <= 12; node++ {
 		b.tell(node, 2, false)
 	}
-	wantCopy(format4, errs.Damaged)
+	wantCopy(apply.Format4, errs.Damaged)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -53,7 +54,7 @@ func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 		return nil, errs.New(errs.NotFound, "the versions after %d have expired: versions are kept from %d on", after, h.Oldest)
 	}
 	upTo, versions := min(cmp.Or(asked.GetUpTo(), h.Head), h.Head), &versionReader{rows: q.rows}
-	for version := versionAfter(h, after); version <= upTo && (len(page.Versions) == 0 || !page.full()); version = versionAfter(h, version) {
+	for version := schema.VersionAfter(h, after); version <= upTo && (len(page.Versions) == 0 || !page.full()); version = schema.VersionAfter(h, version) {
 		if version == h.StagedCommit.GetVersion() {
 			if len(page.Versions) == 0 {
 				return nil, errBusy(names.VersionRef(version)) // Its changes are listed as they are folded.
@@ -139,7 +140,7 @@ func retainedTree(rows *tables.Reader, h *pb.Header, version uint64) (tree, erro
 }
 
 func (p *feedPage) full() bool {
-	return max(p.changes, len(p.Versions)) >= MaxPieceChanges || p.bytes > maxPageBytes || spent(p.rows)
+	return max(p.changes, len(p.Versions)) >= MaxPieceChanges || p.bytes > maxPageBytes || schema.PageIsSpent(p.rows)
 }
 
 func (p *feedPage) begin(t tree, after uint64, from string) *varvepb.FeedVersion {
@@ -163,7 +164,7 @@ func (p *feedPage) addCommit(part *varvepb.FeedVersion, t tree) (whole bool) {
 		}
 		return true
 	}
-	for _, changed := range changesFrom(t.rows, numberTextKey(tableVersions, t.at, part.From), t.at) {
+	for _, changed := range changesFrom(t.rows, schema.NumberTextKey(schema.Versions, t.at, part.From), t.at) {
 		path := strings.Clone(changed.Path)
 		if p.endsBefore(part, path) {
 			return false

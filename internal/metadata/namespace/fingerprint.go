@@ -57,7 +57,7 @@ func (s step) addFile(t *pb.Transaction, sign int, path string, file *pb.File) {
 // find differs when a job runs again. A restore undoes what came before it, so its place in the order counts.
 func (s step) addRemovals(t *pb.Transaction, changes []*pb.Change) {
 	for _, c := range changes {
-		claims := s.header.Level >= level.Two && ClaimsAbsence(c.Change)
+		claims := s.Header.Level >= level.Two && ClaimsAbsence(c.Change)
 		switch {
 		case claims && !t.CountsAbsences:
 			continue
@@ -83,7 +83,7 @@ func fingerprintOf(t *pb.Transaction) []byte { return addDigest(t.Fingerprint, 1
 // that its keys still hold, so they are summed apart. The sum is nil if it is not known. The transaction is nil for a plain commit.
 func (s step) doorHeadersOf(t *pb.Transaction) []byte {
 	switch {
-	case s.header.Level < level.One:
+	case s.Header.Level < level.One:
 		return nil
 	case t == nil || t.Kind != pb.Transaction_KIND_LONG || len(t.Fingerprint) == 0:
 		return []byte{0}
@@ -103,7 +103,7 @@ type contents struct {
 
 func (s step) contentsOf(t *pb.Transaction) contents {
 	c := contents{fingerprint: fingerprintOf(t), doorHeaders: s.doorHeadersOf(t), absences: t.Absences}
-	if s.header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG {
+	if s.Header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG {
 		c.base, c.refusals = new(t.Base), t.Refusals
 	}
 	return c

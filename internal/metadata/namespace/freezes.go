@@ -29,27 +29,27 @@ func sourcesOf(changes []*pb.Change, chosen func(*pb.Change) bool) (prefixes [][
 }
 
 func (s step) freeze(commit *pb.Commit, id *varvepb.RequestId, lease uint64, prefixes [][]byte) {
-	if h := s.header; commit.Freezes && len(prefixes) > 0 && len(h.Freezes) < maxFreezes {
+	if h := s.Header; commit.Freezes && len(prefixes) > 0 && len(h.Freezes) < maxFreezes {
 		h.Freezes = append(h.Freezes, &pb.Freeze{Nonce: bytes.Clone(id.GetNonce()), Lease: lease, Prefixes: prefixes, UntilMs: h.LoggedMs + freezeMs})
 	}
 }
 
 // thaw ends a request's freezes, and those whose time is up. It reports whether the request had one.
 func (s step) thaw(id *varvepb.RequestId) (froze bool) {
-	s.header.Freezes = slices.DeleteFunc(s.header.Freezes, func(f *pb.Freeze) bool {
+	s.Header.Freezes = slices.DeleteFunc(s.Header.Freezes, func(f *pb.Freeze) bool {
 		own := bytes.Equal(f.Nonce, id.GetNonce())
 		froze = froze || own
-		return own || f.UntilMs <= s.header.LoggedMs
+		return own || f.UntilMs <= s.Header.LoggedMs
 	})
 	return froze
 }
 
 func (s step) freezes(f *pb.Freeze, lease uint64) bool {
-	return f.Lease == lease && f.UntilMs > s.header.LoggedMs
+	return f.Lease == lease && f.UntilMs > s.Header.LoggedMs
 }
 
 func (s step) hasFreeze(lease uint64) bool {
-	return slices.ContainsFunc(s.header.Freezes, func(f *pb.Freeze) bool { return s.freezes(f, lease) })
+	return slices.ContainsFunc(s.Header.Freezes, func(f *pb.Freeze) bool { return s.freezes(f, lease) })
 }
 
 // frozen reports whether a write must wait. Its paths are a branch's, or with 0 the newest version's.
@@ -59,7 +59,7 @@ func (s step) frozen(lease uint64, paths iter.Seq[string]) bool {
 	}
 	for path := range paths {
 		name := []byte(path + "\x00")
-		for _, f := range s.header.Freezes {
+		for _, f := range s.Header.Freezes {
 			if s.freezes(f, lease) && slices.ContainsFunc(f.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix(name, prefix) }) {
 				return true
 			}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -72,7 +73,7 @@ func stories() [][]byte {
 
 // packs returns those that the rows have, with their contents.
 func (w *twins) packs() (packs []*blockpb.Pack) {
-	cursor := w.rows().ScanPrefix(tableKey(tablePacks))
+	cursor := w.rows().ScanPrefix(schema.TableKey(schema.Packs))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		row, contents := &pb.Pack{}, &pb.Contents{}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -257,17 +258,17 @@ func (r rawRow) UnmarshalVT([]byte) error                     { return nil }
 
 func rowOf(key []byte) fuzztest.Message {
 	row := map[byte]fuzztest.Message{
-		tableHeader: &pb.Header{}, tableFiles: &pb.File{}, tableDeadFiles: &pb.File{}, tableVersions: &pb.History{},
-		tableSnapshots: &pb.Snapshot{}, tableBlocks: &pb.Block{}, tablePacks: &pb.Pack{}, tableContents: &pb.Contents{},
-		tableStores: &pb.Store{}, tableLayouts: &pb.Layout{}, tableReplacements: &blockpb.PackId{}, tableLeases: &pb.Lease{}, tableFates: &pb.Fate{},
-		tableIntents: &pb.Intent{}, tablePins: &pb.Pin{}, tableKept: &pb.Changed{}, tableFallbacks: &pb.Fallback{},
-		tableRecodable: &pb.Contents{}, tableCleanups: &pb.Cleanup{}, tableOutcomes: &pb.Outcomes{}, tableSlowOutcomes: &pb.Result{}, tableKeys: &pb.Key{},
-		tableCalls: &pb.Key{}, tableForgotten: &pb.Forgotten{}, tablePlaces: &pb.Places{},
+		schema.Header: &pb.Header{}, schema.Files: &pb.File{}, schema.DeadFiles: &pb.File{}, schema.Versions: &pb.History{},
+		schema.Snapshots: &pb.Snapshot{}, schema.Blocks: &pb.Block{}, schema.Packs: &pb.Pack{}, schema.Contents: &pb.Contents{},
+		schema.Stores: &pb.Store{}, schema.Layouts: &pb.Layout{}, schema.Replacements: &blockpb.PackId{}, schema.Leases: &pb.Lease{}, schema.Fates: &pb.Fate{},
+		schema.Intents: &pb.Intent{}, schema.Pins: &pb.Pin{}, schema.Kept: &pb.Changed{}, schema.Fallbacks: &pb.Fallback{},
+		schema.Recodable: &pb.Contents{}, schema.Cleanups: &pb.Cleanup{}, schema.Outcomes: &pb.Outcomes{}, schema.SlowOutcomes: &pb.Result{}, schema.Keys: &pb.Key{},
+		schema.Calls: &pb.Key{}, schema.Forgotten: &pb.Forgotten{}, schema.Places: &pb.Places{},
 	}[key[0]]
 	switch {
-	case key[0] == tableVersions && len(key) > numberedBytes && !isHistory(key):
+	case key[0] == schema.Versions && len(key) > schema.NumberedBytes && !isHistory(key):
 		return &pb.Changed{}
-	case key[0] == tableFallbacks && len(key) == movesKeyBytes:
+	case key[0] == schema.Fallbacks && len(key) == movesKeyBytes:
 		return &pb.Moves{}
 	case row == nil:
 		return &pb.Mark{}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -121,7 +122,7 @@ func (h *history) nextEra() uint32 {
 }
 
 func (h *history) endMirror() {
-	if header := h.machine.header; h.gapped && len(passedGaps(header)) == len(header.Gaps) {
+	if header := h.machine.header; h.gapped && len(schema.PassedGaps(header)) == len(header.Gaps) {
 		header.Mirror = &varvepb.Mirror{SourceId: sourceID}
 		finish := &varvepb.ImportRequest{SourceId: sourceID, Step: &varvepb.ImportRequest_Finish{Finish: &varvepb.ImportFinish{Head: header.Head}}}
 		imported := &pb.Import{Request: finish, NextVersion: era.Start(h.nextEra()) + 1000}
@@ -160,7 +161,7 @@ func (h *history) look() {
 		checked := checkDateIn(rows, &h.oldTimes, unixMs)
 		version := checked.DatedVersion
 		if version == 0 {
-			version, _ = lastMadeBy(rows, readHeader(rows), unixMs)
+			version, _ = lastMadeBy(rows, schema.ReadHeader(rows), unixMs)
 		}
 		h.note("the moment %d names %d (%s)", unixMs, h.place(version), checked.Error.GetCode())
 	}

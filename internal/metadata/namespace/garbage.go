@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -49,7 +50,7 @@ func (s step) unname(dropped, kept []flatShard) {
 	for _, shard := range dropped {
 		sibling := func(other flatShard) bool { return other.replaced && other.namedBy == shard.namedBy }
 		if shard.replaced && !slices.ContainsFunc(kept, sibling) {
-			s.batch.Delete(shard.namedBy.appendTo(tableKey(tableReplacements)))
+			s.Batch.Delete(shard.namedBy.appendTo(schema.TableKey(schema.Replacements)))
 		}
 	}
 	s.addGarbage(dropped)
@@ -57,7 +58,7 @@ func (s step) unname(dropped, kept []flatShard) {
 
 // addGarbage makes garbage of some shards that their pack's row does not name, unless a fallback keeps them.
 func (s step) addGarbage(shards []flatShard) {
-	fallbacks, open := fallbackFinder{rows: s.rows, header: s.header}, false
+	fallbacks, open := fallbackFinder{rows: s.Rows, header: s.Header}, false
 	for i := range shards {
 		shard := Shard{shards[i].name(), shards[i].node, shards[i].incarnation}
 		if i == 0 || shard.Name.Lease != shards[i-1].namedBy.lease {
@@ -92,12 +93,12 @@ func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error
 	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
 		if len(verdicts) == 0 || name.Lease != lease {
-			lease, ended = name.Lease, name.Lease <= h.Applied && !marked(rows, numberKey(tableLeases, name.Lease))
+			lease, ended = name.Lease, name.Lease <= h.Applied && !schema.Marked(rows, schema.NumberKey(schema.Leases, name.Lease))
 		}
 		verdict := pb.Verdict_VERDICT_WAIT
 		if ended {
 			verdict = pb.Verdict_VERDICT_ERASE
-			if row, _ := shards.find(name); row != nil || fallbacks.keeps(name) || quarantined(h, name.Lease) {
+			if row, _ := shards.find(name); row != nil || fallbacks.keeps(name) || schema.Quarantined(h, name.Lease) {
 				verdict = pb.Verdict_VERDICT_KEEP
 			}
 		}
@@ -142,7 +143,7 @@ type namingPack struct {
 }
 
 func (f *shardFinder) read(p *namingPack, name packName) (found bool) {
-	f.key = name.appendTo(append(f.key[:0], tablePacks))
+	f.key = name.appendTo(append(f.key[:0], schema.Packs))
 	row, found := f.rows.Value(f.key)
 	p.row = append(p.row[:0], row...)
 	p.parse(f.rows, name, p.row)
@@ -175,7 +176,7 @@ func (f *shardFinder) find(name block.ShardName) (*flatPack, int) {
 }
 
 func (f *shardFinder) seekHost(id packName) {
-	f.key, f.sought = id.appendTo(append(f.key[:0], tableReplacements)), true
+	f.key, f.sought = id.appendTo(append(f.key[:0], schema.Replacements)), true
 	if row, found := f.rows.Value(f.key); found {
 		var host blockpb.PackId
 		if f.rows.Fail(host.UnmarshalVT(row)); !f.read(&f.host, nameOf(&host)) {
@@ -187,10 +188,10 @@ func (f *shardFinder) seekHost(id packName) {
 // ShardsUnder yields the shards that were written under a lease as parts of new packs, and that rows name.
 func ShardsUnder(rows *tables.Reader, lease uint64) iter.Seq[Shard] {
 	return func(yield func(Shard) bool) {
-		packs := rows.ScanPrefix(numberKey(tablePacks, lease))
+		packs := rows.ScanPrefix(schema.NumberKey(schema.Packs, lease))
 		defer packs.Close()
 		var row flatPack
-		for room := make([]flatShard, 0, usualShards); packs.Valid() && len(packs.Key()) > packIDBytes; packs.Next() {
+		for room := make([]flatShard, 0, usualShards); packs.Valid() && len(packs.Key()) > schema.PackIDBytes; packs.Next() {
 			row.parse(rows, nameInKey(packs.Key()), packs.Value())
 			for _, shard := range row.appendShards(rows, room) {
 				if !shard.replaced && !yield(Shard{shard.name(), shard.node, shard.incarnation}) {

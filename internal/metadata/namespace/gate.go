@@ -11,6 +11,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -23,9 +25,9 @@ func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Schem
 		return nil
 	}
 	var refused *pb.Result
-	defer s.spentBytes.reset(keptPacks)
+	defer s.spentBytes.Reset(keptPacks)
 	for i, pack := range packs {
-		spent := s.spentBytes.ensure(pack.Id.Lease)
+		spent := s.spentBytes.Ensure(pack.Id.Lease)
 		*spent += uint64(pack.Size)
 		scheme, err := owed(pack)
 		if err == nil {
@@ -38,7 +40,7 @@ func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Schem
 			continue
 		}
 		if refused == nil {
-			refused = failed(errs.New(errs.Unavailable, "the bytes were not safely stored: %v; nothing was applied", err))
+			refused = apply.Failed(errs.New(errs.Unavailable, "the bytes were not safely stored: %v; nothing was applied", err))
 		}
 		refused.Refusals = append(refused.Refusals, &pb.Refusal{Pack: uint32(i), Scheme: scheme.CloneVT()})
 	}
@@ -49,7 +51,7 @@ func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Schem
 // have rows that are as strong as asked, and whole or else held for its transaction (rule 4).
 func (s step) gateCommit(commit *pb.Commit, holder uint64) *pb.Result {
 	if commit.Unconfirmed != nil {
-		return failed(commit.Unconfirmed)
+		return apply.Failed(commit.Unconfirmed)
 	}
 	if refused := s.gateBlocks(commit, holder); refused != nil {
 		return refused
@@ -71,13 +73,13 @@ func (s step) gateShared(shared *pb.Commit) *pb.Result {
 
 func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 	uploaded := &s.uploadedSizes
-	defer uploaded.reset(keptBlocks)
+	defer uploaded.Reset(keptBlocks)
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
 			// A row keeps one size. To move it by another would spoil its packs' counts, and later stop every replica.
-			size := uploaded.ensure(block.Hash(b.Sha256))
-			if cmp.Or(*size, s.blocks.get(s.rows, b.Sha256).GetSize(), b.Size) != b.Size {
-				return failed(errs.New(errs.Invalid, "block %x has two sizes", b.Sha256))
+			size := uploaded.Ensure(block.Hash(b.Sha256))
+			if cmp.Or(*size, s.blocks.get(s.Rows, b.Sha256).GetSize(), b.Size) != b.Size {
+				return apply.Failed(errs.New(errs.Invalid, "block %x has two sizes", b.Sha256))
 			}
 			*size = b.Size
 		}
@@ -90,16 +92,16 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 			continue
 		}
 		for _, b := range change.Blocks {
-			if size := uploaded.find(block.Hash(b.Sha256)); size != nil && *size == b.Size {
+			if size := uploaded.Find(block.Hash(b.Sha256)); size != nil && *size == b.Size {
 				continue
 			}
-			row := s.blocks.get(s.rows, b.Sha256)
-			held := holder != 0 && row.GetSize() == b.Size && marked(s.rows, numberTextKey(tableHolds, holder, b.Sha256)) &&
-				s.stores.serves(s.header, s.blocks.pack(s.rows, row.Pack), commit.Protection, b.Size)
-			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.rows, s.header, &s.stores, b, commit.Protection) && !lostAtSource(s.header, row, b) {
+			row := s.blocks.get(s.Rows, b.Sha256)
+			held := holder != 0 && row.GetSize() == b.Size && schema.Marked(s.Rows, schema.NumberTextKey(schema.Holds, holder, b.Sha256)) &&
+				s.stores.serves(s.Header, s.blocks.pack(s.Rows, row.Pack), commit.Protection, b.Size)
+			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.Rows, s.Header, &s.stores, b, commit.Protection) && !lostAtSource(s.Header, row, b) {
 				err := errs.New(errs.Unavailable, "%q has a block that was not uploaded, and that the namespace cannot vouch for; nothing was applied", change.Change.Path)
 				err.SendBytes = true
-				return failed(err)
+				return apply.Failed(err)
 			}
 		}
 	}
@@ -124,26 +126,26 @@ func (known *blockRows) reusable(rows *tables.Reader, h *pb.Header, stores *stor
 func (s step) checkStrength(pack *blockpb.Pack, protection string, shared bool) (*block.Scheme, error) {
 	var owed *block.Scheme
 	for _, b := range pack.Blocks {
-		owed = s.stores.stronger(owed, block.SchemeFor(s.header.Settings, protection, int(b.Size)))
-		row := s.blocks.get(s.rows, b.Sha256)
+		owed = s.stores.stronger(owed, block.SchemeFor(s.Header.Settings, protection, int(b.Size)))
+		row := s.blocks.get(s.Rows, b.Sha256)
 		if row == nil {
 			continue
 		}
-		old := s.blocks.pack(s.rows, row.Pack).Pack
+		old := s.blocks.pack(s.Rows, row.Pack).Pack
 		if whole := s.stores.whole(old); whole && !shared || !whole && row.ParityAsked > owed.GetParity() || s.stores.exposes(old.GetScheme(), owed) {
 			owed = s.stores.stronger(owed, old.GetScheme())
 		}
-		if s.header.Level >= level.Two && (!shared || s.takesOver(pack, b)) {
-			owed = s.owedToSuccessor(row, s.blocks.pack(s.rows, row.Pack), owed)
+		if s.Header.Level >= level.Two && (!shared || s.takesOver(pack, b)) {
+			owed = s.owedToSuccessor(row, s.blocks.pack(s.Rows, row.Pack), owed)
 		}
 	}
-	if s.header.Level >= level.Two {
-		owed = s.stores.withItsKind(s.header.Settings, pack.Scheme, owed)
+	if s.Header.Level >= level.Two {
+		owed = s.stores.withItsKind(s.Header.Settings, pack.Scheme, owed)
 	}
 	weaker := !s.stores.covers(pack.Scheme, owed)
 	differs := pack.Scheme.Data != owed.GetData() || pack.Scheme.Parity != owed.GetParity()
 	// A gateway learns the settings with its lease, so an older lease may have followed older ones.
-	if weaker || differs && pack.Id.Lease < s.header.SettingsIndex {
+	if weaker || differs && pack.Id.Lease < s.Header.SettingsIndex {
 		return owed, fmt.Errorf("a pack is %s and should be %s", block.FormatScheme(pack.Scheme), block.FormatScheme(owed))
 	}
 	return owed, nil
@@ -157,7 +159,7 @@ func (s step) checkLease(id *blockpb.PackId, spentBytes uint64) error {
 		return errors.New("their lease has ended")
 	case spentBytes > stagedBytes(lease):
 		return errors.New("they exceed their lease's budget")
-	case marked(s.rows, s.blocks.packKey(nameOf(id))):
+	case schema.Marked(s.Rows, s.blocks.packKey(nameOf(id))):
 		return errors.New("a pack's name has been used before")
 	}
 	return nil
@@ -168,10 +170,10 @@ func (s step) checkPacks(packs []*blockpb.Pack) error {
 	if len(packs) == 0 {
 		return nil
 	}
-	defer s.packsSeen.reset(keptPacks)
+	defer s.packsSeen.Reset(keptPacks)
 	for _, pack := range packs {
-		seen := s.packsSeen.ensure(nameOf(pack.GetId()))
-		if *seen || !wellFormed(pack) || pack.Size > s.header.Settings.GetBlockSize() {
+		seen := s.packsSeen.Ensure(nameOf(pack.GetId()))
+		if *seen || !wellFormed(pack) || pack.Size > s.Header.Settings.GetBlockSize() {
 			return errs.New(errs.Invalid, "malformed pack")
 		}
 		*seen = true

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -31,9 +32,9 @@ func (t tree) log(q *pb.Log) (*varvepb.LogResponse, error) {
 	const maxLogPageBytes = 256 << 10 // JSON can make six times as much of it.
 	bytes := 0
 	page, limit := &varvepb.LogResponse{}, min(cmp.Or(int(q.GetLimit()), defaultPageEntries), maxPageEntries)
-	first := versionsBack(t.header, min(t.at, cmp.Or(q.GetFrom(), t.at)), 0)
+	first := schema.VersionsBack(t.header, min(t.at, cmp.Or(q.GetFrom(), t.at)), 0)
 	for version := first; version > t.header.Origin && (version >= t.header.Oldest || version == t.at); {
-		if len(page.Entries) == limit || bytes > maxLogPageBytes && t.header.Level >= level.Two || spent(t.rows) && version != first {
+		if len(page.Entries) == limit || bytes > maxLogPageBytes && t.header.Level >= level.Two || schema.PageIsSpent(t.rows) && version != first {
 			page.Next = version
 			break
 		}
@@ -64,7 +65,7 @@ func (t tree) version(version uint64) *pb.Version {
 func (t tree) entry(version uint64) *varvepb.LogEntry {
 	row, pin := t.version(version), &pb.Pin{}
 	if row == nil {
-		if !t.rows.Get(numberKey(tablePins, version), pin) {
+		if !t.rows.Get(schema.NumberKey(schema.Pins, version), pin) {
 			return nil
 		}
 		row = pin.Version
@@ -77,29 +78,29 @@ func (t tree) entry(version uint64) *varvepb.LogEntry {
 // folderEntry returns a version's entry if it changed anything in the folder, and the next version to look at.
 func (t tree) folderEntry(folder string, version uint64) (*varvepb.LogEntry, uint64) {
 	if folder == "" || version >= t.header.Oldest && t.changedIn(folder, version) {
-		return t.entry(version), versionsBack(t.header, version, 1)
+		return t.entry(version), schema.VersionsBack(t.header, version, 1)
 	}
-	return nil, versionsBack(t.header, version, 1)
+	return nil, schema.VersionsBack(t.header, version, 1)
 }
 
 func (t tree) changedIn(folder string, version uint64) bool {
 	if listed := t.version(version).GetListed(); len(listed) > 0 {
 		return slices.ContainsFunc(listed, func(c *pb.Changed) bool { return strings.HasPrefix(c.Path, folder) })
 	}
-	changes := t.rows.ScanPrefix(numberTextKey(tableVersions, version, folder))
+	changes := t.rows.ScanPrefix(schema.NumberTextKey(schema.Versions, version, folder))
 	defer changes.Close()
 	l := t.header.StagedCommit
 	if changes.Valid() || l.GetVersion() != version {
 		return changes.Valid()
 	}
-	intents := t.rows.ScanPrefix(numberTextKey(tableIntents, l.Lease, folder))
+	intents := t.rows.ScanPrefix(schema.NumberTextKey(schema.Intents, l.Lease, folder))
 	defer intents.Close()
 	// The deletion of what a transaction had only written itself changes nothing. A page cannot pass over any number of those.
 	for ; intents.Valid(); intents.Next() {
 		intent := &pb.Intent{}
 		intents.Read(intent)
-		changes := intent.File != nil || t.rows.Get(textKey(tableFiles, pathOf(intents, numberedBytes, 0)), &pb.File{})
-		if changes && !intent.Yields || t.rows.Work() > maxPageWork {
+		changes := intent.File != nil || t.rows.Get(schema.TextKey(schema.Files, pathOf(intents, schema.NumberedBytes, 0)), &pb.File{})
+		if changes && !intent.Yields || t.rows.Work() > schema.MaxPageWork {
 			return true
 		}
 	}
@@ -108,7 +109,7 @@ func (t tree) changedIn(folder string, version uint64) bool {
 
 func (t tree) changedPath(path string, version uint64) bool {
 	return slices.ContainsFunc(t.version(version).GetListed(), func(c *pb.Changed) bool { return c.Path == path }) ||
-		t.rows.Get(numberTextKey(tableVersions, version, path), &pb.Changed{})
+		t.rows.Get(schema.NumberTextKey(schema.Versions, version, path), &pb.Changed{})
 }
 
 // fileEntry returns the last change to a file up to a version, and the next version to look at.
@@ -128,7 +129,7 @@ func (t tree) fileEntry(path string, version uint64) (*varvepb.LogEntry, uint64)
 	if entry.Action = "written"; file == nil {
 		entry.Action = "deleted"
 	}
-	return entry, versionsBack(t.header, changed, 1)
+	return entry, schema.VersionsBack(t.header, changed, 1)
 }
 
 // diff lists how this tree differs from another.
@@ -140,7 +141,7 @@ func (t tree) diff(before tree, q *pb.Diff) (*varvepb.DiffResponse, error) {
 	page, limit := &varvepb.DiffResponse{FromVersion: before.at, ToVersion: t.at}, pageFiles(q.GetLimit())
 	compare(before, t, prefix, from, func(path string, a, b *pb.File) bool {
 		same := sameContent(timeless(a), timeless(b)) || isMarker(path)
-		if !same && len(page.Differences) == limit || spent(t.rows) && path != from {
+		if !same && len(page.Differences) == limit || schema.PageIsSpent(t.rows) && path != from {
 			page.Next = []byte(path)
 			return false
 		}

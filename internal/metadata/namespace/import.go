@@ -7,6 +7,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -17,24 +19,24 @@ import (
 // applies once, however many importers there are, and whenever they stop.
 
 func (s step) commitsInPieces() bool {
-	return s.header.StagedCommit != nil || len(s.header.Committing) > 0
+	return s.Header.StagedCommit != nil || len(s.Header.Committing) > 0
 }
 
 // importVersions makes as many as fit in the entry's work. It fails only if it has made none.
 func (s step) importVersions(versions []*varvepb.FeedVersion, id *varvepb.RequestId) *pb.Result {
 	if s.commitsInPieces() {
-		return failed(errBusy("the mirror"))
+		return apply.Failed(errBusy("the mirror"))
 	}
-	room := s.budget()
-	room.until += (piecesPerEntry - 1) * s.pieceWork
+	room := s.Budget()
+	room.Extend(piecesPerEntry - 1)
 	for i, version := range versions[:min(len(versions), MaxPieceChanges)] {
 		if err := s.importVersion(version, id); err != nil && i == 0 {
-			return failed(err)
-		} else if err != nil || room.spent() {
+			return apply.Failed(err)
+		} else if err != nil || room.Spent() {
 			break
 		}
 	}
-	return succeeded(s.header.Head)
+	return apply.Succeeded(s.Header.Head)
 }
 
 func (s step) importVersion(v *varvepb.FeedVersion, id *varvepb.RequestId) error {
@@ -42,10 +44,10 @@ func (s step) importVersion(v *varvepb.FeedVersion, id *varvepb.RequestId) error
 	switch {
 	case entry == nil || entry.Version != v.After+1 || v.From != "" || v.Next != "" || len(v.Gaps) > 0:
 		return errs.New(errs.Invalid, "version %d is not whole, or skips numbers, and so must be staged", entry.GetVersion())
-	case v.After != s.header.Head:
-		return errOutOfStep(s.header)
+	case v.After != s.Header.Head:
+		return errOutOfStep(s.Header)
 	}
-	changes, err := importedChanges(v, s.header.Settings)
+	changes, err := importedChanges(v, s.Header.Settings)
 	if err != nil {
 		return err
 	}
@@ -56,7 +58,7 @@ func (s step) importVersion(v *varvepb.FeedVersion, id *varvepb.RequestId) error
 		result.Error.SendAlone = result.TooLarge
 		return result.Error
 	}
-	s.header.Mirror.Transaction, s.header.Mirror.Staged = "", nil
+	s.Header.Mirror.Transaction, s.Header.Mirror.Staged = "", nil
 	return nil
 }
 
@@ -69,18 +71,18 @@ func (s step) importPart(imported *varvepb.ImportPart) *pb.Result {
 	part := cmp.Or(imported.GetPart(), &varvepb.FeedVersion{})
 	lease, err := s.use(imported.GetTransaction())
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	t := lease.Transaction
 	if t.Branch && lease.Id != imported.BranchId {
-		return failed(errOutOfStep(s.header))
+		return apply.Failed(errOutOfStep(s.Header))
 	} else if t.Branch && len(imported.BranchSums) > 0 {
 		return s.importSums(t, imported.BranchSums)
 	} else if t.Branch {
 		return s.importBranchPart(lease, part)
 	}
 	if err := cmp.Or(checkNumbers(part), s.checkTurn(t, part)); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	changes, refused := s.enterImported(lease, part)
 	if refused != nil {
@@ -91,8 +93,8 @@ func (s step) importPart(imported *varvepb.ImportPart) *pb.Result {
 		intent.ImportedVersion = cmp.Or(part.Changes[i].File.Version, firstVersionOf(part))
 		s.intendImported(lease, change.Change.Path, intent)
 	}
-	s.header.Mirror.Transaction, s.header.Mirror.Staged = t.Ref, &varvepb.StagedVersion{Entry: part.Entry, Next: part.Next, Gaps: part.Gaps}
-	return succeeded(s.header.Head)
+	s.Header.Mirror.Transaction, s.Header.Mirror.Staged = t.Ref, &varvepb.StagedVersion{Entry: part.Entry, Next: part.Next, Gaps: part.Gaps}
+	return apply.Succeeded(s.Header.Head)
 }
 
 // firstVersionOf returns the earliest that can have made one of a part's changes.
@@ -105,9 +107,9 @@ func firstVersionOf(part *varvepb.FeedVersion) uint64 {
 
 // enterImported takes a part's blocks through the gate.
 func (s step) enterImported(lease *pb.Lease, part *varvepb.FeedVersion) (_ []*pb.Change, refused *pb.Result) {
-	changes, err := importedChanges(part, s.header.Settings)
+	changes, err := importedChanges(part, s.Header.Settings)
 	if err != nil {
-		return nil, failed(err)
+		return nil, apply.Failed(err)
 	}
 	commit := &pb.Commit{Changes: changes}
 	if refused := s.gateCommit(commit, lease.Id); refused != nil {
@@ -119,7 +121,7 @@ func (s step) enterImported(lease *pb.Lease, part *varvepb.FeedVersion) (_ []*pb
 
 // checkTurn is nil for the first part of a version that follows the head, in a new transaction, or for the next part of the staged one.
 func (s step) checkTurn(t *pb.Transaction, part *varvepb.FeedVersion) error {
-	h, m := s.header, s.header.Mirror
+	h, m := s.Header, s.Header.Mirror
 	begins := part.From == "" && t.Intents == 0 && t.Kind == pb.Transaction_KIND_LONG
 	goesOn := part.From != "" && t.Ref == m.Transaction && part.From == m.Staged.GetNext() && part.Entry.GetVersion() == m.Staged.GetEntry().GetVersion()
 	switch {
@@ -161,8 +163,8 @@ func importedIntent(c *pb.Change, from *varvepb.File) *pb.Intent {
 
 func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 	t := lease.Transaction
-	old := s.intentAt(lease.Id, path)
-	if old != nil && s.header.Level < level.Two {
+	old := intentAt(s.Rows, lease.Id, path)
+	if old != nil && s.Header.Level < level.Two {
 		return // A branch's part has been sent twice.
 	}
 	if s.release(old.GetFile()); old.GetSummed() {
@@ -171,26 +173,26 @@ func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 	if intent.Summed = t.Branch && intent.File != nil; intent.Summed {
 		s.addFile(t, 1, path, intent.File)
 	}
-	if t.Branch && s.header.Level >= level.Two {
+	if t.Branch && s.Header.Level >= level.Two {
 		countDeletion(t, -1, path, old)
 		countDeletion(t, 1, path, intent)
 	}
-	intent.Written, t.Written = s.index, s.index
+	intent.Written, t.Written = s.Index, s.Index
 	s.reference(intent.File)
 	s.replaceIntent(lease, path, old, intent)
 }
 
 // newImportedVersion is newVersion for the staged one. The mirror lacks any that it skips, so retention passes them at once.
 func (s step) newImportedVersion(changes uint64) {
-	h, staged := s.header, s.header.Mirror.Staged
+	h, staged := s.Header, s.Header.Mirror.Staged
 	for _, gap := range staged.Gaps {
 		h.Gaps = append(h.Gaps, &pb.Gap{Recovery: gap})
 	}
 	entry := staged.Entry
-	if entry.Version != versionAfter(h, h.Head) {
+	if entry.Version != schema.VersionAfter(h, h.Head) {
 		h.Head, h.Oldest = entry.Version-1, entry.Version
 		h.Mirror.LacksDeletions, h.Mirror.DeletionsNext = true, nil
-		h.Changes += less(changes, entry.Changes)
+		h.Changes += schema.Less(changes, entry.Changes)
 		changes = entry.Changes
 	}
 	defer s.backdate(entry.UnixMs)()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -27,7 +28,7 @@ const (
 // takeInventory lists what stores should have. After a crash a store's disk may be older than it looks (rule 8), and a
 // receipt from before it can enter for as long as a lease from before it is open.
 func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
-	stores, oldestLease := loadStores(rows), uint64(never)
+	stores, oldestLease := loadStores(rows), uint64(schema.Never)
 	for _, lease := range OpenLeases(rows) {
 		if lease.Transaction == nil {
 			oldestLease = min(oldestLease, lease.Id)
@@ -87,7 +88,7 @@ func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	}
 	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows, known: &blockRows{}}
 	if page.Fallbacks = s.fallbacks(nil, held); len(page.Fallbacks.Next) > 0 {
-		page.Next = textKey(amongFallbacks, page.Fallbacks.Next)
+		page.Next = schema.TextKey(amongFallbacks, page.Fallbacks.Next)
 	}
 	return page
 }
@@ -109,7 +110,7 @@ func HeldInLog(rows *tables.Reader, entries [][]byte, node uint32) *pb.Held {
 				continue
 			}
 			i := slices.IndexFunc(packs, func(pack *blockpb.Pack) bool { return samePack(pack.Id, replacement.Pack) })
-			if row := (&pb.Pack{}); i < 0 && rows.Get(packKey(replacement.Pack), row) {
+			if row := (&pb.Pack{}); i < 0 && rows.Get(schema.PackKey(replacement.Pack), row) {
 				i, packs = len(packs), append(packs, withoutBlocks(row.Pack))
 			}
 			for n := 0; i >= 0 && n < len(replacement.Old); n++ {
@@ -125,7 +126,7 @@ func HeldInLog(rows *tables.Reader, entries [][]byte, node uint32) *pb.Held {
 }
 
 func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
-	all, wanted := readHeader(rows).VacantPacks, uint64(0)
+	all, wanted := schema.ReadHeader(rows).VacantPacks, uint64(0)
 	for l := range layouts(rows, nil) {
 		if all += l.Packs; l.names(asked) {
 			wanted += l.Packs
@@ -138,11 +139,11 @@ func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
 }
 
 func pageByTable(rows *tables.Reader, from []byte, visit func(*blockpb.Pack)) (next []byte) {
-	cursor := rows.Scan(textKey(tablePacks, from), tables.After(tableKey(tablePacks)))
+	cursor := rows.Scan(schema.TextKey(schema.Packs, from), tables.After(schema.TableKey(schema.Packs)))
 	defer cursor.Close()
 	for seen := 0; cursor.Valid(); cursor.Next() {
 		if seen++; seen > 2*packsPerInventoryPage || seen > 1 && rows.Overdue() {
-			return textKey(byTable, cursor.Key()[1:])
+			return schema.TextKey(byTable, cursor.Key()[1:])
 		}
 		row := &pb.Pack{}
 		cursor.Read(row)
@@ -169,11 +170,11 @@ func pageByLayouts(rows *tables.Reader, from []byte, asked func(*blockpb.Shard) 
 		}
 	}
 	if len(first) > packsPerInventoryPage {
-		first, next = first[:packsPerInventoryPage], textKey(byLayouts, first[packsPerInventoryPage])
+		first, next = first[:packsPerInventoryPage], schema.TextKey(byLayouts, first[packsPerInventoryPage])
 	}
 	for i, place := range first {
 		if i > 0 && rows.Overdue() {
-			return textKey(byLayouts, place)
+			return schema.TextKey(byLayouts, place)
 		}
 		visit(readPack(rows, packOfKey(place)).Pack)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -16,12 +17,9 @@ import (
 // A pack's layout is its scheme and the set of disks that it lies on, with any marks of faults. Packs of one layout are in the
 // same danger, and copysets keep layouts few. So the loss of a node is judged a layout at a time, and only packs in need are read.
 
-// packIDBytes is the length of a pack's ID in a key.
-const packIDBytes = 3 * 8
-
 // layoutKey is varints: the scheme, and then each disk's node and its incarnation, doubled, plus 1 if the shard is faulty.
 func layoutKey(pack *blockpb.Pack) []byte {
-	return appendLayout(tableKey(tableLayouts), shapeOf(pack), flatten(nil, pack.GetId(), pack.GetShards()))
+	return appendLayout(schema.TableKey(schema.Layouts), shapeOf(pack), flatten(nil, pack.GetId(), pack.GetShards()))
 }
 
 // shapeOf has all that a layout needs of a pack, but for its shards.
@@ -53,7 +51,7 @@ func appendLayout(key []byte, pack *flatPack, shards []flatShard) []byte {
 
 // memberKey turns a layout's key, in place, into that of one of its packs. A lane's packs lie together, since one store rebuilds them.
 func memberKey(layoutKey []byte, name packName) []byte {
-	layoutKey[0] = tableMembers
+	layoutKey[0] = schema.Members
 	return name.appendTo(append(layoutKey, byte(block.Lane(name.into(&blockpb.PackId{})))))
 }
 
@@ -66,19 +64,19 @@ func (known *blockRows) layoutOf(pack *blockpb.Pack) ([]byte, *pb.Layout) {
 func (known *blockRows) flatLayoutOf(pack *flatPack, shards []flatShard) ([]byte, *pb.Layout) {
 	row := &known.memory.layout
 	row.Packs, row.ShardBytes = 0, 0
-	return known.keep(appendLayout(known.newKey(tableLayouts), pack, shards)), row
+	return known.keep(appendLayout(known.newKey(schema.Layouts), pack, shards)), row
 }
 
 // addToLayout follows the writing of a pack's row with new shards, or new marks on them.
 func (s step) addToLayout(pack *blockpb.Pack) {
 	key, row := s.blocks.layoutOf(pack)
-	if !s.rows.Get(key, row) {
+	if !s.Rows.Get(key, row) {
 		s.countLayout(flatten(nil, pack.Id, pack.Shards), 1)
 	}
 	row.Packs++
 	row.ShardBytes += uint64(block.ShardBytes(pack.Scheme, int(pack.Size)))
-	s.batch.Put(key, row)
-	s.batch.PutValue(memberKey(key, nameOf(pack.Id)), nil)
+	s.Batch.Put(key, row)
+	s.Batch.PutValue(memberKey(key, nameOf(pack.Id)), nil)
 }
 
 // removeFromLayout takes the pack as it was when it was added.
@@ -88,25 +86,25 @@ func (s step) removeFromLayout(pack *blockpb.Pack) {
 
 func (s step) leaveLayout(pack *flatPack, shards []flatShard) {
 	key, row := s.blocks.flatLayoutOf(pack, shards)
-	if !s.rows.Get(key, row) {
-		s.rows.Fail(fmt.Errorf("the layout of pack %v has no row", pack.name))
+	if !s.Rows.Get(key, row) {
+		s.Rows.Fail(fmt.Errorf("the layout of pack %v has no row", pack.name))
 		return
 	}
 	row.ShardBytes -= pack.shardBytes()
 	if row.Packs--; row.Packs > 0 {
-		s.batch.Put(key, row)
+		s.Batch.Put(key, row)
 	} else {
-		s.batch.Delete(key)
+		s.Batch.Delete(key)
 		s.countLayout(shards, -1)
 	}
-	s.batch.Delete(memberKey(key, pack.name))
+	s.Batch.Delete(memberKey(key, pack.name))
 }
 
 func (s step) countLayout(shards []flatShard, change int64) {
 	for _, shard := range shards {
 		store := s.stores.byNode[shard.node]
 		if store == nil {
-			s.rows.Fail(fmt.Errorf("pack %v lies on a node that the log does not know", shard.namedBy))
+			s.Rows.Fail(fmt.Errorf("pack %v lies on a node that the log does not know", shard.namedBy))
 			return
 		}
 		store.Layouts, store.Used = store.Layouts+change, true
@@ -127,7 +125,7 @@ type layout struct {
 // layouts yields them in order, from the one that a member's key names, or from the first. Each is valid until the next.
 func layouts(rows *tables.Reader, from []byte) iter.Seq[*layout] {
 	return func(yield func(*layout) bool) {
-		cursor := rows.Scan(textKey(tableLayouts, from[:max(0, len(from)-1-packIDBytes)]), tables.After(tableKey(tableLayouts)))
+		cursor := rows.Scan(schema.TextKey(schema.Layouts, from[:max(0, len(from)-1-schema.PackIDBytes)]), tables.After(schema.TableKey(schema.Layouts)))
 		defer cursor.Close()
 		for l := (&layout{sample: blockpb.Pack{Scheme: &block.Scheme{}}}); cursor.Valid(); cursor.Next() {
 			l.Packs, l.ShardBytes = 0, 0
@@ -143,7 +141,7 @@ func layouts(rows *tables.Reader, from []byte) iter.Seq[*layout] {
 
 // storedSchemes reads one layout of each scheme, since their keys begin with it.
 func storedSchemes(rows *tables.Reader) (schemes []*block.Scheme) {
-	cursor := rows.ScanPrefix(tableKey(tableLayouts))
+	cursor := rows.ScanPrefix(schema.TableKey(schema.Layouts))
 	defer cursor.Close()
 	for cursor.Valid() {
 		l := &layout{sample: blockpb.Pack{Scheme: &block.Scheme{}}}
@@ -161,7 +159,7 @@ func storedSchemes(rows *tables.Reader) (schemes []*block.Scheme) {
 }
 
 func (l *layout) parse(key []byte) (sound bool) {
-	l.prefix, sound = append(append(l.prefix[:0], tableMembers), key...), true
+	l.prefix, sound = append(append(l.prefix[:0], schema.Members), key...), true
 	next := func() uint64 {
 		number, length := binary.Uvarint(key)
 		key, sound = key[max(0, length):], sound && length > 0
@@ -185,7 +183,7 @@ func (l *layout) members(rows *tables.Reader, from []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		lower := l.prefix
 		if bytes.HasPrefix(from, l.prefix[1:]) {
-			lower = textKey(tableMembers, from)
+			lower = schema.TextKey(schema.Members, from)
 		}
 		cursor := rows.Scan(lower, tables.After(l.prefix))
 		defer cursor.Close()
@@ -196,9 +194,9 @@ func (l *layout) members(rows *tables.Reader, from []byte) iter.Seq[[]byte] {
 }
 
 func memberOf(rows *tables.Reader, key, prefix []byte) []byte {
-	if len(key) != len(prefix)+1+packIDBytes {
+	if len(key) != len(prefix)+1+schema.PackIDBytes {
 		rows.Fail(fmt.Errorf("the key %x of a layout's pack is malformed", key))
-		return make([]byte, len(prefix)+packIDBytes)
+		return make([]byte, len(prefix)+schema.PackIDBytes)
 	}
 	return key[1:]
 }

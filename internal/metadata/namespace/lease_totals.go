@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -15,7 +17,7 @@ type totals struct {
 	mu      sync.Mutex
 	counted map[uint64]counted
 	// byDue has the leases in the order in which they fall idle.
-	byDue ordered
+	byDue sets.Ordered
 	// Writers are the transactions that are neither holds nor multipart uploads, with the branches.
 	holds, writers, branches uint64
 	jobs, upkeep, uncapped   staging
@@ -25,7 +27,7 @@ type totals struct {
 	// uploadsInto has the multipart uploads by the ref that they are to end in.
 	uploadsInto map[string]map[uint64]bool
 	// These have the transactions that have written bytes, and those that have written or reserved any.
-	written, writtenOrReserved ordered
+	written, writtenOrReserved sets.Ordered
 	byHolder                   map[string]*holderTotals
 	activity                   activities
 }
@@ -51,7 +53,7 @@ type holderTotals struct {
 	// jobBytes, and their part in transactions, leave out the spills. The maps split them up.
 	jobBytes, transactionJobBytes uint64
 	byJob, transactionsByJob      map[uint64]uint64
-	written                       ordered
+	written                       sets.Ordered
 }
 
 func totalsOf(open []*pb.Lease) *totals {
@@ -85,16 +87,16 @@ func (t *totals) recount(id uint64, lease *pb.Lease) {
 	if lease == nil {
 		delete(t.counted, id)
 	} else {
-		now = counted{lease: lease, dueMs: later(lease.RenewedMs, lease.LifeMs), staged: stagedBytes(lease), uncapped: lease.Uncapped, usedMs: lease.RenewedMs}
+		now = counted{lease: lease, dueMs: schema.Later(lease.RenewedMs, lease.LifeMs), staged: stagedBytes(lease), uncapped: lease.Uncapped, usedMs: lease.RenewedMs}
 		if now.parts = t.parts[id]; lease.Transaction != nil && t.uploading[id] > now.parts {
-			now.usedMs = never
+			now.usedMs = schema.Never
 		}
-		now.unused = less(lease.Transaction.GetReservedBytes(), now.staged+t.uploading[id])
+		now.unused = schema.Less(lease.Transaction.GetReservedBytes(), now.staged+t.uploading[id])
 		t.counted[id] = now
 	}
 	if was.lease != now.lease || was.dueMs != now.dueMs {
-		t.byDue.set(rank{was.dueMs, id}, false)
-		t.byDue.set(rank{now.dueMs, id}, now.lease != nil)
+		t.byDue.Set(sets.Rank{Value: was.dueMs, ID: id}, false)
+		t.byDue.Set(sets.Rank{Value: now.dueMs, ID: id}, now.lease != nil)
 	}
 	t.activity.add(was, false)
 	t.activity.add(now, true)
@@ -131,8 +133,8 @@ func (t *totals) add(c counted, in bool) {
 	if txn != nil {
 		room.storedBytes += one * c.staged
 		room.transactionBytes += one * c.heldBytes()
-		t.written.set(rank{value: lease.Id}, in && !c.uncapped && c.hasWritten())
-		t.writtenOrReserved.set(rank{value: lease.Id}, in && !c.uncapped && (c.hasWritten() || txn.ReservedBytes > 0))
+		t.written.Set(sets.Rank{Value: lease.Id}, in && !c.uncapped && c.hasWritten())
+		t.writtenOrReserved.Set(sets.Rank{Value: lease.Id}, in && !c.uncapped && (c.hasWritten() || txn.ReservedBytes > 0))
 		if txn.Kind == pb.Transaction_KIND_READ_ONLY {
 			t.holds += one
 		} else if txn.Upload == nil {
@@ -184,7 +186,7 @@ func (h *holderTotals) add(c counted, in bool) {
 		h.transactionBytes += one * c.heldBytes()
 		h.transactionJobBytes += one * c.jobBytes()
 		addTo(h.transactionsByJob, jobOf(c.lease), one*c.jobBytes())
-		h.written.set(rank{value: c.lease.Id}, in && c.hasWritten())
+		h.written.Set(sets.Rank{Value: c.lease.Id}, in && c.hasWritten())
 	}
 }
 
@@ -193,7 +195,7 @@ func (c counted) hasWritten() bool { return c.lease.ForTransaction == 0 && c.sta
 
 // heldBytes is what a transaction has written or reserved, but for what its multipart uploads have taken of that.
 func (c counted) heldBytes() uint64 {
-	return max(c.staged, less(c.lease.Transaction.ReservedBytes, c.parts))
+	return max(c.staged, schema.Less(c.lease.Transaction.ReservedBytes, c.parts))
 }
 
 // jobBytes is 0 for a spill, which may be the very upload's that asks. If it is not, its own upload has a lease too, or it is being committed.
@@ -224,7 +226,7 @@ func (t *totals) staging(upkeep bool) staging {
 		return t.upkeep
 	}
 	s := t.jobs
-	s.youngest, s.youngestHolder = t.written.last(), t.writtenOrReserved.last()
+	s.youngest, s.youngestHolder = t.written.Last(), t.writtenOrReserved.Last()
 	return s
 }
 
@@ -245,9 +247,9 @@ func (t *totals) countInto(open *pb.OpenCounts) *pb.OpenCounts {
 
 // countOpen ends every entry, so that the header does not depend on how entries are batched.
 func (s step) countOpen() {
-	if s.header.Open != nil {
-		s.leases.countInto(s.header.Open)
-	} else if s.header.Level >= level.One {
-		s.header.Open = s.leases.counts()
+	if s.Header.Open != nil {
+		s.leases.countInto(s.Header.Open)
+	} else if s.Header.Level >= level.One {
+		s.Header.Open = s.leases.counts()
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -38,17 +39,17 @@ func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64
 		}
 		switch t := lease.Transaction; {
 		case lease.ForTransaction != 0:
-			unused[lease.ForTransaction] = less(unused[lease.ForTransaction], staged)
+			unused[lease.ForTransaction] = schema.Less(unused[lease.ForTransaction], staged)
 			if t != nil && !lease.Uncapped {
 				s.transactionBytes += staged
 				s.storedBytes += staged
 			}
 		case lease.Uncapped:
-			unused[id] = less(t.GetReservedBytes(), staged)
+			unused[id] = schema.Less(t.GetReservedBytes(), staged)
 		case t != nil:
-			s.transactionBytes += max(staged, less(t.ReservedBytes, parts[id]))
+			s.transactionBytes += max(staged, schema.Less(t.ReservedBytes, parts[id]))
 			s.storedBytes += stagedBytes(lease)
-			if unused[id] = less(t.ReservedBytes, staged); max(staged, parts[id], t.ReservedBytes) > 0 {
+			if unused[id] = schema.Less(t.ReservedBytes, staged); max(staged, parts[id], t.ReservedBytes) > 0 {
 				s.youngestHolder = id
 			}
 			if staged+parts[id] > 0 {
@@ -80,7 +81,7 @@ func walkHoldings(open map[uint64]*pb.Lease, unused map[uint64]uint64, asking *p
 		}
 		all = holding{all.bytes + bytes, all.otherJobsBytes + other}
 		if t != nil {
-			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), less(t.ReservedBytes, parts[lease.Id])), inTransactions.otherJobsBytes + other}
+			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), schema.Less(t.ReservedBytes, parts[lease.Id])), inTransactions.otherJobsBytes + other}
 			if lease.ForTransaction == 0 && stagedBytes(lease)+parts[lease.Id] > 0 {
 				last = max(last, lease.Id)
 			}
@@ -95,9 +96,9 @@ func (l leases) checkTotals() error {
 	if got := l.staging(false); got != want {
 		return fmt.Errorf("staging is %+v, want %+v", got, want)
 	}
-	dueMs := uint64(never)
+	dueMs := uint64(schema.Never)
 	for id, lease := range l.open {
-		dueMs = min(dueMs, later(lease.RenewedMs, lease.LifeMs))
+		dueMs = min(dueMs, schema.Later(lease.RenewedMs, lease.LifeMs))
 		if got := l.counted[id].unused; got != unused[id] {
 			return fmt.Errorf("lease %d has %d bytes unused, want %d", id, got, unused[id])
 		}
@@ -112,9 +113,9 @@ func (l leases) checkTotals() error {
 	sums := func(t *totals) string {
 		active := map[string]string{}
 		for holder, a := range t.activity {
-			active[holder] = fmt.Sprint(a.bytes, slices.Collect(a.latestFirst.all()))
+			active[holder] = fmt.Sprint(a.bytes, slices.Collect(a.latestFirst.All()))
 		}
-		return fmt.Sprint(len(t.counted), t.holds, t.writers, t.branches, t.upkeep, t.uncapped, active, t.uploading, len(t.byHolder), slices.Collect(t.byDue.all()))
+		return fmt.Sprint(len(t.counted), t.holds, t.writers, t.branches, t.upkeep, t.uncapped, active, t.uploading, len(t.byHolder), slices.Collect(t.byDue.All()))
 	}
 	if l.dueMs() != dueMs || sums(l.totals) != sums(anew) {
 		return fmt.Errorf("the totals are %s and due at %d, want %s and %d", sums(l.totals), l.dueMs(), sums(anew), dueMs)
@@ -130,7 +131,7 @@ func TestTheTotalsAreWhatGoingThroughTheLeasesGives(t *testing.T) {
 
 func compareTotals(t *testing.T, mostBytes uint64) {
 	b, dice, refs := newRig(t), rand.New(rand.NewPCG(1, 2)), []string{""}
-	b.lease = b.reserve(&pb.Reserve{LifeMs: never, NeedBytes: 1 << 20}).Lease.Id
+	b.lease = b.reserve(&pb.Reserve{LifeMs: schema.Never, NeedBytes: 1 << 20}).Lease.Id
 	for i := range 3000 {
 		holder, ref, bytes := []string{"", "a", "b"}[dice.IntN(3)], refs[len(refs)-1-dice.IntN(min(len(refs), 20))], dice.Uint64N(3)*dice.Uint64N(mostBytes)
 		ids := slices.Sorted(maps.Keys(b.machine.leases.open))
@@ -234,30 +235,4 @@ func TestALeaderRefusesJustTheBeginningsThatItsLogWould(t *testing.T) {
 	}
 	b.must(b.machine.Admit(fuzztest.Encode(b.beginning("modest", 0))))
 	b.must(b.machine.Admit(fuzztest.Encode(b.request(three(), put("a", "x")))))
-}
-
-func TestAnOrderedSetAgreesWithASortedListAndKeepsItsRunsShort(t *testing.T) {
-	t.Parallel()
-	var set ordered
-	var list []uint64
-	dice := rand.New(rand.NewPCG(3, 4))
-	for i := range 40_000 {
-		value, member := dice.Uint64N(2000), dice.IntN(10_000) < 12_000-i%20_000
-		set.set(rank{value: value}, member)
-		if at, found := slices.BinarySearch(list, value); member && !found {
-			list = slices.Insert(list, at, value)
-		} else if !member && found {
-			list = slices.Delete(list, at, at+1)
-		}
-		from, first, last := dice.Uint64N(2001), uint64(never), uint64(0)
-		if at, _ := slices.BinarySearch(list, from); at < len(list) {
-			first = list[at]
-		}
-		if len(list) > 0 {
-			last = list[len(list)-1]
-		}
-		if set.firstFrom(from) != first || set.last() != last || slices.ContainsFunc(set.runs, func(run []rank) bool { return len(run) > maxRun }) {
-			t.Fatalf("from %d, after %d changes, it has %v, want %v", from, i, set.runs, list)
-		}
-	}
 }

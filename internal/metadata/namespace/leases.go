@@ -4,6 +4,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -31,7 +33,7 @@ func loadLeases(rows *tables.Reader) leases {
 // OpenLeases reads the leases that have not ended.
 func OpenLeases(rows *tables.Reader) []*pb.Lease {
 	var open []*pb.Lease
-	cursor := rows.ScanPrefix(tableKey(tableLeases))
+	cursor := rows.ScanPrefix(schema.TableKey(schema.Leases))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		lease := &pb.Lease{}
@@ -44,9 +46,9 @@ func OpenLeases(rows *tables.Reader) []*pb.Lease {
 func (l leases) save(batch *tables.Batch) {
 	for id := range l.changed {
 		if lease := l.open[id]; lease != nil {
-			batch.Put(numberKey(tableLeases, id), lease)
+			batch.Put(schema.NumberKey(schema.Leases, id), lease)
 		} else {
-			batch.Delete(numberKey(tableLeases, id))
+			batch.Delete(schema.NumberKey(schema.Leases, id))
 		}
 	}
 	clear(l.changed)
@@ -67,22 +69,22 @@ func (l leases) end(id uint64) {
 }
 
 // dueMs returns a logged time before which no lease falls idle.
-func (l leases) dueMs() uint64 { return l.byDue.firstFrom(0) }
+func (l leases) dueMs() uint64 { return l.byDue.FirstFrom(0) }
 
 // IdleLeases returns the endings of some leases that their holders have left, the longest left first. It reads no row of any other,
 // but for those that the log is at work on. Any goroutine may call it, at any time.
 func (m *Machine) IdleLeases(rows *tables.Reader, loggedMs uint64, most int) (endings []*pb.EndLease) {
 	var due []uint64
 	m.leases.mu.Lock()
-	for lease := range m.leases.byDue.all() {
-		if lease.value > loggedMs || len(due) == most+maxWorking+maxCommitting {
+	for lease := range m.leases.byDue.All() {
+		if lease.Value > loggedMs || len(due) == most+maxWorking+maxCommitting {
 			break
 		}
-		due = append(due, lease.id)
+		due = append(due, lease.ID)
 	}
 	m.leases.mu.Unlock()
 	for _, id := range due {
-		if lease := (&pb.Lease{}); len(endings) < most && rows.Get(numberKey(tableLeases, id), lease) && Idle(lease, loggedMs) && rows.Err() == nil {
+		if lease := (&pb.Lease{}); len(endings) < most && rows.Get(schema.NumberKey(schema.Leases, id), lease) && Idle(lease, loggedMs) && rows.Err() == nil {
 			endings = append(endings, &pb.EndLease{Lease: id, RenewalsSeen: &lease.Renewals})
 		}
 	}
@@ -91,14 +93,14 @@ func (m *Machine) IdleLeases(rows *tables.Reader, loggedMs uint64, most int) (en
 
 // tendLeases applies what rides with a command.
 func (s step) tendLeases(command *pb.Command, result *pb.Result) {
-	if s.header.SealIndex != 0 {
+	if s.Header.SealIndex != 0 {
 		return
 	}
 	for _, end := range command.AlsoEnd[:min(len(command.AlsoEnd), MaxEndings)] {
 		s.endLease(end)
 	}
 	// A lease's ID is its entry's index, so an entry opens one at most.
-	if _, opened := s.leases.changed[s.index]; command.AlsoReserve != nil && !opened {
+	if _, opened := s.leases.changed[s.Index]; command.AlsoReserve != nil && !opened {
 		result.Reserved = s.reserve(command.AlsoReserve)
 	}
 }
@@ -107,31 +109,31 @@ func (s step) reserve(r *pb.Reserve) *pb.Result {
 	lease := s.leases.open[r.GetLease()]
 	switch {
 	case r.GetLease() != 0 && (lease == nil || lease.Transaction != nil):
-		return failed(errs.New(errs.Unavailable, "the upload's lease has ended; nothing was applied"))
-	case lease == nil && len(s.leases.open) >= s.leases.mostOpen(s.header.Level):
-		return failed(errTooManyLeases())
+		return apply.Failed(errs.New(errs.Unavailable, "the upload's lease has ended; nothing was applied"))
+	case lease == nil && len(s.leases.open) >= s.leases.mostOpen(s.Header.Level):
+		return apply.Failed(errTooManyLeases())
 	case lease == nil:
-		lease = &pb.Lease{Id: s.index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: s.payerFor(r.GetTransaction())}
+		lease = &pb.Lease{Id: s.Index, LifeMs: r.GetLifeMs(), Upkeep: r.GetUpkeep(), Own: r.GetOwn(), ForTransaction: s.payerFor(r.GetTransaction())}
 		lease.Holder = r.GetHolder()
 	}
 	budgetBytes, freeBytes, err := s.grant(lease, r)
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	// What is only announced does not go beyond the cap. Nothing will refuse this upload more, so it takes its room as its bytes come.
-	if lease.Id == s.index && lease.Uncapped && s.header.Settings.GetQuotaBytes() == 0 && s.header.Level >= level.Two {
+	if lease.Id == s.Index && lease.Uncapped && s.Header.Settings.GetQuotaBytes() == 0 && s.Header.Level >= level.Two {
 		budgetBytes = min(budgetBytes, smallPublishBytes)
 	}
 	giveBack := lease.BudgetBytes > r.GetNeedBytes() && s.spareIsWanted(lease)
 	lease.BudgetBytes = budgetBytes
-	s.leases.renew(lease, s.header.LoggedMs)
+	s.leases.renew(lease, s.Header.LoggedMs)
 	return &pb.Result{Lease: lease.CloneVT(), Header: s.headerForLease(lease), FreeBytes: freeBytes, GiveBack: giveBack}
 }
 
 // Idle reports whether a lease has gone unused for its whole life. One that the log is at work on is in use.
 func Idle(lease *pb.Lease, loggedMs uint64) bool {
 	t := lease.Transaction
-	return later(lease.RenewedMs, lease.LifeMs) <= loggedMs && len(t.GetJobs()) == 0 && t.GetCommit() == nil
+	return schema.Later(lease.RenewedMs, lease.LifeMs) <= loggedMs && len(t.GetJobs()) == 0 && t.GetCommit() == nil
 }
 
 func (s step) endLease(end *pb.EndLease) *pb.Result {
@@ -141,7 +143,7 @@ func (s step) endLease(end *pb.EndLease) *pb.Result {
 	case lease.Transaction == nil:
 		s.leases.end(lease.Id)
 		s.garbage.Ended = append(s.garbage.Ended, lease.Id)
-	case Idle(lease, s.header.LoggedMs):
+	case Idle(lease, s.Header.LoggedMs):
 		s.discard(lease, nil)
 	}
 	return &pb.Result{}
@@ -149,11 +151,11 @@ func (s step) endLease(end *pb.EndLease) *pb.Result {
 
 // headerForLease has what a lease's holder needs to know.
 func (s step) headerForLease(lease *pb.Lease) *pb.Header {
-	if s.header.Level == level.Zero {
-		return s.header.CloneVT()
+	if s.Header.Level == level.Zero {
+		return s.Header.CloneVT()
 	}
-	h := &pb.Header{Settings: s.header.Settings.CloneVT(), RawBytes: s.header.RawBytes}
-	if s.header.Level >= level.Two {
+	h := &pb.Header{Settings: s.Header.Settings.CloneVT(), RawBytes: s.Header.RawBytes}
+	if s.Header.Level >= level.Two {
 		h.RawBytes += s.othersUploadBytes(lease)
 	}
 	return h
@@ -162,11 +164,11 @@ func (s step) headerForLease(lease *pb.Lease) *pb.Header {
 // othersUploadBytes is about what the large uploads that are under way take on the disks, but for that of a lease.
 func (s step) othersUploadBytes(lease *pb.Lease) (bytes uint64) {
 	for _, room := range [...]staging{s.leases.jobs, s.leases.uncapped} {
-		bytes += less(room.bytes, room.transactionBytes+room.sharedBytes)
+		bytes += schema.Less(room.bytes, room.transactionBytes+room.sharedBytes)
 	}
 	if lease.Own && !lease.Upkeep {
-		bytes = less(bytes, stagedBytes(lease))
+		bytes = schema.Less(bytes, stagedBytes(lease))
 	}
-	scheme := block.SchemeFor(s.header.Settings, "", block.MaxBytes)
+	scheme := block.SchemeFor(s.Header.Settings, "", block.MaxBytes)
 	return bytes / uint64(max(1, scheme.GetData())) * uint64(block.Width(scheme))
 }

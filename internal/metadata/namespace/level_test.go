@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -57,7 +58,7 @@ func TestALevelThatThisBuildLacksStopsTheReplica(t *testing.T) {
 
 	later := b.db.Batch(b.group)
 	defer later.Close()
-	later.Put(tableKey(tableHeader), &pb.Header{Level: level.Newest + 1})
+	later.Put(schema.TableKey(schema.Header), &pb.Header{Level: level.Newest + 1})
 	if _, err := Open(&later.Reader); err == nil {
 		t.Error("the rows were opened")
 	}

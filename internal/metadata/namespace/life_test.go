@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/hugepages"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -135,7 +136,7 @@ func benchmarkLife(t *testing.B, m traffic) {
 
 func warmLife(t *testing.B, m traffic) *life {
 	hugepages.Prefer(2 << 30) // As a node does.
-	db, err := tables.Open(tables.Options{Dir: t.TempDir(), Parts: Parts(), Unordered: Unordered(), MemoryBytes: m.tableBytes})
+	db, err := tables.Open(tables.Options{Dir: t.TempDir(), Parts: schema.Parts(), Unordered: schema.Unordered(), MemoryBytes: m.tableBytes})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,13 +8,14 @@
 package namespace
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -61,26 +62,18 @@ func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin, mirrorOf ui
 	if mirrorOf != 0 {
 		header.Mirror = &varvepb.Mirror{SourceId: mirrorOf}
 	}
-	batch.Put(tableKey(tableHeader), header)
+	batch.Put(schema.TableKey(schema.Header), header)
 }
 
 // Open resumes from a namespace's rows.
 func Open(rows *tables.Reader) (*Machine, error) {
-	m := &Machine{header: readHeader(rows), leases: loadLeases(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
+	m := &Machine{header: schema.ReadHeader(rows), leases: loadLeases(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
 	m.outcomes, m.owedBytes, m.maxTombstones = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit), maxTombstones
 	m.leftWeak = leftWeak(rows, m.header)
 	return m, rows.Err()
-}
-
-func readHeader(rows *tables.Reader) *pb.Header {
-	header := &pb.Header{}
-	if !rows.Get(tableKey(tableHeader), header) {
-		rows.Fail(errors.New("the namespace has no header"))
-	}
-	return header
 }
 
 // Progress is what a leader needs to know of the state to prepare its next entries.
@@ -141,7 +134,7 @@ func (m *Machine) Progress() Progress {
 	h := m.header
 	p := Progress{
 		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head, Level: h.Level,
-		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: never, AdvanceMs: never, LeasesDueMs: never,
+		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: schema.Never, AdvanceMs: schema.Never, LeasesDueMs: schema.Never,
 		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
@@ -169,11 +162,8 @@ func (m *Machine) Trouble() [3]uint64 {
 type step struct {
 	*Machine
 	*scratch
-	rows *tables.Reader
 	// fallbacksAsked says that their stores have been asked about the commit, and so know more than the rows.
 	fallbacksAsked bool
-	// halvings makes this step's pieces smaller.
-	halvings int
 }
 
 // Apply runs the Entry at an index of the log.
@@ -190,27 +180,30 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 		return nil
 	}
 	if d.commandErr != nil {
-		return failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
+		return apply.Failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
 	}
-	memory.applying = applying{batch: batch, blocks: &memory.touched, index: index, unixMs: entry.UnixMs, loggedBy: formatOf(entry)}
-	s := step{Machine: m, scratch: memory, rows: &batch.Reader}
-	if s.header.Level < entry.Level {
-		if s.takeUpOldRaises(); s.header.Level == level.Zero {
-			s.header.DeletionsForgotten = s.header.Oldest // That level has noted none.
+	memory.applying = applying{blocks: &memory.touched, Context: apply.Context{
+		Header: m.header, Rows: &batch.Reader, Batch: batch, Arena: &memory.arena,
+		Index: index, UnixMs: entry.UnixMs, LoggedBy: apply.FormatOf(entry), PieceWork: m.pieceWork, TouchedBlocks: &memory.touched.touched,
+	}}
+	s := step{Machine: m, scratch: memory}
+	if s.Header.Level < entry.Level {
+		if s.takeUpOldRaises(); s.Header.Level == level.Zero {
+			s.Header.DeletionsForgotten = s.Header.Oldest // That level has noted none.
 		}
-		if s.header.Level < level.Two && entry.Level >= level.Two {
+		if s.Header.Level < level.Two && entry.Level >= level.Two {
 			s.takeUpWeakBlocks(entry.FirstSettings)
 		}
-		s.header.Level = entry.Level
+		s.Header.Level = entry.Level
 	}
-	s.blocks.levelZero = s.header.Level == level.Zero
+	s.blocks.levelZero = s.Header.Level == level.Zero
 	s.passTime(entry)
-	s.header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
+	s.Header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.recheckRaises()
 	if m.wasPiece = d.isPiece(); m.wasPiece {
-		s.halvings = int(min(entry.Halvings, MaxHalvings))
+		s.Halvings = int(min(entry.Halvings, MaxHalvings))
 	}
-	started := s.budget().used()
+	started := s.WorkDone()
 	var result *pb.Result
 	if command.Request != nil {
 		result = s.once(command)
@@ -224,14 +217,14 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 		s.garbage.addEarly(command.GetCommit().GetPacks()...)
 	}
 	// A swap or a release is long enough as it is, and makes nothing to collect.
-	if command.GetAdvance() == nil && command.GetSwap() == nil && (command.GetRelieve() == nil || s.header.Level == level.Zero) {
-		s.payDebt(s.budget().used() - started)
+	if command.GetAdvance() == nil && command.GetSwap() == nil && (command.GetRelieve() == nil || s.Header.Level == level.Zero) {
+		s.payDebt(s.WorkDone() - started)
 	}
 	s.saveBlocks()
 	s.countOpen()
 	s.answered.save(batch, index)
 	if result.Outcome != nil {
-		result.Outcome.LoggedMs = s.header.LoggedMs
+		result.Outcome.LoggedMs = s.Header.LoggedMs
 	}
 	return s.awaitBackup(result)
 }
@@ -241,15 +234,15 @@ func (m *Machine) AppliedPiece() bool { return m.wasPiece }
 
 // Finish writes the rows that are kept in memory. Call it before each batch commits.
 func (m *Machine) Finish(batch *tables.Batch) {
-	batch.Put(tableKey(tableHeader), m.header)
+	batch.Put(schema.TableKey(schema.Header), m.header)
 	m.leases.save(batch)
 	m.leftWeak = leftWeak(&batch.Reader, m.header)
 }
 
 // serve runs a client's request.
 func (s step) serve(command *pb.Command) *pb.Result {
-	if s.header.Mirror != nil && !s.mirrorTakes(command) {
-		return failed(errMirror())
+	if s.Header.Mirror != nil && !s.mirrorTakes(command) {
+		return apply.Failed(errMirror())
 	}
 	switch op := command.Op.(type) {
 	case *pb.Command_Import:
@@ -269,18 +262,18 @@ func (s step) serve(command *pb.Command) *pb.Result {
 	case *pb.Command_Configure:
 		return s.configure(op.Configure, command.IfRetention)
 	case *pb.Command_Settle:
-		return failed(errs.New(errs.Unavailable, "the request had not reached the log, and is now cancelled; nothing was applied"))
+		return apply.Failed(errs.New(errs.Unavailable, "the request had not reached the log, and is now cancelled; nothing was applied"))
 	}
-	return failed(errs.New(errs.Invalid, "that command takes no request ID"))
+	return apply.Failed(errs.New(errs.Invalid, "that command takes no request ID"))
 }
 
 // upkeep runs a command that does no harm if it is repeated.
 func (s step) upkeep(command *pb.Command) *pb.Result {
-	if s.header.SealIndex != 0 && command.GetSeal() == nil {
-		return failed(errSealed())
+	if s.Header.SealIndex != 0 && command.GetSeal() == nil {
+		return apply.Failed(errSealed())
 	}
-	if s.header.Mirror != nil && !s.mirrorTakes(command) {
-		return failed(errMirror())
+	if s.Header.Mirror != nil && !s.mirrorTakes(command) {
+		return apply.Failed(errMirror())
 	}
 	switch op := command.Op.(type) {
 	case *pb.Command_Reserve:
@@ -324,7 +317,7 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 	case *pb.Command_Fence:
 		return s.fence(op.Fence)
 	}
-	return failed(errs.New(errs.Invalid, "that command needs a request ID"))
+	return apply.Failed(errs.New(errs.Invalid, "that command needs a request ID"))
 }
 
 // advance gives each kind of large work one piece, so that none starves another.
@@ -332,71 +325,41 @@ func (s step) advance() *pb.Result {
 	s.work()
 	s.advanceStagedCommit()
 	s.catchUp()
-	return &pb.Result{More: s.header.Behind}
+	return &pb.Result{More: s.Header.Behind}
 }
-
-// budget is the work that is left for one piece. A row is never split, so a piece may overrun by one.
-type budget struct {
-	rows   *tables.Reader
-	blocks *blockRows
-	until  int
-}
-
-func (s step) budget() budget {
-	b := budget{rows: s.rows, blocks: s.blocks}
-	b.until = b.used() + max(1, s.pieceWork>>s.halvings)
-	return b
-}
-
-// used counts in what it will cost to save the block rows.
-func (b budget) used() int { return b.rows.Work() + 4*b.blocks.touched() }
-
-func (b budget) spent() bool { return b.used() >= b.until }
 
 // seal makes the namespace refuse everything from now on, which is what lets the root delete it (rule 5).
 func (s step) seal(seal *pb.Seal) *pb.Result {
-	if s.header.SealIndex == 0 {
+	if s.Header.SealIndex == 0 {
 		if refused := s.refuseFenced(seal.GetTurn()); refused != nil {
 			return refused
 		} else if seal.GetTurn() != nil {
 			s.fence(seal.Turn) // In case it is refused.
 		}
-		if seal.GetIfMirror() && s.header.Mirror == nil {
-			return failed(errNoMirror())
+		if seal.GetIfMirror() && s.Header.Mirror == nil {
+			return apply.Failed(errNoMirror())
 		}
 		transactions := s.leases.writers
-		if !seal.GetIfMirror() && (s.header.Snapshots > 0 || transactions > 0) {
-			return failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
-				s.header.Snapshots, transactions))
+		if !seal.GetIfMirror() && (s.Header.Snapshots > 0 || transactions > 0) {
+			return apply.Failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
+				s.Header.Snapshots, transactions))
 		}
-		if seal.GetIfEmpty() && s.header.Files > 0 {
-			return failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.header.Files))
+		if seal.GetIfEmpty() && s.Header.Files > 0 {
+			return apply.Failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.Header.Files))
 		}
-		if seal.GetIfNoHistory() && s.header.Oldest < s.header.Head {
-			return failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", countOlder(s.header)))
+		if seal.GetIfNoHistory() && s.Header.Oldest < s.Header.Head {
+			return apply.Failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", countOlder(s.Header)))
 		}
-		s.header.SealIndex = s.index
-		if s.header.Level == level.Zero {
-			s.rows.Uncounted(func() { s.header.Retried = s.listRetried() })
+		s.Header.SealIndex = s.Index
+		if s.Header.Level == level.Zero {
+			s.Rows.Uncounted(func() { s.Header.Retried = s.listRetried() })
 		}
 	}
-	return &pb.Result{Header: s.header.CloneVT()}
+	return &pb.Result{Header: s.Header.CloneVT()}
 }
 
 func errSealed() *errs.Error {
 	err := errs.New(errs.NotFound, "the namespace has been deleted")
 	err.StaleRequest = true
 	return err
-}
-
-func failed(err error) *pb.Result { return &pb.Result{Error: errs.From(err, errs.Invalid)} }
-
-func succeeded(version uint64) *pb.Result {
-	return &pb.Result{Outcome: &varvepb.Outcome{Version: version}}
-}
-
-// marked reports whether there is a Mark, or any other row.
-func marked(rows *tables.Reader, key []byte) bool {
-	_, found := rows.Value(key)
-	return found
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -33,8 +34,8 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 	if last == 0 {
 		return 0, nil
 	}
-	first = ordinalOf(h, first)
-	stretches, err := o.readUpTo(versions, h, first, ordinalOf(h, last))
+	first = schema.OrdinalOf(h, first)
+	stretches, err := o.readUpTo(versions, h, first, schema.OrdinalOf(h, last))
 	// The version is in the last stretch that has such a time. Of the others, only one that has partly expired need be read.
 	for len(stretches) > 0 && stretches[len(stretches)-1].earliestMs > unixMs {
 		stretches = stretches[:len(stretches)-1]
@@ -47,14 +48,14 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 			passed = true
 		case s.latestMs > unixMs:
 			for ordinal := max(s.first, first); ordinal <= s.last; ordinal++ {
-				if version := versionAt(h, ordinal); versions.read(version).GetUnixMs() > unixMs {
+				if version := schema.VersionAt(h, ordinal); versions.read(version).GetUnixMs() > unixMs {
 					passed = true
 				} else if passed {
 					found = version
 				}
 			}
 		case passed:
-			found = versionAt(h, s.last)
+			found = schema.VersionAt(h, s.last)
 		}
 	}
 	return found, err
@@ -69,7 +70,7 @@ func lastUnnoted(versions *versionReader, h *pb.Header, from uint64) uint64 {
 	for setback := h.LastSetback; setback > from; {
 		previous := versions.read(setback).GetPreviousSetback()
 		if previous == 0 {
-			return versionsBack(h, setback, 1)
+			return schema.VersionsBack(h, setback, 1)
 		}
 		setback = min(previous, setback-1)
 	}
@@ -88,10 +89,10 @@ func (o *OldTimes) readUpTo(versions *versionReader, h *pb.Header, first, last u
 	if first > last {
 		return stretches, nil
 	}
-	for more := true; more; more = first <= last && !spent(versions.rows) {
+	for more := true; more; more = first <= last && !schema.PageIsSpent(versions.rows) {
 		s := stretch{first: first, last: min(first+stretchVersions-1, last), earliestMs: math.MaxInt64, latestMs: math.MinInt64}
 		for ; first <= s.last; first++ {
-			unixMs := versions.read(versionAt(h, first)).GetUnixMs()
+			unixMs := versions.read(schema.VersionAt(h, first)).GetUnixMs()
 			s.earliestMs, s.latestMs = min(s.earliestMs, unixMs), max(s.latestMs, unixMs)
 		}
 		stretches = append(stretches, s)

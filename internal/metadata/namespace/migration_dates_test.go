@@ -3,6 +3,7 @@ package namespace
 import (
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -20,7 +21,7 @@ func TestADateReadsFewOldVersionsAgainThoughEveryStretchHasAWrongTime(t *testing
 			times[i] = 7_200_000
 		}
 	}
-	b.commitAtTimes(format2, times...)
+	b.commitAtTimes(apply.Format2, times...)
 	b.wantChecked(kept, 7_200_000, uint64(len(times)))
 	work := func(version uint64) int {
 		rows := b.db.View(b.group)
@@ -39,11 +40,11 @@ func TestADateReadsFewOldVersionsAgainThoughEveryStretchHasAWrongTime(t *testing
 func TestACheckOfADateIsNotMisledByTimesThatWereReadAfterAnExpiry(t *testing.T) {
 	for _, readBefore := range []bool{false, true} {
 		b, kept := newRig(t), &OldTimes{}
-		b.commitAtTimes(format2, 1000)
+		b.commitAtTimes(apply.Format2, 1000)
 		if readBefore {
 			b.wantChecked(kept, 1000, 1)
 		}
-		b.commitAtTimes(format2, 2000, 7_203_000, 4000, 5000, 6000)
+		b.commitAtTimes(apply.Format2, 2000, 7_203_000, 4000, 5000, 6000)
 		earlier := b.db.View(b.group)
 		defer earlier.Close()
 		b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(2))}}})

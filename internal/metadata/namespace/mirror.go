@@ -10,6 +10,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -28,7 +30,7 @@ const (
 
 // mirrorTakes reports whether a command leaves a mirror's versions, snapshots and branches as its source has them.
 func (s step) mirrorTakes(command *pb.Command) bool {
-	switch m := s.header.Mirror; op := command.Op.(type) {
+	switch m := s.Header.Mirror; op := command.Op.(type) {
 	case *pb.Command_Commit:
 		return len(op.Commit.GetChanges()) == 0 // It only brings blocks.
 	case *pb.Command_CommitTransaction:
@@ -66,21 +68,21 @@ func ImportsAtLevelTwo(r *varvepb.ImportRequest) bool {
 }
 
 func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
-	switch m := s.header.Mirror; {
+	switch m := s.Header.Mirror; {
 	case m == nil:
-		return failed(errNoMirror())
+		return apply.Failed(errNoMirror())
 	case m.SourceId != command.GetRequest().GetSourceId():
-		return failed(errs.New(errs.Conflict, "the namespace is a mirror of another source; nothing was applied"))
+		return apply.Failed(errs.New(errs.Conflict, "the namespace is a mirror of another source; nothing was applied"))
 	case command.Unconfirmed != nil:
-		return failed(command.Unconfirmed)
-	case s.header.Level < level.Two && ImportsAtLevelTwo(command.Request):
-		return failed(errLevelLags())
+		return apply.Failed(command.Unconfirmed)
+	case s.Header.Level < level.Two && ImportsAtLevelTwo(command.Request):
+		return apply.Failed(errLevelLags())
 	}
 	switch step := command.Request.Step.(type) {
 	case *varvepb.ImportRequest_Source:
 		if isText(step.Source, maxSourceBytes) {
-			s.header.Mirror.Source = step.Source
-			return succeeded(s.header.Head)
+			s.Header.Mirror.Source = step.Source
+			return apply.Succeeded(s.Header.Head)
 		}
 	case *varvepb.ImportRequest_Versions:
 		return s.importVersions(step.Versions.GetVersions(), id)
@@ -104,56 +106,56 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 	case *varvepb.ImportRequest_Finish:
 		return s.finishMirror(step.Finish, command.NextVersion)
 	}
-	return failed(errs.New(errs.Invalid, "the import has no step, or a source of over %d bytes", maxSourceBytes))
+	return apply.Failed(errs.New(errs.Invalid, "the import has no step, or a source of over %d bytes", maxSourceBytes))
 }
 
 // backdate gives what the entry does a time of the source's, until restore is called.
 func (s step) backdate(unixMs int64) (restore func()) {
-	now := s.unixMs
-	s.unixMs = unixMs
-	return func() { s.unixMs = now }
+	now := s.UnixMs
+	s.UnixMs = unixMs
+	return func() { s.UnixMs = now }
 }
 
 // importSnapshots passes over those that it has, even if the source has removed them since.
 func (s step) importSnapshots(snapshots []*varvepb.Snapshot) *pb.Result {
 	for i, snapshot := range snapshots {
 		if i == snapshotsPerPage || i > 0 && snapshot.GetName() <= snapshots[i-1].GetName() {
-			return failed(errs.New(errs.Invalid, "import at most %d snapshots at once, in the order of their names", snapshotsPerPage))
+			return apply.Failed(errs.New(errs.Invalid, "import at most %d snapshots at once, in the order of their names", snapshotsPerPage))
 		}
 		if err := s.checkImportedSnapshot(snapshot); err != nil {
-			return failed(err)
+			return apply.Failed(err)
 		}
 	}
 	for _, snapshot := range snapshots {
-		if !marked(s.rows, textKey(tableSnapshots, snapshot.Name)) {
+		if !schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, snapshot.Name)) {
 			s.addSnapshot(snapshot.Name, &pb.Snapshot{
 				Version: snapshot.Version, UnixMs: snapshot.CreatedUnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Deleted: snapshot.Removed,
 			})
 		}
 	}
-	if s.header.Level < level.Two {
-		return succeeded(s.header.Head)
+	if s.Header.Level < level.Two {
+		return apply.Succeeded(s.Header.Head)
 	}
-	return withAwaited(succeeded(s.header.Head), &pb.Awaited{Made: s.header.SnapshotsIndex})
+	return withAwaited(apply.Succeeded(s.Header.Head), &pb.Awaited{Made: s.Header.SnapshotsIndex})
 }
 
 func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
 	name, earlier := snapshot.GetName(), &pb.Snapshot{}
 	switch {
-	case !names.IsName(name) && !names.IsDayName(name) || snapshot.Version < s.header.Origin:
+	case !names.IsName(name) && !names.IsDayName(name) || snapshot.Version < s.Header.Origin:
 		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of version %d", name, snapshot.GetVersion())
-	case namesBranch(s.rows, name) || s.rows.Get(textKey(tableSnapshots, name), earlier) && earlier.Version != snapshot.Version:
+	case namesBranch(s.Rows, name) || s.Rows.Get(schema.TextKey(schema.Snapshots, name), earlier) && earlier.Version != snapshot.Version:
 		return errs.New(errs.Conflict, "the name %q means something else in the mirror", name)
 	case snapshot.Removed:
 		return nil
 	}
-	_, err := resolve(s.rows, s.header, names.VersionRef(snapshot.Version))
+	_, err := resolve(s.Rows, s.Header, names.VersionRef(snapshot.Version))
 	return err
 }
 
 // snapshotOfDay returns the date in a ref if that is also a snapshot's name, which a citation must go on meaning.
 func snapshotOfDay(rows *tables.Reader, ref string) string {
-	if day, _, _ := strings.Cut(ref, "~"); marked(rows, textKey(tableSnapshots, day)) {
+	if day, _, _ := strings.Cut(ref, "~"); schema.Marked(rows, schema.TextKey(schema.Snapshots, day)) {
 		return day
 	}
 	return ""
@@ -161,15 +163,15 @@ func snapshotOfDay(rows *tables.Reader, ref string) string {
 
 // finishMirror makes no version, so that the log stays the source's. It leaves a gap for the next commit to step over.
 func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result {
-	h := s.header
+	h := s.Header
 	noBranch := func(id uint64) bool { return !s.leases.open[id].GetTransaction().GetBranch() }
 	switch {
 	case s.commitsInPieces():
-		return failed(errBusy("the mirror"))
-	case finish.GetHead() != h.Head || next <= max(h.Head, s.index) || slices.ContainsFunc(finish.GetBranchIds(), noBranch):
-		return failed(errOutOfStep(h))
+		return apply.Failed(errBusy("the mirror"))
+	case finish.GetHead() != h.Head || next <= max(h.Head, s.Index) || slices.ContainsFunc(finish.GetBranchIds(), noBranch):
+		return apply.Failed(errOutOfStep(h))
 	case finish.GetWitness() != "" && s.leaseOf(finish.Witness) == 0:
-		return failed(errs.New(errs.Conflict, "the mirror has been recovered since it was compared with its source; nothing was applied"))
+		return apply.Failed(errs.New(errs.Conflict, "the mirror has been recovered since it was compared with its source; nothing was applied"))
 	}
 	if finish.GetSettings().SizeVT() > 0 {
 		if result := s.configure(finish.Settings, nil); result.Error != nil {
@@ -185,18 +187,18 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 			s.discard(s.leases.open[id], reason)
 		}
 	}
-	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.unixMs, Complete: true, Mirrored: true}})
+	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.UnixMs, Complete: true, Mirrored: true}})
 	h.DeletionsForgotten = deletionsForgotten(h)
 	h.Mirror, h.EraOffset = nil, era.Offset(next)
-	h.SnapshotsIndex = s.index // The source may be destroyed on this answer, so it waits for the backup as a snapshot does.
-	return withAwaited(succeeded(h.Head), &pb.Awaited{Made: s.index})
+	h.SnapshotsIndex = s.Index // The source may be destroyed on this answer, so it waits for the backup as a snapshot does.
+	return withAwaited(apply.Succeeded(h.Head), &pb.Awaited{Made: s.Index})
 }
 
 // givePlace is the one thing that a source does for a mirror. It is nil if none is left for that access key.
 func (s step) givePlace(begin *pb.Begin) *uint32 {
 	own, random, holder, places := begin.GetOwnPlace(), begin.Salt, begin.Holder, &pb.Places{}
-	s.rows.Get(tableKey(tablePlaces), places)
-	if s.header.Level >= level.Two {
+	s.Rows.Get(schema.TableKey(schema.Places), places)
+	if s.Header.Level >= level.Two {
 		taker := takerOf(holder)
 		if taken := slices.DeleteFunc(slices.Clone(places.Takers), func(t uint64) bool { return t != taker }); len(taken) >= maxPlacesOfKey && holder != "" {
 			return nil
@@ -204,23 +206,23 @@ func (s step) givePlace(begin *pb.Begin) *uint32 {
 		places.Takers = append(places.Takers, taker)
 	}
 	var heirs []uint32
-	switch h := s.header; {
+	switch h := s.Header; {
 	case h.Level < level.Two || begin.Family == nil:
-	case era.Of(s.index) > 0: // A lost log may have given its next own place.
+	case era.Of(s.Index) > 0: // A lost log may have given its next own place.
 	case h.Mirror != nil || h.EraOffset != 0:
 		heirs = era.Heirs(*begin.Family, own)
 	default:
 		heirs = era.Founders(*begin.Family, random)
 	}
 	place, found := era.FreePlace(append(slices.Clone(places.Given), own), heirs, random)
-	if !found && s.header.Level >= level.Two { // Before that, one key could take all those.
+	if !found && s.Header.Level >= level.Two { // Before that, one key could take all those.
 		place, found = era.AnyPlace(append([]uint32{own}, places.Given...), random)
 	}
 	if !found {
 		return nil
 	}
 	places.Given = append(places.Given, place)
-	s.batch.Put(tableKey(tablePlaces), places)
+	s.Batch.Put(schema.TableKey(schema.Places), places)
 	return &place
 }
 
@@ -228,18 +230,18 @@ func takerOf(holder string) uint64 { return binary.BigEndian.Uint64(digestOf([]b
 
 // takePlaceBack does nothing unless that access key was given it.
 func (s step) takePlaceBack(place uint32, holder string) {
-	key, places := tableKey(tablePlaces), &pb.Places{}
-	s.rows.Get(key, places)
+	key, places := schema.TableKey(schema.Places), &pb.Places{}
+	s.Rows.Get(key, places)
 	given := slices.Index(places.Given, place)
 	if taker := given - (len(places.Given) - len(places.Takers)); taker >= 0 && places.Takers[taker] == takerOf(holder) {
 		places.Given, places.Takers = slices.Delete(places.Given, given, given+1), slices.Delete(places.Takers, taker, taker+1)
-		s.batch.Put(key, places)
+		s.Batch.Put(key, places)
 	}
 }
 
 // resumeMirror ends a recovery without a version or a gap. What the lost log had beyond the head is the source's, and is imported again.
 func (s step) resumeMirror(gap *pb.Gap) *pb.Result {
-	gap.Recovery.ResumedVersion, gap.QuarantinedUntilMs = s.header.Head+1, 0
-	s.header.Mirror.Transaction, s.header.Mirror.Staged = "", nil
-	return succeeded(s.header.Head)
+	gap.Recovery.ResumedVersion, gap.QuarantinedUntilMs = s.Header.Head+1, 0
+	s.Header.Mirror.Transaction, s.Header.Mirror.Staged = "", nil
+	return apply.Succeeded(s.Header.Head)
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -19,21 +21,21 @@ import (
 // addBranch has one change for a path that has an intent, a claim or both.
 func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
 	scan := func(table byte) *tables.Cursor {
-		return p.rows.Scan(numberTextKey(table, own.lease, part.From), numberKey(table, own.lease+1))
+		return p.rows.Scan(schema.NumberTextKey(table, own.lease, part.From), schema.NumberKey(table, own.lease+1))
 	}
-	intents, claims := scan(tableIntents), scan(tableClaims)
+	intents, claims := scan(schema.Intents), scan(schema.Claims)
 	defer intents.Close()
 	defer claims.Close()
 	for intents.Valid() || claims.Valid() {
-		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
-		claimed := claims.Valid() && (path == "" || pathOf(claims, numberedBytes, 0) <= path)
+		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
+		claimed := claims.Valid() && (path == "" || pathOf(claims, schema.NumberedBytes, 0) <= path)
 		if claimed {
 			claim := &pb.Claim{}
 			claims.Read(claim)
-			path, claimed = pathOf(claims, numberedBytes, 0), !claim.Shallow // A merge's check makes a shallow one again.
+			path, claimed = pathOf(claims, schema.NumberedBytes, 0), !claim.Shallow // A merge's check makes a shallow one again.
 			claims.Next()
 		}
-		written := intents.Valid() && pathOf(intents, numberedBytes, 0) == path
+		written := intents.Valid() && pathOf(intents, schema.NumberedBytes, 0) == path
 		if written {
 			intents.Read(intent)
 			intents.Next()
@@ -57,16 +59,16 @@ func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
 
 // importBranch begins a branch anew. The one that it replaces may be all that keeps its base.
 func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
-	base, err := resolve(s.rows, s.header, names.VersionRef(branch.Base))
+	base, err := resolve(s.Rows, s.Header, names.VersionRef(branch.Base))
 	if err == nil {
 		err = CheckOptions(&varvepb.CommitOptions{Author: branch.Author})
 	}
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
-	keepsID := s.header.Level >= level.Two && branch.GetBranchId() != 0
-	if keepsID && branch.GetBranchId() == s.index || s.header.Level >= level.Two && marked(s.rows, formerFateKey(branch.Ref, s.index)) {
-		return failed(errIDTaken())
+	keepsID := s.Header.Level >= level.Two && branch.GetBranchId() != 0
+	if keepsID && branch.GetBranchId() == s.Index || s.Header.Level >= level.Two && schema.Marked(s.Rows, formerFateKey(branch.Ref, s.Index)) {
+		return apply.Failed(errIDTaken())
 	}
 	if old := s.leases.open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
 		s.pin(base, true)
@@ -76,10 +78,10 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 	defer s.backdate(branch.BeganUnixMs)()
 	result := s.beginBranch(&pb.Begin{Branch: branch.Ref, Ref: names.VersionRef(base), Author: branch.Author})
 	if keepsID && result.Error == nil {
-		s.batch.Put(formerFateKey(branch.Ref, branch.GetBranchId()), &pb.Fate{BranchId: s.index})
+		s.Batch.Put(formerFateKey(branch.Ref, branch.GetBranchId()), &pb.Fate{BranchId: s.Index})
 	}
-	if result.Error == nil && marked(s.rows, untoldKey()) {
-		s.batch.Put(broughtKey(s.index), &pb.Fate{BranchId: s.index})
+	if result.Error == nil && schema.Marked(s.Rows, untoldKey()) {
+		s.Batch.Put(broughtKey(s.Index), &pb.Fate{BranchId: s.Index})
 	}
 	return result
 }
@@ -90,7 +92,7 @@ const maxSumsBytes = maxPathsInError << 11
 // branchSums has those fields of a transaction's row that make its contents for a key, and its last conflict.
 func (q query) branchSums(id uint64) []byte {
 	lease := &pb.Lease{}
-	q.rows.Get(numberKey(tableLeases, id), lease)
+	q.rows.Get(schema.NumberKey(schema.Leases, id), lease)
 	sums := &pb.Transaction{Branch: true}
 	copySums(sums, cmp.Or(lease.Transaction, sums))
 	encoded, _ := sums.MarshalVT() // It cannot fail.
@@ -108,13 +110,13 @@ func (s step) importSums(t *pb.Transaction, encoded []byte) *pb.Result {
 	sums := &pb.Transaction{}
 	if sums.UnmarshalVT(encoded) != nil || max(len(sums.Fingerprint), len(sums.DoorHeaders), len(sums.Removals), len(sums.Absences)) > sha256.Size ||
 		len(encoded) > maxSumsBytes {
-		return failed(errs.New(errs.Invalid, "a branch's sums must be as the feed has them"))
+		return apply.Failed(errs.New(errs.Invalid, "a branch's sums must be as the feed has them"))
 	}
-	if sums.ContestedAt > s.header.Head || sums.ContestedAt < s.header.Oldest && s.header.Mirror.LacksDeletions {
+	if sums.ContestedAt > s.Header.Head || sums.ContestedAt < s.Header.Oldest && s.Header.Mirror.LacksDeletions {
 		sums.Contested, sums.ContestedAt = nil, 0 // The mirror's merge will list them anew.
 	}
 	copySums(t, sums)
-	return succeeded(s.header.Head)
+	return apply.Succeeded(s.Header.Head)
 }
 
 // countDeletion is for a source that tells no sums. A key must not take a branch that deletes for one that does not.
@@ -149,7 +151,7 @@ func checkClaimed(path string) error {
 func (s step) importBranchPart(lease *pb.Lease, whole *varvepb.FeedVersion) *pb.Result {
 	part, claims, err := splitClaims(whole)
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	changes, refused := s.enterImported(lease, part)
 	if refused != nil {
@@ -159,14 +161,14 @@ func (s step) importBranchPart(lease *pb.Lease, whole *varvepb.FeedVersion) *pb.
 		intent, rules := importedIntent(change, part.Changes[i].File), part.Changes[i].Merge
 		intent.Conditional, intent.Moved = rules.GetConditional(), rules.GetMoved()
 		// A skip may list a deletion too early, which would then seem answered.
-		if answered := rules.GetAnsweredAt(); answered >= s.header.Oldest || !s.header.Mirror.LacksDeletions {
-			intent.Base = min(answered, s.header.Head)
+		if answered := rules.GetAnsweredAt(); answered >= s.Header.Oldest || !s.Header.Mirror.LacksDeletions {
+			intent.Base = min(answered, s.Header.Head)
 		}
 		s.intendImported(lease, change.Change.Path, intent)
 	}
 	for _, path := range claims {
-		s.batch.Put(numberTextKey(tableClaims, lease.Id, path), &pb.Mark{})
+		s.Batch.Put(schema.NumberTextKey(schema.Claims, lease.Id, path), &pb.Mark{})
 		lease.Transaction.Restores = true // It may have been, and then "ours" puts back files that the stores must be asked about.
 	}
-	return succeeded(s.header.Head)
+	return apply.Succeeded(s.Header.Head)
 }

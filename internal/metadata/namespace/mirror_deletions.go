@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -18,7 +20,7 @@ import (
 // and all that its oldest version deleted. Those follow in pages. A mirror that is finished without them counts them as forgotten.
 
 // maxDeletionKeyBytes is the longest key that a page can end at.
-const maxDeletionKeyBytes = numberedBytes + names.MaxPathBytes
+const maxDeletionKeyBytes = schema.NumberedBytes + names.MaxPathBytes
 
 // deletionsForgotten returns the last version whose deletions may have left no row at all.
 func deletionsForgotten(h *pb.Header) uint64 {
@@ -33,12 +35,12 @@ func deletionsForgotten(h *pb.Header) uint64 {
 func (t tree) untoldDeletion() *varvepb.LogEntry {
 	h := t.header
 	imported := h.Mirror != nil || slices.ContainsFunc(h.Gaps, func(gap *pb.Gap) bool { return gap.Recovery.Mirrored && gap.Recovery.LastVersion >= h.Oldest })
-	if h.Level < level.Two || !imported || h.Oldest <= versionAfter(h, h.Origin) {
+	if h.Level < level.Two || !imported || h.Oldest <= schema.VersionAfter(h, h.Origin) {
 		return nil
 	}
 	entry, known := t.entry(h.Oldest), uint64(0)
-	for range changesFrom(t.rows, numberKey(tableVersions, h.Oldest), h.Oldest) {
-		if known++; known == maxPageWork {
+	for range changesFrom(t.rows, schema.NumberKey(schema.Versions, h.Oldest), h.Oldest) {
+		if known++; known == schema.MaxPageWork {
 			break
 		}
 	}
@@ -61,7 +63,7 @@ func (q query) feedDeletions(upTo uint64, from []byte) (*varvepb.Deletions, erro
 	if staged := h.StagedCommit.GetVersion(); staged != 0 && staged <= upTo {
 		return nil, errBusy(names.VersionRef(staged))
 	}
-	oldestKept := min(h.Oldest, cmp.Or(h.OldestPin, never)-1)
+	oldestKept := min(h.Oldest, cmp.Or(h.OldestPin, schema.Never)-1)
 	page := deletionPage{&varvepb.Deletions{UpTo: upTo, From: from, ForgottenUpTo: max(deletionsForgotten(h), oldestKept)}, q.rows}
 	if page.addDeaths() && page.addForgotten() && upTo >= h.Oldest {
 		page.addLastVersion()
@@ -74,14 +76,14 @@ func (p deletionPage) goesOnAt(first []byte) []byte {
 }
 
 func (p deletionPage) scan(table byte) *tables.Cursor {
-	cursor := p.rows.ScanPrefix(tableKey(table))
-	cursor.Seek(p.goesOnAt(tableKey(table)))
+	cursor := p.rows.ScanPrefix(schema.TableKey(table))
+	cursor.Seek(p.goesOnAt(schema.TableKey(table)))
 	return cursor
 }
 
 // endsBefore ends the page if it is full. One always gets past the key that it starts at.
 func (p deletionPage) endsBefore(key []byte) bool {
-	if (len(p.Listed) == MaxPieceChanges || spent(p.rows)) && !bytes.Equal(key, p.From) {
+	if (len(p.Listed) == MaxPieceChanges || schema.PageIsSpent(p.rows)) && !bytes.Equal(key, p.From) {
 		p.Next = bytes.Clone(key)
 	}
 	return p.Next != nil
@@ -89,23 +91,23 @@ func (p deletionPage) endsBefore(key []byte) bool {
 
 // addDeaths lists each path's last, and reports whether all had room.
 func (p deletionPage) addDeaths() bool {
-	dead := p.scan(tableDeadFiles)
+	dead := p.scan(schema.DeadFiles)
 	defer dead.Close()
 	for dead.Valid() {
-		path := pathOfDead(dead.Key())
-		if p.endsBefore(textKey(tableDeadFiles, path)) {
+		path := schema.PathOfDead(dead.Key())
+		if p.endsBefore(schema.TextKey(schema.DeadFiles, path)) {
 			return false
 		}
 		if death := lastDeath(p.rows, path, p.UpTo); death != 0 {
 			p.Listed = append(p.Listed, &varvepb.Deletion{Path: path, Version: death})
 		}
-		dead.Seek(afterDeadFiles(path))
+		dead.Seek(schema.AfterDeadFiles(path))
 	}
 	return true
 }
 
 func (p deletionPage) addForgotten() bool {
-	cursor := p.scan(tableForgotten)
+	cursor := p.scan(schema.Forgotten)
 	defer cursor.Close()
 	for ; cursor.Valid() && !p.endsBefore(cursor.Key()); cursor.Next() {
 		row, where, scope := &pb.Forgotten{}, string(cursor.Key()[1:]), varvepb.Deletion_FOLDER
@@ -119,12 +121,12 @@ func (p deletionPage) addForgotten() bool {
 }
 
 func (p deletionPage) addLastVersion() {
-	from := p.goesOnAt(numberKey(tableVersions, p.UpTo))
-	if !bytes.HasPrefix(from, numberKey(tableVersions, p.UpTo)) {
+	from := p.goesOnAt(schema.NumberKey(schema.Versions, p.UpTo))
+	if !bytes.HasPrefix(from, schema.NumberKey(schema.Versions, p.UpTo)) {
 		return
 	}
 	for _, changed := range changesFrom(p.rows, from, p.UpTo) {
-		if p.endsBefore(numberTextKey(tableVersions, p.UpTo, changed.Path)) {
+		if p.endsBefore(schema.NumberTextKey(schema.Versions, p.UpTo, changed.Path)) {
 			return
 		}
 		if changed.Deleted {
@@ -135,16 +137,16 @@ func (p deletionPage) addLastVersion() {
 
 // importDeletions takes any page that leaves out none before it.
 func (s step) importDeletions(page *varvepb.Deletions) *pb.Result {
-	h, m := s.header, s.header.Mirror
+	h, m := s.Header, s.Header.Mirror
 	switch err := checkDeletions(page); {
 	case err != nil:
-		return failed(err)
+		return apply.Failed(err)
 	case !m.LacksDeletions:
-		return succeeded(h.Head)
+		return apply.Succeeded(h.Head)
 	case s.commitsInPieces():
-		return failed(errBusy("the mirror"))
+		return apply.Failed(errBusy("the mirror"))
 	case page.UpTo != h.Oldest || bytes.Compare(page.From, m.DeletionsNext) > 0:
-		return failed(errOutOfStep(h))
+		return apply.Failed(errOutOfStep(h))
 	}
 	for _, d := range page.Listed {
 		switch {
@@ -161,7 +163,7 @@ func (s step) importDeletions(page *varvepb.Deletions) *pb.Result {
 	if len(page.Next) == 0 || bytes.Compare(page.Next, m.DeletionsNext) > 0 { // Another run may be ahead.
 		m.LacksDeletions, m.DeletionsNext = len(page.Next) > 0, bytes.Clone(page.Next)
 	}
-	return succeeded(h.Head)
+	return apply.Succeeded(h.Head)
 }
 
 func checkDeletions(page *varvepb.Deletions) error {
@@ -182,7 +184,7 @@ func checkDeletions(page *varvepb.Deletions) error {
 
 // importDeletion passes over a path that the oldest version has, since that file's birth is a later change.
 func (s step) importDeletion(path string, death uint64) {
-	oldest := treeAt(s.rows, s.header, s.header.Oldest)
+	oldest := treeAt(s.Rows, s.Header, s.Header.Oldest)
 	file, known := oldest.lastChange(path)
 	if file != nil {
 		return
@@ -191,6 +193,6 @@ func (s step) importDeletion(path string, death uint64) {
 		s.noteDeletion(path, death)
 	}
 	if death == oldest.at && !oldest.changedPath(path, death) {
-		s.batch.Put(numberTextKey(tableVersions, death, path), &pb.Changed{Deleted: true})
+		s.Batch.Put(schema.NumberTextKey(schema.Versions, death, path), &pb.Changed{Deleted: true})
 	}
 }

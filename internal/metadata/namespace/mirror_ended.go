@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -15,11 +17,11 @@ import (
 
 // listEnded pages through the fates. A name's own comes before its former ones.
 func (q query) listEnded(from string) *varvepb.EndedBranches {
-	page, fates := &varvepb.EndedBranches{}, q.rows.ScanPrefix(tableKey(tableFates))
+	page, fates := &varvepb.EndedBranches{}, q.rows.ScanPrefix(schema.TableKey(schema.Fates))
 	defer fates.Close()
-	for fates.Seek(textKey(tableFates, from)); fates.Valid(); fates.Next() {
+	for fates.Seek(schema.TextKey(schema.Fates, from)); fates.Valid(); fates.Next() {
 		key, fate := string(fates.Key()[1:]), &pb.Fate{}
-		if key != from && (len(page.Listed) == MaxPieceChanges || spent(q.rows)) {
+		if key != from && (len(page.Listed) == MaxPieceChanges || schema.PageIsSpent(q.rows)) {
 			page.Next = key
 			break
 		}
@@ -30,7 +32,7 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 		if !mayRest(name) || !hasEnded(fate) {
 			continue
 		}
-		ended := &varvepb.EndedBranch{Name: name, BranchId: fate.BranchId, Version: fate.Version, RestMs: less(fate.RestsUntilMs, q.header.LoggedMs)}
+		ended := &varvepb.EndedBranch{Name: name, BranchId: fate.BranchId, Version: fate.Version, RestMs: schema.Less(fate.RestsUntilMs, q.header.LoggedMs)}
 		switch id {
 		case "":
 			ended.Role = varvepb.EndedBranch_LAST
@@ -48,7 +50,7 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 // fateBySourcesID returns that of a branch which a source knew by another ID, under that ID.
 func (q query) fateBySourcesID(name, given string, own uint64) *pb.Fate {
 	fate := &pb.Fate{}
-	if q.rows.Get(textKey(tableFates, name), fate); fate.BranchId != own {
+	if q.rows.Get(schema.TextKey(schema.Fates, name), fate); fate.BranchId != own {
 		fate = &pb.Fate{}
 		q.rows.Get(formerFateKey(name, own), fate)
 	}
@@ -63,48 +65,48 @@ func hasEnded(fate *pb.Fate) bool { return fate.Version != 0 || fate.Error != ni
 // importEnded may be given a page twice.
 func (s step) importEnded(listed []*varvepb.EndedBranch) *pb.Result {
 	if len(listed) > MaxPieceChanges || slices.ContainsFunc(listed, func(e *varvepb.EndedBranch) bool { return !mayRest(e.GetName()) }) {
-		return failed(errs.New(errs.Invalid, "import at most %d branches that have ended, each with its name", MaxPieceChanges))
+		return apply.Failed(errs.New(errs.Invalid, "import at most %d branches that have ended, each with its name", MaxPieceChanges))
 	}
 	for _, ended := range listed {
-		if !marked(s.rows, textKey(tableSnapshots, ended.Name)) { // A source that was recovered may have given the name again.
+		if !schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, ended.Name)) { // A source that was recovered may have given the name again.
 			s.importFate(ended)
 		}
 	}
-	return succeeded(s.header.Head)
+	return apply.Succeeded(s.Header.Head)
 }
 
 func (s step) importFate(ended *varvepb.EndedBranch) {
 	name, open := ended.Name, s.leaseOf(ended.Name)
-	if known := (&pb.Fate{}); open != 0 && ended.BranchId != 0 && s.rows.Get(formerFateKey(name, ended.BranchId), known) && !hasEnded(known) && known.BranchId == open {
-		if ended.Version == 0 || ended.Version > s.header.Head {
+	if known := (&pb.Fate{}); open != 0 && ended.BranchId != 0 && s.Rows.Get(formerFateKey(name, ended.BranchId), known) && !hasEnded(known) && known.BranchId == open {
+		if ended.Version == 0 || ended.Version > s.Header.Head {
 			return // It has ended since it was brought, and the finish says whether it stays.
 		}
 		s.discard(s.leases.open[open], nil)
 		open = 0
 	}
-	fate := &pb.Fate{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.header.LoggedMs+min(ended.RestMs, branchRestMs))}
-	if ended.Version == 0 || ended.Version > s.header.Head {
+	fate := &pb.Fate{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.Header.LoggedMs+min(ended.RestMs, branchRestMs))}
+	if ended.Version == 0 || ended.Version > s.Header.Head {
 		fate.Version, fate.Error = 0, errNotBrought()
 	}
 	if name == names.AnyBranch {
-		s.batch.Put(previousFateKey(name), fate)
+		s.Batch.Put(previousFateKey(name), fate)
 		if ended.RestMs > branchRestMs { // A source that only passes it on gives what is left of the day.
-			s.batch.Put(untoldKey(), &pb.Fate{})
+			s.Batch.Put(untoldKey(), &pb.Fate{})
 		}
 		return
 	}
 	if fate.BranchId != 0 {
-		s.batch.Put(formerFateKey(name, fate.BranchId), fate)
+		s.Batch.Put(formerFateKey(name, fate.BranchId), fate)
 	}
 	if ended.Role == varvepb.EndedBranch_FORMER {
 		return
 	}
-	key, last, previous := textKey(tableFates, name), &pb.Fate{}, &pb.Fate{}
-	isLater := !s.rows.Get(key, last) || ended.RestMs > 0 && last.RestsUntilMs < fate.RestsUntilMs
+	key, last, previous := schema.TextKey(schema.Fates, name), &pb.Fate{}, &pb.Fate{}
+	isLater := !s.Rows.Get(key, last) || ended.RestMs > 0 && last.RestsUntilMs < fate.RestsUntilMs
 	if open == 0 && (ended.Role == varvepb.EndedBranch_LAST || isLater) {
-		s.batch.Put(key, fate)
-	} else if s.rows.Get(previousFateKey(name), previous); previous.RestsUntilMs <= fate.RestsUntilMs {
-		s.batch.Put(previousFateKey(name), fate)
+		s.Batch.Put(key, fate)
+	} else if s.Rows.Get(previousFateKey(name), previous); previous.RestsUntilMs <= fate.RestsUntilMs {
+		s.Batch.Put(previousFateKey(name), fate)
 	}
 }
 

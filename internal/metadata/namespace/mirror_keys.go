@@ -7,6 +7,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -20,8 +22,8 @@ const digestMark = "\xff"
 
 // findKey reads the row of an idempotency key that has succeeded, and returns where it lies, or nil.
 func findKey(rows *tables.Reader, h *pb.Header, key string, used *pb.Key) []byte {
-	if rows.Get(textKey(tableKeys, key), used) {
-		return textKey(tableKeys, key)
+	if rows.Get(schema.TextKey(schema.Keys, key), used) {
+		return schema.TextKey(schema.Keys, key)
 	}
 	if h.EraOffset != 0 && h.Level >= level.Two {
 		if brought := keyByDigest(key); rows.Get(brought, used) {
@@ -34,8 +36,8 @@ func findKey(rows *tables.Reader, h *pb.Header, key string, used *pb.Key) []byte
 // doubtOfSource is for the commit of a transaction that never was here. If its key has come from a source, it may have committed there.
 func (s step) doubtOfSource(commit *pb.CommitTransaction) error {
 	ref, key, used := commit.GetTransaction(), commit.GetOptions().GetIdempotencyKey(), &pb.Key{}
-	if s.header.EraOffset == 0 || s.header.Level < level.Two || key == "" || !names.IsTransaction(ref) || numberOfRef(s.header, ref) != 0 ||
-		!s.rows.Get(keyByDigest(key), used) {
+	if s.Header.EraOffset == 0 || s.Header.Level < level.Two || key == "" || !names.IsTransaction(ref) || numberOfRef(s.Header, ref) != 0 ||
+		!s.Rows.Get(keyByDigest(key), used) {
 		return nil
 	}
 	return errs.New(errs.Unknown, "%s did not begin here, and the idempotency key %q made version %d at the mirror's source; if that was this transaction, it is done",
@@ -43,26 +45,26 @@ func (s step) doubtOfSource(commit *pb.CommitTransaction) error {
 }
 
 func keyByDigest(key string) []byte {
-	return textKey(tableKeys, digestMark+string(digestOf([]byte(key))))
+	return schema.TextKey(schema.Keys, digestMark+string(digestOf([]byte(key))))
 }
 
 // feedKeys misses none that is still to be kept, since those of one moment are due together. It may give one twice.
 func (q query) feedKeys(from *varvepb.KeysPlace) *varvepb.UsedKeys {
 	page, at := &varvepb.UsedKeys{WasMirror: q.header.EraOffset != 0}, &varvepb.KeysPlace{}
-	ages := q.rows.Scan(numberKey(tableKeyAges, from.LoggedMs), tables.After(tableKey(tableKeyAges)))
+	ages := q.rows.Scan(schema.NumberKey(schema.KeyAges, from.LoggedMs), tables.After(schema.TableKey(schema.KeyAges)))
 	defer ages.Close()
 	for ; ages.Valid(); ages.Next() {
-		if ms := numberOf(ages.Key()); ms != at.LoggedMs {
+		if ms := schema.NumberOf(ages.Key()); ms != at.LoggedMs {
 			at.LoggedMs, at.Passed = ms, 0
 		}
-		if len(page.Listed) == MaxPieceChanges || len(page.Listed) > 0 && spent(q.rows) {
+		if len(page.Listed) == MaxPieceChanges || len(page.Listed) > 0 && schema.PageIsSpent(q.rows) {
 			page.Next = at
 			break
 		}
 		if at.Passed++; at.LoggedMs == from.LoggedMs && at.Passed <= from.Passed {
 			continue
 		}
-		if name, used := ages.Key()[numberedBytes:], (&pb.Key{}); q.rows.Get(textKey(tableKeys, name), used) {
+		if name, used := ages.Key()[schema.NumberedBytes:], (&pb.Key{}); q.rows.Get(schema.TextKey(schema.Keys, name), used) {
 			digest, brought := bytes.CutPrefix(name, []byte(digestMark))
 			if !brought {
 				digest = digestOf(name)
@@ -81,14 +83,14 @@ func (s step) importKeys(listed []*varvepb.UsedKey) *pb.Result {
 	rows := make([]pb.Key, min(len(listed), MaxPieceChanges))
 	for i, key := range listed {
 		if i == len(rows) || len(key.GetSha256()) != sha256.Size || key.Version == 0 || rows[i].UnmarshalVT(key.Record) != nil {
-			return failed(errs.New(errs.Invalid, "import at most %d idempotency keys at once, each as the feed has it", MaxPieceChanges))
+			return apply.Failed(errs.New(errs.Invalid, "import at most %d idempotency keys at once, each as the feed has it", MaxPieceChanges))
 		}
 	}
 	for i, key := range listed {
-		if name := digestMark + string(key.Sha256); key.Version <= s.header.Head && !marked(s.rows, textKey(tableKeys, name)) {
+		if name := digestMark + string(key.Sha256); key.Version <= s.Header.Head && !schema.Marked(s.Rows, schema.TextKey(schema.Keys, name)) {
 			rows[i].Version = key.Version
 			s.keepKey(name, &rows[i])
 		}
 	}
-	return succeeded(s.header.Head)
+	return apply.Succeeded(s.Header.Head)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -28,32 +30,32 @@ func lostAtSource(h *pb.Header, row *pb.Block, b *blockpb.Block) bool {
 
 // importLost leaves a block that the mirror has as it is, and only holds it.
 func (s step) importLost(lost *varvepb.ImportLost) *pb.Result {
-	blocks, malformed := lostBlocks(lost, s.header.Settings)
+	blocks, malformed := lostBlocks(lost, s.Header.Settings)
 	lease, err := s.use(lost.GetTransaction())
 	if err = cmp.Or(malformed, err); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	shards := s.missingCopies()
 	if len(shards) == 0 {
-		return failed(errs.New(errs.Unavailable, "the mirror knows of no store yet; nothing was applied"))
+		return apply.Failed(errs.New(errs.Unavailable, "the mirror knows of no store yet; nothing was applied"))
 	}
 	for i, b := range blocks {
-		if s.blocks.get(s.rows, b.Sha256) == nil {
+		if s.blocks.get(s.Rows, b.Sha256) == nil {
 			// This entry opens no lease, so no shard has a name with its index.
 			pack := &blockpb.Pack{
-				Id: &blockpb.PackId{Lease: s.index, Writer: uint64(i)}, Scheme: &block.Scheme{Data: 1, Parity: uint32(len(shards) - 1)},
+				Id: &blockpb.PackId{Lease: s.Index, Writer: uint64(i)}, Scheme: &block.Scheme{Data: 1, Parity: uint32(len(shards) - 1)},
 				Size: b.Size, Shards: shards, Blocks: []*blockpb.Block{b},
 			}
 			s.point(b, pack, 0)
 			s.addPack(pack, b.Size, false)
-			s.header.FaultyPacks++
+			s.Header.FaultyPacks++
 		}
-		if key := numberTextKey(tableHolds, lease.Id, b.Sha256); !marked(s.rows, key) {
-			s.batch.Put(key, &pb.Mark{})
+		if key := schema.NumberTextKey(schema.Holds, lease.Id, b.Sha256); !schema.Marked(s.Rows, key) {
+			s.Batch.Put(key, &pb.Mark{})
 			s.changeBlock(b.Sha256).References++
 		}
 	}
-	return succeeded(s.header.Head)
+	return apply.Succeeded(s.Header.Head)
 }
 
 func lostBlocks(lost *varvepb.ImportLost, settings *varvepb.Settings) (blocks []*blockpb.Block, _ error) {
@@ -70,7 +72,7 @@ func lostBlocks(lost *varvepb.ImportLost, settings *varvepb.Settings) (blocks []
 
 // missingCopies returns as many as the settings ask, if there are stores enough, so that the pack is not also taken for a weak one.
 func (s step) missingCopies() (shards []*blockpb.Shard) {
-	copies := 1 + int(max(s.header.Settings.GetCopies().GetParity(), s.header.Settings.GetStripe().GetParity()))
+	copies := 1 + int(max(s.Header.Settings.GetCopies().GetParity(), s.Header.Settings.GetStripe().GetParity()))
 	for _, node := range slices.Sorted(maps.Keys(s.stores.byNode)) {
 		if store := s.stores.byNode[node]; staying(store) && !store.Down && len(shards) < copies {
 			shards = append(shards, &blockpb.Shard{Node: node, Incarnation: store.Incarnation, Send: uint32(len(shards)), Faulty: true})

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -64,17 +66,17 @@ func (p *plan) checkEtag(path, want string) {
 
 // gateReuse is the gate for a put whose blocks another file has.
 func (s step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
-	gone := func(b *blockpb.Block) bool { return s.blocks.get(s.rows, b.Sha256).GetSize() != b.Size }
+	gone := func(b *blockpb.Block) bool { return s.blocks.get(s.Rows, b.Sha256).GetSize() != b.Size }
 	degraded := func(b *blockpb.Block) bool {
-		return !s.stores.whole(readPack(s.rows, s.blocks.get(s.rows, b.Sha256).Pack).Pack)
+		return !s.stores.whole(readPack(s.Rows, s.blocks.get(s.Rows, b.Sha256).Pack).Pack)
 	}
 	switch path := change.Change.Path; {
 	case slices.ContainsFunc(change.Blocks, gone):
 		err := errs.New(errs.Unavailable, "the source of %q is gone; nothing was applied", path)
 		err.SendBytes = true
-		return failed(err)
+		return apply.Failed(err)
 	case s.knownLost(&pb.File{Blocks: change.Blocks}):
-		return failed(s.errLost(&pb.File{Blocks: change.Blocks}, "the source of %q", path))
+		return apply.Failed(s.errLost(&pb.File{Blocks: change.Blocks}, "the source of %q", path))
 	case change.Reuse == pb.Reuse_REUSE_STAGED && !inTransaction && slices.ContainsFunc(change.Blocks, degraded):
 		// Only a transaction can wait for its packs to be mended, and this answer has the gateway make one.
 		return &pb.Result{TooLarge: true, Error: errs.New(errs.Unavailable, "%q has to be mended first; nothing was applied", path)}
@@ -154,7 +156,7 @@ func (t tree) listObjects(q *pb.ListObjects) (*pb.Listing, error) {
 	}
 	defer w.close()
 	for path := w.peek(); path != "" && !page.More; path = w.peek() {
-		if page.More = spent(t.rows) && page.After != q.After; !page.More {
+		if page.More = schema.PageIsSpent(t.rows) && page.After != q.After; !page.More {
 			page.visit(w, path)
 		}
 	}
@@ -169,8 +171,8 @@ func (t tree) walkAllPaths(prefix, from string) *walk {
 	t.withTombstones = true
 	w := t.walk(prefix, from)
 	if w.dead == nil {
-		w.dead = t.rows.Scan(textKey(tableDeadFiles, prefix), tables.After(textKey(tableDeadFiles, prefix)))
-		w.dead.Seek(textKey(tableDeadFiles, max(prefix, from)))
+		w.dead = t.rows.Scan(schema.TextKey(schema.DeadFiles, prefix), tables.After(schema.TextKey(schema.DeadFiles, prefix)))
+		w.dead.Seek(schema.TextKey(schema.DeadFiles, max(prefix, from)))
 	}
 	return w
 }

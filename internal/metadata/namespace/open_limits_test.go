@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -30,7 +31,7 @@ func TestARaiseThatAnOlderBuildEndedEarlyIsTakenUpOnce(t *testing.T) {
 	configure(block.Erasure)
 
 	b.machine.header.RaisesRechecked = false
-	if b.applyBy(format2, raised(b.machine.header.RaisedIndex)); b.machine.header.RaisedIndex != 0 || b.machine.header.RaisesRechecked {
+	if b.applyBy(apply.Format2, raised(b.machine.header.RaisedIndex)); b.machine.header.RaisedIndex != 0 || b.machine.header.RaisesRechecked {
 		t.Fatal("an older build's entry does not apply as it did")
 	}
 	b.restart()

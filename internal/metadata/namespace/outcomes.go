@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -39,10 +40,10 @@ type requestKey [8 + NonceBytes]byte
 
 func loadOutcomes(rows *tables.Reader) outcomes {
 	o := outcomes{seed: maphash.MakeSeed()}
-	newest := rows.Last(tableKey(tableOutcomes), tables.After(tableKey(tableOutcomes)))
+	newest := rows.Last(schema.TableKey(schema.Outcomes), tables.After(schema.TableKey(schema.Outcomes)))
 	defer newest.Close()
 	if newest.Valid() {
-		o.emptyFrom = numberOf(newest.Key()) + 1
+		o.emptyFrom = schema.NumberOf(newest.Key()) + 1
 	}
 	return o
 }
@@ -53,7 +54,7 @@ func keyOfRequest(id *varvepb.RequestId) (key requestKey) {
 	return key
 }
 
-func outcomesKey(span, entry uint64) []byte { return numberKey(tableOutcomes, span, entry) }
+func outcomesKey(span, entry uint64) []byte { return schema.NumberKey(schema.Outcomes, span, entry) }
 
 // indexOf returns one that is good until the next call.
 func (o *outcomes) indexOf(rows *tables.Reader, span uint64) *spanIndex {
@@ -78,13 +79,13 @@ func (o *outcomes) load(rows *tables.Reader, at int) {
 		}
 		return
 	}
-	cursor := rows.ScanPrefix(numberKey(tableOutcomes, index.span))
+	cursor := rows.ScanPrefix(schema.NumberKey(schema.Outcomes, index.span))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		row := &pb.Outcomes{}
 		cursor.Read(row)
 		for key := range slices.Chunk(row.Requests, len(requestKey{})) {
-			index.add(tagOf(o.seed, (*requestKey)(key)), binary.BigEndian.Uint64(cursor.Key()[numberedBytes:]))
+			index.add(tagOf(o.seed, (*requestKey)(key)), binary.BigEndian.Uint64(cursor.Key()[schema.NumberedBytes:]))
 		}
 	}
 }
@@ -106,10 +107,10 @@ func (s step) findOutcome(id *varvepb.RequestId) *pb.Result {
 		return nil
 	}
 	span, key := id.BirthMs/birthSpanMs, keyOfRequest(id)
-	for entry := range s.outcomes.indexOf(s.rows, span).candidates(tagOf(s.outcomes.seed, &key)) {
+	for entry := range s.outcomes.indexOf(s.Rows, span).candidates(tagOf(s.outcomes.seed, &key)) {
 		// Tags differ between replicas, so only the look that finds it may count.
 		var found *pb.Result
-		if s.rows.Uncounted(func() { found = s.outcomeIn(span, entry, key) }); found != nil {
+		if s.Rows.Uncounted(func() { found = s.outcomeIn(span, entry, key) }); found != nil {
 			return s.outcomeIn(span, entry, key)
 		}
 	}
@@ -119,14 +120,14 @@ func (s step) findOutcome(id *varvepb.RequestId) *pb.Result {
 // outcomeIn returns what an entry answered to a request, or nil if it only had others of that span.
 func (s step) outcomeIn(span, entry uint64, key requestKey) *pb.Result {
 	row, result := &pb.Outcomes{}, &pb.Result{}
-	if at := slices.Index(s.answered.spans, span); at >= 0 && entry == s.index {
+	if at := slices.Index(s.answered.spans, span); at >= 0 && entry == s.Index {
 		row = s.answered.rows[at]
 	} else {
-		s.rows.Get(outcomesKey(span, entry), row)
+		s.Rows.Get(outcomesKey(span, entry), row)
 	}
 	encoded, found := resultIn(row, key)
 	if len(row.Results) == 0 || result.UnmarshalVT(encoded) != nil {
-		s.rows.Fail(fmt.Errorf("the outcome that entry %d recorded cannot be read", entry))
+		s.Rows.Fail(fmt.Errorf("the outcome that entry %d recorded cannot be read", entry))
 	} else if !found {
 		return nil
 	}
@@ -144,15 +145,15 @@ func resultIn(row *pb.Outcomes, key requestKey) (encoded []byte, found bool) {
 
 func (s step) addOutcome(id *varvepb.RequestId, result *pb.Result) {
 	o, span, key := &s.outcomes, id.BirthMs/birthSpanMs, keyOfRequest(id)
-	o.indexOf(s.rows, span).add(tagOf(o.seed, &key), s.index)
+	o.indexOf(s.Rows, span).add(tagOf(o.seed, &key), s.Index)
 	o.emptyFrom = max(o.emptyFrom, span+1)
-	s.rows.Fail(s.answered.add(span, &key, result))
+	s.Rows.Fail(s.answered.add(span, &key, result))
 }
 
 // passTime begins an entry.
 func (o *outcomes) passTime(nowMs uint64) {
 	if nowMs/birthSpanMs != o.nowMs/birthSpanMs {
-		o.spans = slices.DeleteFunc(o.spans, func(index spanIndex) bool { return later(index.usedMs, indexLifeMs) <= nowMs })
+		o.spans = slices.DeleteFunc(o.spans, func(index spanIndex) bool { return schema.Later(index.usedMs, indexLifeMs) <= nowMs })
 	}
 	o.nowMs = nowMs
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -28,7 +29,7 @@ func refuseOvertaken() *pb.Result {
 // presentSources spares a batch's overtaken copy the query before its next attempt, which would cost it a second beat (journal 241).
 // It is nil unless it has all the stored bytes that the commit names.
 func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
-	if s.header.Level == level.Zero || s.decoded.command.GetBatch() == nil {
+	if s.Header.Level == level.Zero || s.decoded.command.GetBatch() == nil {
 		return nil
 	}
 	page, blocks := referencePage{References: &pb.References{}}, 0
@@ -42,14 +43,14 @@ func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
 			if blocks++; blocks > maxRangedPacks {
 				return nil
 			}
-			row := s.blocks.named(s.rows, b.Sha256)
+			row := s.blocks.named(s.Rows, b.Sha256)
 			if page.placeOf(row.Pack) < 0 {
-				page.Packs = append(page.Packs, s.blocks.pack(s.rows, row.Pack).Pack)
+				page.Packs = append(page.Packs, s.blocks.pack(s.Rows, row.Pack).Pack)
 			}
 			page.addRange(row.Pack, row.Offset, row.Offset+row.Size)
 		}
 	}
-	return &pb.SourceRanges{Head: s.header.Head, Packs: page.Packs, Ranges: page.Ranges}
+	return &pb.SourceRanges{Head: s.Header.Head, Packs: page.Packs, Ranges: page.Ranges}
 }
 
 // slideOf returns how far behind the head a change's source may follow it, or 0 if it does not.
@@ -61,7 +62,7 @@ func slideOf(c *pb.Change) uint64 {
 }
 
 func (s step) hasSlid(commit *pb.Commit) bool {
-	return commit.AskedHead != nil && *commit.AskedHead != s.header.Head && slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return slideOf(c) > 0 })
+	return commit.AskedHead != nil && *commit.AskedHead != s.Header.Head && slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool { return slideOf(c) > 0 })
 }
 
 // sourceMayMove reports whether a change's source is a ref that other commits can make name another version: also ~0, and a date.
@@ -77,15 +78,15 @@ func readsNewest(c *pb.Change) bool { return sourceMayMove(c) || CopiesInPlace(c
 
 // hasMoved is for a write to a transaction. In entries up to format 3.10 that has a head only if it has a source that slides, so this adds nothing.
 func (s step) hasMoved(commit *pb.Commit) bool {
-	if commit.AskedHead == nil || *commit.AskedHead == s.header.Head {
+	if commit.AskedHead == nil || *commit.AskedHead == s.Header.Head {
 		return false
 	}
 	return slices.ContainsFunc(commit.Changes, func(c *pb.Change) bool {
 		if !sourceMayMove(c) {
 			return false
 		}
-		then, _ := resolve(s.rows, headerAt(s.header, *commit.AskedHead), sourceRef(c.Change))
-		now, err := resolve(s.rows, s.header, sourceRef(c.Change))
+		then, _ := resolve(s.Rows, headerAt(s.Header, *commit.AskedHead), sourceRef(c.Change))
+		now, err := resolve(s.Rows, s.Header, sourceRef(c.Change))
 		return err == nil && now != then
 	})
 }
@@ -98,11 +99,11 @@ func (s step) overtakenIn(lease *pb.Lease, commit *pb.Commit) bool {
 
 // restoresUnasked reports whether a plan puts back a file whose path may have changed since a version, which is nil if any will do.
 func (p *plan) restoresUnasked(head *uint64) bool {
-	if head == nil || *head == p.header.Head {
+	if head == nil || *head == p.Header.Head {
 		return false
 	}
 	for _, e := range p.inOrder() {
-		if e.restored && (*head < p.header.Oldest || p.changedSince(*head, e.path)) {
+		if e.restored && (*head < p.Header.Oldest || p.changedSince(*head, e.path)) {
 			return true
 		}
 	}
@@ -126,7 +127,7 @@ func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.Request
 	// What a job takes of its branch cannot be seen in one entry, so any write there overtakes it.
 	asked := commit.GetCopiesWritten()
 	written := commit.CopiesWritten != nil && LastWritten(lease) > asked &&
-		(len(jobs) > 0 || lease.Id > asked || slices.ContainsFunc(p.ownCopied, func(path string) bool { return s.intentAt(lease.Id, path).GetWritten() > asked }))
+		(len(jobs) > 0 || lease.Id > asked || slices.ContainsFunc(p.ownCopied, func(path string) bool { return intentAt(s.Rows, lease.Id, path).GetWritten() > asked }))
 	switch {
 	case written && len(jobs) > 0:
 		s.freeze(commit, id, lease.Id, [][]byte{{}})
@@ -143,10 +144,10 @@ func (s step) refuseLate(lease *pb.Lease, commit *pb.Commit, id *varvepb.Request
 // but can only refuse it.
 func (s step) seesWrite(job *varvepb.Change, head *uint64) bool {
 	source, _ := names.ParseRef(sourceRef(job))
-	if head == nil || *head < s.header.Oldest || source.Version <= *head {
+	if head == nil || *head < s.Header.Oldest || source.Version <= *head {
 		return false
 	}
-	return !s.advanceSource(&pb.Source{Version: *head, Prefixes: [][]byte{prefixRead(job)}}, source.Version, s.budget())
+	return !s.advanceSource(&pb.Source{Version: *head, Prefixes: [][]byte{prefixRead(job)}}, source.Version, s.Budget())
 }
 
 func errSourceWritten(change *varvepb.Change) error {
@@ -167,9 +168,9 @@ func noteOvertaken(l *pb.StagedCommit) { l.Overtaken = l.AskedIndex != 0 }
 // it might never end in a busy folder. A new leader must first have everything read again, which is too long to wait for.
 // So is a question to stores that are very busy. Whoever writes after longestHoldMs has it ask once more.
 func (s step) holding() bool {
-	l := s.header.StagedCommit
-	if s.header.Level >= level.Two && s.header.LoggedMs >= later(l.GetAskedMs(), longestHoldMs) {
+	l := s.Header.StagedCommit
+	if s.Header.Level >= level.Two && s.Header.LoggedMs >= schema.Later(l.GetAskedMs(), longestHoldMs) {
 		return false
 	}
-	return l.GetHoldingIndex() > s.header.OtherClockIndex && l.Version == 0
+	return l.GetHoldingIndex() > s.Header.OtherClockIndex && l.Version == 0
 }

@@ -140,20 +140,20 @@ func (s *stores) askedOf(h *pb.Header, row *pb.Block, pack *packRow) asked {
 
 // askedOf is that of the stores, for a row that the entry has read. It is empty before level 2.
 func (s step) askedOf(row *pb.Block) asked {
-	if s.header.Level < level.Two || row.GetAsked() != 0 || row.GetReferences() == 0 {
+	if s.Header.Level < level.Two || row.GetAsked() != 0 || row.GetReferences() == 0 {
 		return asked(row.GetAsked())
 	}
-	return s.stores.askedOf(s.header, row, s.blocks.namedPack(s.rows, nameOf(row.Pack)))
+	return s.stores.askedOf(s.Header, row, s.blocks.namedPack(s.Rows, nameOf(row.Pack)))
 }
 
 // owedToSuccessor returns what a new pack must be at least, beyond `least`, to take a block over from its old one.
 // A degraded pack gives way to a weaker only if that will be re-coded to as much as the old would be once its nodes are back.
 func (s step) owedToSuccessor(row *pb.Block, old *packRow, least *block.Scheme) *block.Scheme {
-	settings := s.header.Settings
+	settings := s.Header.Settings
 	if now, _ := s.stores.owed(settings, s.askedOf(row), row.Size); now != nil {
 		least = s.stores.stronger(least, now)
 	}
-	least = s.stores.inDoubt(s.header, s.askedOf(row), least)
+	least = s.stores.inDoubt(s.Header, s.askedOf(row), least)
 	atLast := least.Parity
 	if (old.data > 1 || old.recodableMs != 0) && block.Recodes(settings) && !s.stores.exposes(settings.Copies, settings.Stripe) {
 		atLast = max(atLast, settings.Stripe.Parity)
@@ -176,32 +176,32 @@ func (s *stores) withItsKind(settings *varvepb.Settings, has, owed *block.Scheme
 
 // staysQueued reports whether a block's new copies must wait to be re-coded for the sake of earlier commits.
 func (s step) staysQueued(b *blockpb.Block, to *blockpb.Pack) bool {
-	row := s.blocks.get(s.rows, b.Sha256)
-	if s.header.Level < level.Two || row == nil {
+	row := s.blocks.get(s.Rows, b.Sha256)
+	if s.Header.Level < level.Two || row == nil {
 		return false
 	}
-	old := s.blocks.namedPack(s.rows, nameOf(row.Pack))
-	_, recoded := s.stores.owed(s.header.Settings, s.askedOf(row), row.Size)
+	old := s.blocks.namedPack(s.Rows, nameOf(row.Pack))
+	_, recoded := s.stores.owed(s.Header.Settings, s.askedOf(row), row.Size)
 	return recoded || old.recodableMs != 0 || s.leavesStripe(old, to)
 }
 
 // takeUpWeakBlocks comes as the level rises to 2, and calls for a pass if the earlier rules may have left any block below what it is owed.
 func (s step) takeUpWeakBlocks(first *varvepb.Settings) {
-	h, copies, stripe := s.header, s.header.Settings.GetCopies(), s.header.Settings.GetStripe()
+	h, copies, stripe := s.Header, s.Header.Settings.GetCopies(), s.Header.Settings.GetStripe()
 	changed, copiedBytes, belowStripe := h.SettingsIndex != 0, uint64(0), false
 	if was := first.GetStripe(); was != nil && was.Parity < stripe.GetParity() && h.PackBytes > 0 {
-		h.OutgrownStripe, h.RaisedIndex = new(was.Parity), s.index
+		h.OutgrownStripe, h.RaisedIndex = new(was.Parity), s.Index
 	}
-	for l := range layouts(s.rows, nil) {
+	for l := range layouts(s.Rows, nil) {
 		if had := l.sample.Scheme; had.Data == 1 {
 			copiedBytes, belowStripe = copiedBytes+l.ShardBytes, belowStripe || had.Parity < stripe.GetParity()
 		}
 		if changed && l.sample.Scheme.Parity < max(copies.GetParity(), ofItsKind(h.Settings, l.sample.Scheme).GetParity()) {
-			h.RaisedIndex = s.index
+			h.RaisedIndex = s.Index
 		}
 	}
 	mayBeOwed := block.Recodes(h.Settings) || changed && stripe.GetData() > 1 && s.stores.fit(stripe)
 	if belowStripe && copiedBytes > h.RecodablePackBytes && mayBeOwed {
-		h.RaisedIndex = s.index
+		h.RaisedIndex = s.Index
 	}
 }

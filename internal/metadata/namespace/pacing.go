@@ -1,6 +1,9 @@
 package namespace
 
-import pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+import (
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+)
 
 const (
 	// Collection's pieces are an eighth of the usual, so that commits wait a millisecond or two for one.
@@ -12,12 +15,13 @@ const (
 
 // collect does a piece of each kind of collection.
 func (s step) collect() {
-	h, wasBehind := s.header, s.header.Behind
-	s.halvings = max(s.halvings, collectionHalvings)
+	h, wasBehind, halvings := s.Header, s.Header.Behind, s.Halvings
+	s.Halvings = max(halvings, collectionHalvings)
 	s.expire()
 	s.doCleanups()
-	s.forgetKeys(s.budget())
-	s.forgetFates(s.budget())
+	s.forgetKeys(s.Budget())
+	s.forgetFates(s.Budget())
+	s.Halvings = halvings
 	if h.Behind = collectionDueMs(h) <= h.LoggedMs; !h.Behind {
 		h.Debt = 0
 	}
@@ -29,9 +33,9 @@ func (s step) collect() {
 // catchUp is collection's share of an Advance. Each of those costs a round of the log, which on a slow cluster takes far longer
 // than a small piece does. So collection that has long been behind gets as much as other large work.
 func (s step) catchUp() {
-	h, b := s.header, s.budget()
+	h, b := s.Header, s.Budget()
 	for range 1 << collectionHalvings {
-		if s.collect(); !h.Behind || h.LoggedMs < later(h.CollectedMs, mostWaitMs) || b.spent() {
+		if s.collect(); !h.Behind || h.LoggedMs < schema.Later(h.CollectedMs, mostWaitMs) || b.Spent() {
 			return
 		}
 	}
@@ -40,16 +44,16 @@ func (s step) catchUp() {
 // payDebt has collection ride in the entries that are sent anyway, now and then. It also keeps it up with any rate of
 // commits: while it is behind, each entry owes it twice the work that it did itself.
 func (s step) payDebt(work int) {
-	h, piece := s.header, uint64(max(1, s.pieceWork>>collectionHalvings))
+	h, piece := s.Header, uint64(max(1, s.PieceWork>>collectionHalvings))
 	switch {
 	case h.SealIndex != 0:
 	case h.Behind:
-		h.Debt = min(h.Debt+2*uint64(work), uint64(2*piecesPerEntry*s.pieceWork))
+		h.Debt = min(h.Debt+2*uint64(work), uint64(2*piecesPerEntry*s.PieceWork))
 		for h.Debt >= piece {
 			h.Debt -= piece
 			s.collect()
 		}
-	case h.Head < h.CollectedHead+commitsPerCollection && h.LoggedMs < later(h.CollectedMs, collectionWaitMs(h)/2):
+	case h.Head < h.CollectedHead+commitsPerCollection && h.LoggedMs < schema.Later(h.CollectedMs, collectionWaitMs(h)/2):
 	case collectionDueMs(h) <= h.LoggedMs:
 		s.collect()
 	}
@@ -65,5 +69,5 @@ func collectionTimes(h *pb.Header) (dueMs, advanceMs uint64) {
 	if h.Behind {
 		return dueMs, dueMs
 	}
-	return dueMs, min(later(dueMs, collectionWaitMs(h)), quarantineEndsMs(h))
+	return dueMs, min(schema.Later(dueMs, collectionWaitMs(h)), schema.QuarantineEndsMs(h))
 }

@@ -5,9 +5,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"math"
+	"math/bits"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -66,59 +69,59 @@ type flatPack struct {
 // parse points into the row.
 func (p *flatPack) parse(rows *tables.Reader, name packName, row []byte) {
 	*p = flatPack{name: name}
-	f := fields{rest: row}
-	for f.next() {
-		switch f.number {
+	f := schema.Fields{Rest: row}
+	for f.Next() {
+		switch f.Number {
 		case fieldPack, fieldPrevious:
-			p.encoded, p.previous = f.payload, f.number == fieldPrevious
+			p.encoded, p.previous = f.Payload, f.Number == fieldPrevious
 		case fieldLiveBytes:
-			p.liveBytes = uint32(f.value)
+			p.liveBytes = uint32(f.Value)
 		case fieldRecodableMs:
-			p.recodableMs = f.value
+			p.recodableMs = f.Value
 		case fieldHolds:
-			p.holds = uint32(f.value)
+			p.holds = uint32(f.Value)
 		case fieldSlices:
-			p.slices = f.payload
+			p.slices = f.Payload
 		case fieldSlicedBytes:
-			p.slicedBytes = uint32(f.value)
+			p.slicedBytes = uint32(f.Value)
 		}
 	}
-	if f.malformed || !p.parseShape() {
+	if f.Malformed || !p.parseShape() {
 		rows.Fail(errMalformedPack(name))
 	}
 }
 
 // parseShape reads the scheme and the size, which come before the shards.
 func (p *flatPack) parseShape() (sound bool) {
-	f, scheme := fields{rest: p.encoded}, fields{}
-	for p.size == 0 && f.next() {
-		switch f.number {
+	f, scheme := schema.Fields{Rest: p.encoded}, schema.Fields{}
+	for p.size == 0 && f.Next() {
+		switch f.Number {
 		case fieldScheme:
-			scheme.rest = f.payload
+			scheme.Rest = f.Payload
 		case fieldPackSize:
-			p.size = uint32(f.value)
+			p.size = uint32(f.Value)
 		}
 	}
-	for scheme.next() {
-		switch scheme.number {
+	for scheme.Next() {
+		switch scheme.Number {
 		case fieldData:
-			p.data = uint32(scheme.value)
+			p.data = uint32(scheme.Value)
 		case fieldParity:
-			p.parity = uint32(scheme.value)
+			p.parity = uint32(scheme.Value)
 		}
 	}
-	return !f.malformed && !scheme.malformed
+	return !f.Malformed && !scheme.Malformed
 }
 
 func (p *flatPack) appendTo(b []byte) []byte {
 	if !p.previous {
-		b = appendPayload(b, fieldPack, p.encoded)
+		b = schema.AppendPayload(b, fieldPack, p.encoded)
 	}
-	if b = appendNumber(appendNumber(b, fieldLiveBytes, uint64(p.liveBytes)), fieldRecodableMs, p.recodableMs); p.previous {
-		b = appendPayload(b, fieldPrevious, p.encoded)
+	if b = schema.AppendNumber(schema.AppendNumber(b, fieldLiveBytes, uint64(p.liveBytes)), fieldRecodableMs, p.recodableMs); p.previous {
+		b = schema.AppendPayload(b, fieldPrevious, p.encoded)
 	}
-	b = appendPayload(appendNumber(b, fieldHolds, uint64(p.holds)), fieldSlices, p.slices)
-	return appendNumber(b, fieldSlicedBytes, uint64(p.slicedBytes))
+	b = schema.AppendPayload(schema.AppendNumber(b, fieldHolds, uint64(p.holds)), fieldSlices, p.slices)
+	return schema.AppendNumber(b, fieldSlicedBytes, uint64(p.slicedBytes))
 }
 
 // living reports whether some block lies in it.
@@ -138,40 +141,40 @@ type flatShard struct {
 func (s *flatShard) name() block.ShardName { return s.namedBy.shard(s.send) }
 
 func (p *flatPack) appendShards(rows *tables.Reader, to []flatShard) []flatShard {
-	pack := fields{rest: p.encoded}
-	for !pack.malformed && pack.next() {
-		if pack.number == fieldShards {
+	pack := schema.Fields{Rest: p.encoded}
+	for !pack.Malformed && pack.Next() {
+		if pack.Number == fieldShards {
 			to = append(to, flatShard{namedBy: p.name})
-			pack.malformed = !to[len(to)-1].parse(pack.payload)
+			pack.Malformed = !to[len(to)-1].parse(pack.Payload)
 		}
 	}
-	if pack.malformed {
+	if pack.Malformed {
 		rows.Fail(errMalformedPack(p.name))
 	}
 	return to
 }
 
 func (s *flatShard) parse(encoded []byte) (sound bool) {
-	f := fields{rest: encoded}
-	for f.next() {
-		switch f.number {
+	f := schema.Fields{Rest: encoded}
+	for f.Next() {
+		switch f.Number {
 		case fieldNode:
-			s.node = uint32(f.value)
+			s.node = uint32(f.Value)
 		case fieldIncarnation:
-			s.incarnation = uint32(f.value)
+			s.incarnation = uint32(f.Value)
 		case fieldSend:
-			s.send = uint32(f.value)
+			s.send = uint32(f.Value)
 		case fieldReplacement:
 			var id blockpb.PackId
-			if id.UnmarshalVT(f.payload) != nil {
+			if id.UnmarshalVT(f.Payload) != nil {
 				return false
 			}
 			s.namedBy, s.replaced = nameOf(&id), true
 		case fieldFaulty:
-			s.faulty = f.value != 0
+			s.faulty = f.Value != 0
 		}
 	}
-	return !f.malformed
+	return !f.Malformed
 }
 
 // flatten appends some shards of the pack with that ID.
@@ -220,7 +223,7 @@ func (m *packMessages) decode(rows *tables.Reader, row *flatPack) *blockpb.Pack 
 // readPack returns the row of a pack that something points to, and so must have one.
 func readPack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
 	row := &pb.Pack{}
-	if !rows.Get(packKey(id), row) {
+	if !rows.Get(schema.PackKey(id), row) {
 		rows.Fail(errNoPackRow(nameOf(id)))
 		return &pb.Pack{}
 	}
@@ -242,28 +245,56 @@ type listedBlock struct {
 // blocksIn yields those of an encoded Contents, into which they point.
 func blocksIn(rows *tables.Reader, contents []byte) iter.Seq[listedBlock] {
 	return func(yield func(listedBlock) bool) {
-		list, b := fields{rest: contents}, listedBlock{}
-		for !list.malformed && list.next() {
+		list, b := schema.Fields{Rest: contents}, listedBlock{}
+		for !list.Malformed && list.Next() {
 			b = listedBlock{offset: b.offset + b.size}
-			if list.malformed = !b.parse(list.payload); !list.malformed && !yield(b) {
+			if list.Malformed = !b.parse(list.Payload); !list.Malformed && !yield(b) {
 				return
 			}
 		}
-		if list.malformed {
+		if list.Malformed {
 			rows.Fail(fmt.Errorf("a pack's list of blocks is malformed at offset %d", b.offset))
 		}
 	}
 }
 
 func (b *listedBlock) parse(encoded []byte) (sound bool) {
-	f := fields{rest: encoded}
-	for f.next() {
-		switch f.number {
+	f := schema.Fields{Rest: encoded}
+	for f.Next() {
+		switch f.Number {
 		case fieldHash:
-			b.hash = f.payload
+			b.hash = f.Payload
 		case fieldBlockSize:
-			b.size = uint32(f.value)
+			b.size = uint32(f.Value)
 		}
 	}
-	return !f.malformed && len(b.hash) == len(block.Hash{}) && b.size > 0
+	return !f.Malformed && len(b.hash) == len(block.Hash{}) && b.size > 0
 }
+
+// appendContentsKey gives the pack's place in the queue if it waits to be re-coded, which saves a row.
+func appendContentsKey(key []byte, pack packName, recodableMs uint64) []byte {
+	if recodableMs != 0 {
+		return pack.appendTo(binary.BigEndian.AppendUint64(append(key, schema.Recodable), recodableMs))
+	}
+	return pack.appendTo(append(key, schema.Contents))
+}
+
+// sparseRecodable sets apart the sparse packs that wait to be re-coded, so that compaction need not step over them.
+const sparseRecodable = 16
+
+// notSparse is the class of a pack that is full or empty.
+const notSparse = math.MaxUint64
+
+// sparseClass sorts the emptiest packs first. The sixteenths are rounded up to 0, 1, 3, 7 or 15, so it changes only when the
+// live bytes have halved.
+func sparseClass(row *packRow) uint64 {
+	if row.liveBytes == 0 || row.liveBytes >= row.size {
+		return notSparse
+	}
+	return uint64(1)<<bits.Len64(16*uint64(row.liveBytes)/uint64(row.size)) - 1 + sparseRecodable*min(1, row.recodableMs)
+}
+
+// nameInKey returns the ID that a key ends with.
+func nameInKey(key []byte) packName { return parsePackName(key[len(key)-schema.PackIDBytes:]) }
+
+func packOfKey(key []byte) *blockpb.PackId { return nameInKey(key).into(&blockpb.PackId{}) }

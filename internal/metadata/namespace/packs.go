@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -63,13 +64,13 @@ func (m *packMemory) room(size int) []byte {
 }
 
 func (known *blockRows) packKey(name packName) []byte {
-	return known.keep(name.appendTo(known.newKey(tablePacks)))
+	return known.keep(name.appendTo(known.newKey(schema.Packs)))
 }
 
 func (known *blockRows) unreadPack(name packName) *packRow {
-	entry := known.packs.find(name)
+	entry := known.packs.Find(name)
 	if entry == nil {
-		entry = known.packs.add(name)
+		entry = known.packs.Add(name)
 		entry.name = name
 	}
 	return entry
@@ -150,13 +151,13 @@ func (known *blockRows) take(from *packRow, liveBytes, slicedBytes uint32) {
 func (s step) saveVacated() {
 	for _, row := range s.blocks.vacated {
 		if !row.found {
-			s.rows.Expect(s.blocks.packKey(row.name))
+			s.Rows.Expect(s.blocks.packKey(row.name))
 		}
 	}
 	s.keepPreviousCopies()
 	for _, row := range s.blocks.vacated {
-		if s.blocks.loadPack(s.rows, row); !row.found {
-			s.rows.Fail(errNoPackRow(row.name))
+		if s.blocks.loadPack(s.Rows, row); !row.found {
+			s.Rows.Fail(errNoPackRow(row.name))
 		}
 		s.shrink(row, row.vacatedBytes)
 		s.unslice(row, row.unslicedBytes)
@@ -167,10 +168,10 @@ func (s step) saveVacated() {
 func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
 	row, m := s.blocks.unreadPack(nameOf(pack.Id)), &s.blocks.memory
 	row.found, row.size, row.liveBytes, row.data, row.parity = true, pack.Size, liveBytes, pack.Scheme.Data, pack.Scheme.Parity
-	if row.encoded = m.encode(s.rows, pack); recodable {
-		row.recodableMs = s.header.LoggedMs + 1
-		s.header.RecodableBytes += uint64(liveBytes)
-		s.header.RecodablePackBytes += uint64(pack.Size)
+	if row.encoded = m.encode(s.Rows, pack); recodable {
+		row.recodableMs = s.Header.LoggedMs + 1
+		s.Header.RecodableBytes += uint64(liveBytes)
+		s.Header.RecodablePackBytes += uint64(pack.Size)
 	}
 	if s.savePack(row); s.blocks.levelZero {
 		s.saveContents(pack)
@@ -179,11 +180,11 @@ func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
 	}
 	s.addToLayout(pack)
 	s.reclassify(row, notSparse)
-	s.header.StoredBytes += uint64(liveBytes)
-	s.header.PackBytes += uint64(pack.Size)
-	s.header.RawBytes += row.shardBytes() * uint64(len(pack.Shards))
+	s.Header.StoredBytes += uint64(liveBytes)
+	s.Header.PackBytes += uint64(pack.Size)
+	s.Header.RawBytes += row.shardBytes() * uint64(len(pack.Shards))
 	if row.parity == 0 {
-		s.header.UnprotectedPacks++
+		s.Header.UnprotectedPacks++
 	}
 }
 
@@ -198,7 +199,7 @@ func (s step) noteOverwrite(file *pb.File) {
 func (s step) saveEntered() {
 	for _, pack := range s.blocks.memory.entered {
 		for _, b := range pack.Blocks {
-			if entry := s.blocks.blocks.find(block.Hash(b.Sha256)); entry != nil && entry.overwrites {
+			if entry := s.blocks.blocks.Find(block.Hash(b.Sha256)); entry != nil && entry.overwrites {
 				b.Overwrites = true
 			}
 		}
@@ -209,7 +210,7 @@ func (s step) saveEntered() {
 func (s step) saveContents(pack *blockpb.Pack) {
 	contents := &s.blocks.memory.contents
 	contents.Blocks = pack.Blocks
-	s.batch.Put(s.blocks.contentsKey(s.blocks.unreadPack(nameOf(pack.Id))), contents)
+	s.Batch.Put(s.blocks.contentsKey(s.blocks.unreadPack(nameOf(pack.Id))), contents)
 	contents.Blocks = nil
 }
 
@@ -226,14 +227,14 @@ func (m *packMemory) encode(rows *tables.Reader, pack *blockpb.Pack) []byte {
 // reclassify moves a pack within the table of sparse packs, if it must.
 func (s step) reclassify(row *packRow, before uint64) {
 	key := func(class uint64) []byte {
-		return s.blocks.keep(row.name.appendTo(binary.BigEndian.AppendUint64(s.blocks.newKey(tableSparse), class)))
+		return s.blocks.keep(row.name.appendTo(binary.BigEndian.AppendUint64(s.blocks.newKey(schema.Sparse), class)))
 	}
 	if after := sparseClass(row); after != before {
 		if before != notSparse {
-			s.batch.Delete(key(before))
+			s.Batch.Delete(key(before))
 		}
 		if after != notSparse {
-			s.batch.PutValue(key(after), nil)
+			s.Batch.PutValue(key(after), nil)
 		}
 	}
 }
@@ -241,11 +242,11 @@ func (s step) reclassify(row *packRow, before uint64) {
 // savePack deletes a row that has nothing left to say.
 func (s step) savePack(row *packRow) {
 	if m := &s.blocks.memory; len(row.encoded) == 0 && row.slicedBytes == 0 {
-		s.batch.Delete(s.blocks.packKey(row.name))
-		s.header.VacantPacks--
+		s.Batch.Delete(s.blocks.packKey(row.name))
+		s.Header.VacantPacks--
 	} else {
 		m.value = row.appendTo(m.value[:0])
-		s.batch.PutValue(s.blocks.packKey(row.name), m.value)
+		s.Batch.PutValue(s.blocks.packKey(row.name), m.value)
 	}
 }
 
@@ -255,12 +256,12 @@ func (s step) shrink(row *packRow, blockBytes uint32) {
 		return
 	}
 	if !row.living() || blockBytes > row.liveBytes {
-		s.rows.Fail(fmt.Errorf("pack %v loses more than it had", row.name))
+		s.Rows.Fail(fmt.Errorf("pack %v loses more than it had", row.name))
 		return
 	}
-	s.header.StoredBytes -= uint64(blockBytes)
+	s.Header.StoredBytes -= uint64(blockBytes)
 	if row.recodableMs != 0 {
-		s.header.RecodableBytes -= uint64(blockBytes)
+		s.Header.RecodableBytes -= uint64(blockBytes)
 	}
 	class := sparseClass(row)
 	row.liveBytes -= blockBytes
@@ -271,20 +272,20 @@ func (s step) shrink(row *packRow, blockBytes uint32) {
 
 // removePack undoes addPack.
 func (s step) removePack(row *packRow) {
-	shards := s.blocks.shardsOf(s.rows, row)
-	s.batch.Delete(s.blocks.contentsKey(row))
+	shards := s.blocks.shardsOf(s.Rows, row)
+	s.Batch.Delete(s.blocks.contentsKey(row))
 	s.leaveLayout(&row.flatPack, shards)
-	s.header.VacantPacks++
-	s.header.PackBytes -= uint64(row.size)
-	s.header.RawBytes -= row.shardBytes() * uint64(len(shards))
+	s.Header.VacantPacks++
+	s.Header.PackBytes -= uint64(row.size)
+	s.Header.RawBytes -= row.shardBytes() * uint64(len(shards))
 	if row.parity == 0 {
-		s.header.UnprotectedPacks--
+		s.Header.UnprotectedPacks--
 	}
 	if slices.ContainsFunc(shards, func(shard flatShard) bool { return shard.faulty }) {
-		s.header.FaultyPacks--
+		s.Header.FaultyPacks--
 	}
 	if row.recodableMs != 0 {
-		s.header.RecodablePackBytes -= uint64(row.size)
+		s.Header.RecodablePackBytes -= uint64(row.size)
 	}
 	if row.Pack, row.recodableMs, row.previous = nil, 0, true; row.holds == 0 {
 		row.encoded = nil

@@ -3,6 +3,7 @@ package namespace
 import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -41,7 +42,7 @@ func (t tree) locateMany(scratch *QueryScratch, asked *pb.LocateMany) []*pb.Loca
 	many, bytes := scratch.many.Take(len(files))[:0], 0
 	for i, file := range files {
 		if i > 0 {
-			if bytes += many[i-1].SizeVT(); bytes > maxPageBytes || spent(t.rows) {
+			if bytes += many[i-1].SizeVT(); bytes > maxPageBytes || schema.PageIsSpent(t.rows) {
 				break
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -11,59 +13,59 @@ import (
 // pins mirrors the table of pins, which every dead file is held against.
 type pins struct {
 	// Every base is also among the versions, and so is each that is pinned only to be read, as by a snapshot.
-	versions, bases, read ordered
+	versions, bases, read sets.Ordered
 }
 
 func loadPins(rows *tables.Reader) (p pins) {
-	cursor := rows.ScanPrefix(tableKey(tablePins))
+	cursor := rows.ScanPrefix(schema.TableKey(schema.Pins))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		pin := &pb.Pin{}
 		cursor.Read(pin)
-		p.note(numberOf(cursor.Key()), pin)
+		p.note(schema.NumberOf(cursor.Key()), pin)
 	}
 	return p
 }
 
 func (p *pins) note(version uint64, pin *pb.Pin) {
-	p.versions.set(rank{value: version}, pin.Count > 0)
-	p.bases.set(rank{value: version}, pin.Bases > 0)
-	p.read.set(rank{value: version}, pin.Count > pin.Bases)
+	p.versions.Set(sets.Rank{Value: version}, pin.Count > 0)
+	p.bases.Set(sets.Rank{Value: version}, pin.Bases > 0)
+	p.read.Set(sets.Rank{Value: version}, pin.Count > pin.Bases)
 }
 
 // covers reports whether some pinned version has a file of that birth and death.
-func (p *pins) covers(birth, death uint64) bool { return p.versions.firstFrom(birth) < death }
+func (p *pins) covers(birth, death uint64) bool { return p.versions.FirstFrom(birth) < death }
 
 // readerHas is covers without the bases of transactions. Those mostly end before their versions would expire.
-func (p *pins) readerHas(birth, death uint64) bool { return p.read.firstFrom(birth) < death }
+func (p *pins) readerHas(birth, death uint64) bool { return p.read.FirstFrom(birth) < death }
 
 // needDeletion reports whether a path's deletion must be remembered: a transaction with an older base could conflict
 // with it, or it is what will remove the trace of the path's creation, which a diff between two pins still needs.
 func (p *pins) needDeletion(created, death uint64) bool {
-	return p.bases.firstFrom(0) < death || p.before(created) && p.covers(created, death)
+	return p.bases.FirstFrom(0) < death || p.before(created) && p.covers(created, death)
 }
 
 // before reports whether some pin is older than a version.
-func (p *pins) before(version uint64) bool { return p.versions.firstFrom(0) < version }
+func (p *pins) before(version uint64) bool { return p.versions.FirstFrom(0) < version }
 
 func (s step) notePin(version uint64, pin *pb.Pin) {
 	s.pins.note(version, pin)
-	if s.header.OldestPin = 0; s.pins.before(never) {
-		s.header.OldestPin = s.pins.versions.firstFrom(0) + 1
+	if s.Header.OldestPin = 0; s.pins.before(schema.Never) {
+		s.Header.OldestPin = s.pins.versions.FirstFrom(0) + 1
 	}
 }
 
 // pin keeps a version that is still retained. It touches no file and no block.
 func (s step) pin(version uint64, base bool) *pb.Pin {
-	key, pin := numberKey(tablePins, version), &pb.Pin{}
-	if !s.rows.Get(key, pin) {
-		pin.Version = cmp.Or(readVersion(s.rows, version), &pb.Version{})
+	key, pin := schema.NumberKey(schema.Pins, version), &pb.Pin{}
+	if !s.Rows.Get(key, pin) {
+		pin.Version = cmp.Or(readVersion(s.Rows, version), &pb.Version{})
 		pin.Version.Listed = nil
 	}
 	if pin.Count++; base {
 		pin.Bases++
 	}
-	s.batch.Put(key, pin)
+	s.Batch.Put(key, pin)
 	s.notePin(version, pin)
 	return pin
 }
@@ -71,28 +73,28 @@ func (s step) pin(version uint64, base bool) *pb.Pin {
 // unpin is the inverse. If retention has passed the version, what was kept for it can be looked at again at leisure. That
 // is only what died before the next pin, which has every later file that this one had.
 func (s step) unpin(version uint64, base bool) {
-	key, pin := numberKey(tablePins, version), &pb.Pin{}
-	if !s.rows.Get(key, pin) {
-		s.rows.Fail(fmt.Errorf("version %d is unpinned more often than it was pinned", version))
+	key, pin := schema.NumberKey(schema.Pins, version), &pb.Pin{}
+	if !s.Rows.Get(key, pin) {
+		s.Rows.Fail(fmt.Errorf("version %d is unpinned more often than it was pinned", version))
 		return
 	}
 	if pin.Count--; base {
 		pin.Bases--
 	}
 	if pin.Count > 0 {
-		s.batch.Put(key, pin)
+		s.Batch.Put(key, pin)
 	} else {
-		s.batch.Delete(key)
+		s.Batch.Delete(key)
 	}
 	s.notePin(version, pin)
 	s.releaseDeletions(version)
 	upTo := version
 	if base && pin.Bases == 0 {
-		upTo = s.pins.bases.firstFrom(version)
+		upTo = s.pins.bases.FirstFrom(version)
 	} else if pin.Count == 0 {
-		upTo = s.pins.versions.firstFrom(version)
+		upTo = s.pins.versions.FirstFrom(version)
 	}
-	if upTo = min(upTo, s.header.Oldest); upTo > version {
-		s.addRangeCleanup(numberKey(tableKept, version+1), numberKey(tableKept, upTo+1))
+	if upTo = min(upTo, s.Header.Oldest); upTo > version {
+		s.addRangeCleanup(schema.NumberKey(schema.Kept, version+1), schema.NumberKey(schema.Kept, upTo+1))
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -38,7 +39,7 @@ type plan struct {
 	takesLost bool
 	// lease is the transaction that the edits are for, or 0 if they are to make a version.
 	lease uint64
-	edits rowSet[string, edit]
+	edits sets.RowSet[string, edit]
 	// edited has the same, for sorting.
 	edited []*edit
 	// changeID is that of the change being planned.
@@ -85,20 +86,20 @@ func (s step) newPlan(base tree, pieces int) *plan { return new(plan).begin(s, b
 // begin may be given a plan that has been used before.
 func (p *plan) begin(s step, base tree, pieces int) *plan {
 	p.reset()
-	p.step, p.base, p.started, p.room = s, base, s.budget().used(), pieces*s.pieceWork>>s.halvings
+	p.step, p.base, p.started, p.room = s, base, s.WorkDone(), pieces*s.PieceWork>>s.Halvings
 	return p
 }
 
 // reset keeps the memory of a small plan.
 func (p *plan) reset() {
-	clear(p.edits.keys)
-	if p.edits.reset(maxListedChanges); len(p.edited) > maxListedChanges {
+	clear(p.edits.Keys)
+	if p.edits.Reset(maxListedChanges); len(p.edited) > maxListedChanges {
 		p.edited = nil
 	}
 	*p = plan{edits: p.edits, edited: p.edited[:0]}
 }
 
-func (p *plan) work() int { return p.budget().used() - p.started + p.promised }
+func (p *plan) work() int { return p.WorkDone() - p.started + p.promised }
 
 // inOrder returns the edits by their paths.
 func (p *plan) inOrder() []*edit {
@@ -128,7 +129,7 @@ func (p *plan) addAll(changes []*pb.Change) error {
 // verdict returns why the changes cannot be made, once all are planned.
 func (p *plan) verdict() error {
 	if len(p.conflicts) > 0 {
-		return errConflict(p.header, "a condition failed", p.conflicts)
+		return errConflict(p.Header, "a condition failed", p.conflicts)
 	}
 	return p.absent
 }
@@ -165,8 +166,8 @@ func (p *plan) sourceOf(change *varvepb.Change) (tree, error) {
 	if sourceRef(change) == "" {
 		return p.base, nil
 	}
-	version, err := resolve(p.rows, p.header, sourceRef(change))
-	return treeAt(p.rows, p.header, version), err
+	version, err := resolve(p.Rows, p.Header, sourceRef(change))
+	return treeAt(p.Rows, p.Header, version), err
 }
 
 // sourcePath returns the file or folder that a change other than a put reads.
@@ -215,7 +216,7 @@ func (p *plan) eachSource(change *varvepb.Change, source tree, from string) erro
 		}
 	} else if file := source.file(path); file != nil {
 		return p.take(change, path, file)
-	} else if change.GetDelete().GetMissingOk() && p.lease != 0 && !p.deferred && p.header.Level >= level.Two {
+	} else if change.GetDelete().GetMissingOk() && p.lease != 0 && !p.deferred && p.Header.Level >= level.Two {
 		p.delete(path, nil) // The transaction wants the path absent, which another commit can contest.
 	}
 	if !found && !change.GetDelete().GetMissingOk() && !change.GetCopy().GetMissingOk() {
@@ -246,7 +247,7 @@ func (p *plan) noteAbsent(change *varvepb.Change) {
 
 // lags reports whether it plans a spill's piece at a version that is no longer the newest. A refusal must be true of the newest.
 func (p *plan) lags() bool {
-	return p.deferred && p.header.Level >= level.Two && p.base.at < p.header.Head
+	return p.deferred && p.Header.Level >= level.Two && p.base.at < p.Header.Head
 }
 
 // outdated reports whether what it reads at a path is no ground to refuse. The spill's check finds such a path stale, and judges it anew.
@@ -280,7 +281,7 @@ func (p *plan) restoreFile(path string, now, then *pb.File) (err error) {
 		p.delete(path, now)
 	default:
 		if err = p.reuse(path, path, then, nil); err == nil {
-			p.edits.find(path).restored = true
+			p.edits.Find(path).restored = true
 		}
 	}
 	return err
@@ -290,7 +291,7 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 	to := targetPath(change, path)
 	if change.GetCopy().Move {
 		p.delete(path, file)
-		p.edits.find(path).movedAway = true
+		p.edits.Find(path).movedAway = true
 	}
 	if to == "" {
 		return nil // The top folder has no marker.
@@ -301,7 +302,7 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 	if err := p.reuse(path, to, file, change.IfVersion); err != nil {
 		return err
 	}
-	p.edits.find(to).moved = change.GetCopy().Move && p.movesFromBase(path, file)
+	p.edits.Find(to).moved = change.GetCopy().Move && p.movesFromBase(path, file)
 	return nil
 }
 
@@ -321,7 +322,7 @@ func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 }
 
 func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded bool) error {
-	e := p.edits.find(path)
+	e := p.edits.Find(path)
 	if e == nil {
 		var before *pb.File
 		if !p.deferred {
@@ -346,19 +347,19 @@ func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded boo
 // addEdit counts the rows that a path has already, since to change it is to write them again: a file that dies moves to
 // another table, and a spill's deletion keeps what the spill has written there.
 func (p *plan) addEdit(path string, before *pb.File) *edit {
-	e := p.edits.add(path)
+	e := p.edits.Add(path)
 	e.path, e.before, p.edited = path, before, append(p.edited, e)
 	p.bytes += e.before.SizeVT()
 	if p.lease == 0 {
 		p.bytes += p.bytesToMeet(path)
 	} else if p.deferred && e.before != nil {
-		p.bytes += p.intentAt(p.lease, path).SizeVT()
+		p.bytes += intentAt(p.Rows, p.lease, path).SizeVT()
 	}
 	return e
 }
 
 func (p *plan) delete(path string, file *pb.File) {
-	e := p.edits.find(path)
+	e := p.edits.Find(path)
 	if e == nil {
 		e = p.addEdit(path, file)
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -25,7 +27,7 @@ const (
 	// maxRelieved bounds the keys of one Relieve, and so a page of previous copies.
 	maxRelieved = 1000
 	// The key of a Moves releases all its packs. With a place in its list, it releases one.
-	movesKeyBytes, previousKeyBytes = numberedBytes, numberedBytes + 4
+	movesKeyBytes, previousKeyBytes = schema.NumberedBytes, schema.NumberedBytes + 4
 	// movedBlockBytes are a hash, the place of its pack in the list, its offset there and its size.
 	movedBlockBytes = len(block.Hash{}) + 3*4
 )
@@ -33,12 +35,12 @@ const (
 // noteMove lists a block that has left a pack and lives on in another.
 func (known *blockRows) noteMove(b *blockpb.Block, from *packRow, offset uint32, to packName) {
 	m := &known.moves
-	if n := len(m.Successors); n == 0 || parsePackName(m.Successors[n-packIDBytes:]) != to {
+	if n := len(m.Successors); n == 0 || parsePackName(m.Successors[n-schema.PackIDBytes:]) != to {
 		m.Successors = to.appendTo(m.Successors)
 	}
 	if from.gave == 0 {
 		m.Packs = from.name.appendTo(m.Packs)
-		from.gave = uint32(len(m.Packs) / packIDBytes)
+		from.gave = uint32(len(m.Packs) / schema.PackIDBytes)
 	}
 	m.Blocks = append(m.Blocks, b.Sha256...)
 	for _, number := range [...]uint32{from.gave - 1, offset, b.Size} {
@@ -50,26 +52,26 @@ func (known *blockRows) noteMove(b *blockpb.Block, from *packRow, offset uint32,
 func (s step) keepPreviousCopies() {
 	switch moves := &s.blocks.moves; {
 	case len(moves.Packs) == 0:
-	case s.header.Level == level.Zero:
-		for _, row := range s.blocks.previousCopies(s.rows, moves) {
+	case s.Header.Level == level.Zero:
+		for _, row := range s.blocks.previousCopies(s.Rows, moves) {
 			s.addFallback(row)
 		}
 	default:
 		for _, row := range s.blocks.vacated {
 			if row.gave != 0 {
-				s.blocks.loadPack(s.rows, row)
+				s.blocks.loadPack(s.Rows, row)
 				row.holds++
 			}
 		}
-		s.batch.Put(numberKey(tableFallbacks, s.index), moves)
-		s.header.Fallbacks++
-		s.header.Moves++
+		s.Batch.Put(schema.NumberKey(schema.Fallbacks, s.Index), moves)
+		s.Header.Fallbacks++
+		s.Header.Moves++
 	}
 }
 
 // checkMoves leaves nothing in a row that cannot be taken apart.
 func checkMoves(rows *tables.Reader, m *pb.Moves) {
-	if len(m.Successors)%packIDBytes != 0 || len(m.Packs)%packIDBytes != 0 || len(m.Blocks)%movedBlockBytes != 0 {
+	if len(m.Successors)%schema.PackIDBytes != 0 || len(m.Packs)%schema.PackIDBytes != 0 || len(m.Blocks)%movedBlockBytes != 0 {
 		rows.Fail(errors.New("a list of moved blocks is malformed"))
 		m.Reset()
 	}
@@ -85,7 +87,7 @@ func namedShards(row *pb.Pack) *blockpb.Pack {
 
 // previousCopies returns each pack of the list with the blocks that it gave up, or nil in the place of one that has been released.
 func (known *blockRows) previousCopies(rows *tables.Reader, moves *pb.Moves) (copies []*pb.Fallback) {
-	for id := range slices.Chunk(moves.Packs, packIDBytes) {
+	for id := range slices.Chunk(moves.Packs, schema.PackIDBytes) {
 		var previous *pb.Fallback
 		if name := parsePackName(id); name != (packName{}) {
 			previous = &pb.Fallback{Pack: withoutBlocks(known.memory.messages.decode(rows, &known.namedPack(rows, name).flatPack))}
@@ -105,11 +107,11 @@ func (known *blockRows) previousCopies(rows *tables.Reader, moves *pb.Moves) (co
 // relieve does nothing the second time, since a key names the entry that made it.
 func (s step) relieve(keys [][]byte) *pb.Result {
 	malformedKey := func(key []byte) bool {
-		listed := s.header.Level >= level.One && (len(key) == movesKeyBytes || len(key) == previousKeyBytes)
-		return !listed && len(key) != fallbackKeyBytes || key[0] != tableFallbacks
+		listed := s.Header.Level >= level.One && (len(key) == movesKeyBytes || len(key) == previousKeyBytes)
+		return !listed && len(key) != fallbackKeyBytes || key[0] != schema.Fallbacks
 	}
 	if len(keys) > maxRelieved || slices.ContainsFunc(keys, malformedKey) {
-		return failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", maxRelieved))
+		return apply.Failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", maxRelieved))
 	}
 	for released := 0; len(keys) > 0 && released < maxRelieved; {
 		n := 1
@@ -130,18 +132,18 @@ func (s step) relieve(keys [][]byte) *pb.Result {
 func (s step) releaseListed(keys [][]byte) (released int) {
 	rowKey, moves := keys[0][:movesKeyBytes], &s.blocks.memory.moves
 	moves.Successors, moves.Packs, moves.Blocks = moves.Successors[:0], moves.Packs[:0], moves.Blocks[:0]
-	if !s.rows.Get(rowKey, moves) {
+	if !s.Rows.Get(rowKey, moves) {
 		return 0
 	}
-	checkMoves(s.rows, moves)
+	checkMoves(s.Rows, moves)
 	for _, key := range keys {
 		ids := moves.Packs
 		if len(key) == previousKeyBytes {
-			ids = ids[min(len(ids), int(binary.BigEndian.Uint32(key[movesKeyBytes:]))*packIDBytes):]
-			ids = ids[:min(len(ids), packIDBytes)]
+			ids = ids[min(len(ids), int(binary.BigEndian.Uint32(key[movesKeyBytes:]))*schema.PackIDBytes):]
+			ids = ids[:min(len(ids), schema.PackIDBytes)]
 		}
 		s.expectReleases(ids)
-		for id := range slices.Chunk(ids, packIDBytes) {
+		for id := range slices.Chunk(ids, schema.PackIDBytes) {
 			if name := parsePackName(id); name != (packName{}) {
 				s.releasePack(name)
 				released++
@@ -150,31 +152,31 @@ func (s step) releaseListed(keys [][]byte) (released int) {
 		clear(ids)
 	}
 	if slices.ContainsFunc(moves.Packs, func(b byte) bool { return b != 0 }) {
-		s.batch.Put(rowKey, moves)
+		s.Batch.Put(rowKey, moves)
 		return released
 	}
-	s.batch.Delete(rowKey)
-	s.header.Fallbacks--
-	s.header.Moves--
+	s.Batch.Delete(rowKey)
+	s.Header.Fallbacks--
+	s.Header.Moves--
 	return released
 }
 
 // expectReleases makes ready for some packs, most of which are copies.
 func (s step) expectReleases(ids []byte) {
-	s.garbage.Dropped = slices.Grow(s.garbage.Dropped, len(ids)/packIDBytes*block.Width(s.header.Settings.GetCopies()))
-	for id := range slices.Chunk(ids, packIDBytes) {
-		s.rows.Expect(s.blocks.packKey(parsePackName(id)))
+	s.garbage.Dropped = slices.Grow(s.garbage.Dropped, len(ids)/schema.PackIDBytes*block.Width(s.Header.Settings.GetCopies()))
+	for id := range slices.Chunk(ids, schema.PackIDBytes) {
+		s.Rows.Expect(s.blocks.packKey(parsePackName(id)))
 	}
 }
 
 func (s step) releasePack(name packName) {
-	row := s.blocks.namedPack(s.rows, name)
+	row := s.blocks.namedPack(s.Rows, name)
 	if row.holds == 0 {
-		s.rows.Fail(errors.New("a previous copy is released more often than it was held"))
+		s.Rows.Fail(errors.New("a previous copy is released more often than it was held"))
 		return
 	}
 	if row.holds--; row.holds == 0 && row.previous {
-		s.unname(s.blocks.shardsOf(s.rows, row), nil)
+		s.unname(s.blocks.shardsOf(s.Rows, row), nil)
 		row.encoded = nil
 	}
 	s.savePack(row)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -14,7 +15,7 @@ import (
 // At level 0 a previous copy is a row of its own, a Fallback, for each pack and entry. This is how its entries write those,
 // and how the ones that it has left keep their shards and end.
 
-const fallbackKeyBytes = 1 + packIDBytes + 8
+const fallbackKeyBytes = 1 + schema.PackIDBytes + 8
 
 // addFallback writes a row for each ID that the pack's shards are named by, since a verdict has only the name to go by.
 func (s step) addFallback(row *pb.Fallback) {
@@ -22,21 +23,21 @@ func (s step) addFallback(row *pb.Fallback) {
 	for i, shard := range pack.Shards {
 		id := cmp.Or(shard.Replacement, pack.Id)
 		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return samePack(cmp.Or(other.Replacement, pack.Id), id) }) {
-			s.batch.Put(binary.BigEndian.AppendUint64(idKey(tableFallbacks, id), s.index), row)
-			s.header.Fallbacks++
+			s.Batch.Put(binary.BigEndian.AppendUint64(schema.IdKey(schema.Fallbacks, id), s.Index), row)
+			s.Header.Fallbacks++
 		}
 	}
 }
 
 func (s step) endFallback(key []byte) {
 	row, living := &pb.Fallback{}, &pb.Pack{}
-	if !s.rows.Get(key, row) {
+	if !s.Rows.Get(key, row) {
 		return
 	}
-	s.batch.Delete(key)
-	s.header.Fallbacks--
-	pack, id := row.Pack, packOfKey(key[:1+packIDBytes])
-	s.rows.Get(packKey(pack.GetId()), living)
+	s.Batch.Delete(key)
+	s.Header.Fallbacks--
+	pack, id := row.Pack, packOfKey(key[:1+schema.PackIDBytes])
+	s.Rows.Get(schema.PackKey(pack.GetId()), living)
 	s.addGarbage(flatten(nil, pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
 		return !samePack(cmp.Or(shard.Replacement, pack.Id), id) || placeOf(namedShards(living), block.NameOf(0, pack, shard)) >= 0
 	})))
@@ -56,7 +57,7 @@ func (f *fallbackFinder) keeps(name block.ShardName) bool {
 	}
 	if id := packNameOf(name); id != f.name {
 		f.name, f.packs = id, nil
-		cursor := f.rows.ScanPrefix(id.appendTo(tableKey(tableFallbacks)))
+		cursor := f.rows.ScanPrefix(id.appendTo(schema.TableKey(schema.Fallbacks)))
 		defer cursor.Close()
 		for ; cursor.Valid(); cursor.Next() {
 			row := &pb.Fallback{}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -24,16 +25,12 @@ const (
 	defaultPageFiles = 1000
 	maxPageFiles     = 10_000
 	maxPageBlocks    = 20_000
-	maxPageWork      = 150_000
 	maxFound         = 500
 	// A page that has this many bytes takes no more files. With the largest one it still fits in a message.
 	maxPageBytes = 4 << 20
 	// So much metadata takes the room of one block in a page.
 	listedBlockBytes = 64
 )
-
-// spent says that a page should end, if it has got anywhere. On a slow disk, its work may take longer than anyone waits.
-func spent(rows *tables.Reader) bool { return rows.Work() > maxPageWork || rows.Overdue() }
 
 // query is the answering of one.
 type query struct {
@@ -185,7 +182,7 @@ func DueForRenewal(rows *tables.Reader, ref string, loggedMs uint64) bool {
 		return false
 	}
 	fate, lease := &pb.Fate{}, &pb.Lease{}
-	return rows.Get(textKey(tableFates, ref), fate) && rows.Get(numberKey(tableLeases, fate.Lease), lease) && lease.RenewedMs < loggedMs
+	return rows.Get(schema.TextKey(schema.Fates, ref), fate) && rows.Get(schema.NumberKey(schema.Leases, fate.Lease), lease) && lease.RenewedMs < loggedMs
 }
 
 func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
@@ -289,7 +286,7 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 	defer w.close()
 	for path := w.peek(); path != ""; path = w.peek() {
 		file := w.take(path)
-		if file != nil && len(page.Files) == limit || path != from && (spent(t.rows) || blocks > maxPageBlocks || bytes > maxPageBytes) {
+		if file != nil && len(page.Files) == limit || path != from && (schema.PageIsSpent(t.rows) || blocks > maxPageBlocks || bytes > maxPageBytes) {
 			page.Next = []byte(path)
 			break
 		}
@@ -339,7 +336,7 @@ func (q query) describe() *varvepb.Namespace {
 	return &varvepb.Namespace{
 		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
 		HistoricalBytes: h.HistoricalBytes, StoredBytes: h.StoredBytes, ReclaimableBytes: h.PackBytes - h.StoredBytes, RawBytes: h.RawBytes,
-		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches, Recoveries: recoveriesOf(h),
+		Snapshots: h.Snapshots, StagedBytes: open.StagedBytes, Transactions: open.Transactions, Branches: open.Branches, Recoveries: schema.RecoveriesOf(h),
 		UncappedBytes: open.UncappedBytes, Origin: new(h.Origin), Mirror: h.Mirror,
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/poison"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -92,7 +93,7 @@ type headerRoom struct {
 }
 
 func (r *headerRoom) read(rows *tables.Reader) *pb.Header {
-	if !rows.Get(tableKey(tableHeader), r) {
+	if !rows.Get(schema.TableKey(schema.Header), r) {
 		rows.Fail(errors.New("the namespace has no header"))
 	}
 	return &r.Header
@@ -102,7 +103,7 @@ func (r *headerRoom) read(rows *tables.Reader) *pb.Header {
 func (r *headerRoom) UnmarshalVT(data []byte) error {
 	const fieldSettings = 4
 	for at := 0; at < len(data); {
-		number, field, payload, err := nextField(data[at:])
+		number, field, payload, err := schema.NextField(data[at:])
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -22,12 +23,12 @@ const raiseQuota = "the cluster's admin can raise it with `varve ns set NAME --q
 // checkQuota is for a lease that asks for `extra` more bytes. It returns how much spare it may have beside them.
 // Upkeep is never refused: it adds no block, and a namespace that is full must still be repaired.
 func (s step) checkQuota(lease *pb.Lease, extra uint64) (spareBytes uint64, err error) {
-	quota := s.header.Settings.GetQuotaBytes()
+	quota := s.Header.Settings.GetQuotaBytes()
 	if quota == 0 || lease.Upkeep {
 		return math.MaxUint64, nil
 	}
-	stored, staged := s.header.StoredBytes, s.leases.jobs.unstored()+s.leases.uncapped.unstored()
-	room := less(quota, stored+staged)
+	stored, staged := s.Header.StoredBytes, s.leases.jobs.unstored()+s.leases.uncapped.unstored()
+	room := schema.Less(quota, stored+staged)
 	switch {
 	case extra > quota:
 		return 0, errs.NeverFits("the write needs %d bytes, and the namespace's whole quota is %d; "+raiseQuota, extra, quota)
@@ -42,11 +43,11 @@ func (s step) checkQuota(lease *pb.Lease, extra uint64) (spareBytes uint64, err 
 // noteQuota comes before the settings change. A tighter quota ends the shared leases, or gateways would go on writing out of
 // the spare that they got before it. Their publishes that are under way ask for another.
 func (s step) noteQuota(after *varvepb.Settings) {
-	if s.header.Level == level.Zero {
+	if s.Header.Level == level.Zero {
 		after.QuotaBytes, after.HardCap = nil, nil // It did not know the fields.
 		return
 	}
-	was, now := s.header.Settings.GetQuotaBytes(), after.GetQuotaBytes()
+	was, now := s.Header.Settings.GetQuotaBytes(), after.GetQuotaBytes()
 	if now == 0 || was != 0 && was <= now {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -29,14 +30,14 @@ func raises(before, after *varvepb.Settings) bool {
 
 // noteRaise comes before the settings change. The copies and the stripe count whatever the default is, since a commit can choose either.
 func (s step) noteRaise(after *varvepb.Settings) {
-	h, before := s.header, s.header.Settings
+	h, before := s.Header, s.Header.Settings
 	if h.PackBytes > 0 && raises(before, after) {
-		h.RaisedIndex = s.index
+		h.RaisedIndex = s.Index
 	}
 	if h.Level == level.Zero {
 		s.raiseChosen(before, after)
 	} else if h.PackBytes > 0 && (after.Copies.GetParity() > before.Copies.GetParity() || after.Stripe.GetParity() > before.Stripe.GetParity()) {
-		h.RaisedIndex = s.index
+		h.RaisedIndex = s.Index
 		if h.Level >= level.Two {
 			h.RaisesCopies = h.RaisesCopies || after.Copies.GetParity() > before.Copies.GetParity()
 			h.RaisesStripes = h.RaisesStripes || after.Stripe.GetParity() > before.Stripe.GetParity()
@@ -133,7 +134,7 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	stores, from := loadStores(s.rows), s.Weak
 	allBack := stores.withNoneWrittenOff()
 	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, TroubleIndex: h.TroubleIndex, AwaitsZones: awaitsZones(s.rows, h, &stores)}
-	packs := s.rows.Scan(packKey(from.Pack), tables.After(tableKey(tablePacks)))
+	packs := s.rows.Scan(schema.PackKey(from.Pack), tables.After(schema.TableKey(schema.Packs)))
 	defer packs.Close()
 	for ; packs.Valid() && found.Next == nil; packs.Next() {
 		row, start := &pb.Pack{}, &pb.PackOffset{Pack: packOfKey(packs.Key())}
@@ -153,7 +154,7 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 		if waits && len(s.places) == 0 {
 			return nil, errs.New(errs.Unavailable, "stronger packs would not survive a zone until the stores that are written off have come back or been replaced")
 		}
-		if waits || s.rows.Work() > maxPageWork {
+		if waits || s.rows.Work() > schema.MaxPageWork {
 			found.Next = start
 		} else if schemeFor(1, askedAll) != nil || schemeFor(block.MaxBytes, askedAll) != nil {
 			found.Next = s.addWeak(found, start, func(b *blockpb.Block) *block.Scheme {
@@ -207,22 +208,22 @@ func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(
 func (s step) noteWeak(pack *blockpb.Pack) {
 	row := &pb.Pack{}
 	weak := func(b *blockpb.Block) bool {
-		if s.header.Level == level.Zero {
-			return weakAtLevelZero(s.header, &s.stores, row, b.Size)
+		if s.Header.Level == level.Zero {
+			return weakAtLevelZero(s.Header, &s.stores, row, b.Size)
 		}
-		return stronger(s.header, &s.stores, row, b.Size, 0) != nil || s.header.Level >= level.Two &&
-			stronger(s.header, &s.stores, row, b.Size, askedAll) != nil && stronger(s.header, &s.stores, row, b.Size, s.askedOf(s.blocks.get(s.rows, b.Sha256))) != nil
+		return stronger(s.Header, &s.stores, row, b.Size, 0) != nil || s.Header.Level >= level.Two &&
+			stronger(s.Header, &s.stores, row, b.Size, askedAll) != nil && stronger(s.Header, &s.stores, row, b.Size, s.askedOf(s.blocks.get(s.Rows, b.Sha256))) != nil
 	}
-	belowItsKind := s.header.Level >= level.Two && pack.Scheme.Parity < ofItsKind(s.header.Settings, pack.Scheme).GetParity()
-	if (s.header.RaisedIndex != 0 || belowItsKind) && s.rows.Get(packKey(pack.Id), row) && slices.ContainsFunc(pack.Blocks, weak) {
-		s.header.RaisedIndex = s.index
+	belowItsKind := s.Header.Level >= level.Two && pack.Scheme.Parity < ofItsKind(s.Header.Settings, pack.Scheme).GetParity()
+	if (s.Header.RaisedIndex != 0 || belowItsKind) && s.Rows.Get(schema.PackKey(pack.Id), row) && slices.ContainsFunc(pack.Blocks, weak) {
+		s.Header.RaisedIndex = s.Index
 	}
 }
 
 func (s step) raised(raised *pb.Raised) *pb.Result {
-	if raised.GetRaisedIndex() == s.header.RaisedIndex {
-		if s.header.RaisedIndex = 0; s.header.Level < level.Two {
-			s.header.RaisesCopies, s.header.RaisesStripes = false, false
+	if raised.GetRaisedIndex() == s.Header.RaisedIndex {
+		if s.Header.RaisedIndex = 0; s.Header.Level < level.Two {
+			s.Header.RaisesCopies, s.Header.RaisesStripes = false, false
 		}
 	}
 	return &pb.Result{}

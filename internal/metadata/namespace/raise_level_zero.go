@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -16,13 +17,13 @@ import (
 // raiseChosen notes a raise of the copies or the stripe, which a commit can choose though the default protection does not.
 // Where the default changes too, the weak blocks may have chosen nothing, and go to the new default.
 func (s step) raiseChosen(before, after *varvepb.Settings) {
-	h := s.header
+	h := s.Header
 	copies := after.Copies.GetParity() > before.Copies.GetParity()
 	stripes := after.Stripe.GetParity() > before.Stripe.GetParity()
-	if s.loggedBefore(format4) || h.PackBytes == 0 || !copies && !stripes {
+	if s.LoggedBefore(apply.Format4) || h.PackBytes == 0 || !copies && !stripes {
 		return
 	}
-	if h.RaisedIndex = s.index; before.GetProtection() == after.GetProtection() {
+	if h.RaisedIndex = s.Index; before.GetProtection() == after.GetProtection() {
 		h.RaisesCopies, h.RaisesStripes = h.RaisesCopies || copies, h.RaisesStripes || stripes
 	}
 }
@@ -58,7 +59,7 @@ func leftWeak(rows *tables.Reader, h *pb.Header) bool {
 
 // takeUpOldRaises comes just before the level rises.
 func (s step) takeUpOldRaises() {
-	if leftWeak(s.rows, s.header) {
-		s.header.RaisedIndex = s.index
+	if leftWeak(s.Rows, s.Header) {
+		s.Header.RaisedIndex = s.Index
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -39,7 +40,7 @@ func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 		page.Fallbacks = fallbacksOf(q.rows, asked.FallbacksOf)
 	}
 	if page.More {
-		packs := q.header.VacantPacks * maxPagePacks / maxPageWork // They only take work.
+		packs := q.header.VacantPacks * maxPagePacks / schema.MaxPageWork // They only take work.
 		for l := range layouts(q.rows, nil) {
 			packs += l.Packs
 		}
@@ -49,10 +50,10 @@ func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 }
 
 func (q query) allPacks(from *blockpb.PackId) *pb.References {
-	page, packs := &pb.References{}, q.rows.Scan(packKey(from), tables.After(tableKey(tablePacks)))
+	page, packs := &pb.References{}, q.rows.Scan(schema.PackKey(from), tables.After(schema.TableKey(schema.Packs)))
 	defer packs.Close()
 	for ; packs.Valid(); packs.Next() {
-		if page.More = len(page.Packs) == maxPagePacks || q.rows.Work() > maxPageWork; page.More {
+		if page.More = len(page.Packs) == maxPagePacks || q.rows.Work() > schema.MaxPageWork; page.More {
 			page.FromPack = packOfKey(packs.Key())
 			break
 		}
@@ -77,7 +78,7 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	}
 	fate, _ := readFate(q.rows, q.header, asked.Transaction)
 	lease := &pb.Lease{}
-	if fate.GetLease() == 0 || !q.rows.Get(numberKey(tableLeases, fate.Lease), lease) {
+	if fate.GetLease() == 0 || !q.rows.Get(schema.NumberKey(schema.Leases, fate.Lease), lease) {
 		page.Unresolved = asked.Of == pb.ListReferences_OF_CHANGES && names.IsName(asked.Transaction)
 		return page.References
 	}
@@ -153,9 +154,9 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 
 // overwrites reports whether a transaction has written anything where a change is to write.
 func (q query) overwrites(lease uint64, change *varvepb.Change) bool {
-	intents := q.rows.ScanPrefix(numberTextKey(tableIntents, lease, change.GetPath()))
+	intents := q.rows.ScanPrefix(schema.NumberTextKey(schema.Intents, lease, change.GetPath()))
 	defer intents.Close()
-	return intents.Valid() && (change.GetRecursive() || pathOf(intents, numberedBytes, 0) == change.GetPath())
+	return intents.Valid() && (change.GetRecursive() || pathOf(intents, schema.NumberedBytes, 0) == change.GetPath())
 }
 
 // mayPassOver reports whether a file that a commit only names need not be listed, since the version before keeps what it replaces.
@@ -167,10 +168,10 @@ func (p *referencePage) mayPassOver(path string) bool {
 
 // addIntents takes those whose paths have a prefix, or with `exact` the one at that path.
 func (p *referencePage) addIntents(lease, writtenSince uint64, prefix string, exact bool) {
-	intents := p.rows.Scan(numberTextKey(tableIntents, lease, max(p.from, prefix)), numberKey(tableIntents, lease+1))
+	intents := p.rows.Scan(schema.NumberTextKey(schema.Intents, lease, max(p.from, prefix)), schema.NumberKey(schema.Intents, lease+1))
 	defer intents.Close()
 	for ; intents.Valid(); intents.Next() {
-		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
+		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
 		if !strings.HasPrefix(path, prefix) || exact && path != prefix {
 			return
 		}
@@ -188,9 +189,8 @@ func (p *referencePage) addOverridden(head tree, lease *pb.Lease) {
 	if !lease.Transaction.GetRestores() {
 		return
 	}
-	s := step{rows: p.rows}
 	compare(head, treeAt(p.rows, p.header, lease.Transaction.Base), "", p.from, func(path string, now, then *pb.File) bool {
-		if then.GetBirth() == now.GetBirth() || !s.claimed(lease.Id, path) || s.intentAt(lease.Id, path) != nil || p.mayPassOver(path) {
+		if then.GetBirth() == now.GetBirth() || !claimed(p.rows, lease.Id, path) || intentAt(p.rows, lease.Id, path) != nil || p.mayPassOver(path) {
 			then = nil
 		}
 		return p.add(path, then)
@@ -243,7 +243,7 @@ func (p *referencePage) addRange(id *blockpb.PackId, start, end uint32) {
 // hasRoom ends the page before a block if it is full. A page always gets past the file or the block that it begins at.
 func (p *referencePage) hasRoom(path string, block int) bool {
 	moved := path != p.from || block > int(p.fromBlock) || p.ChangesDone > 0
-	if p.More = moved && (len(p.Packs) >= maxPagePacks || p.known.touched() > maxPageBlocks || spent(p.rows)); p.More {
+	if p.More = moved && (len(p.Packs) >= maxPagePacks || p.known.touched > maxPageBlocks || schema.PageIsSpent(p.rows)); p.More {
 		p.From, p.FromBlock = path, uint32(block)
 	}
 	return !p.More

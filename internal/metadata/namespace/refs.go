@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -36,7 +37,7 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 		version, err = lastMadeBy(rows, h, ref.UnixMs)
 	case ref.Numbered:
 		version = cmp.Or(ref.Version, h.Origin) // v0 is the empty version in every namespace.
-		err = checkNotLost(h, version)
+		err = schema.CheckNotLost(h, version)
 	}
 	switch {
 	case err != nil:
@@ -45,10 +46,10 @@ func resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 		return 0, errs.New(errs.NotFound, "there is no version %d: the newest is %d", version, h.Head)
 	case version < h.Origin:
 		return 0, errs.New(errs.NotFound, "there is no version %d: this namespace began at %d, above those of a deleted one that had its name", version, h.Origin)
-	case ref.Back > ordinalOf(h, version)-h.Origin:
+	case ref.Back > schema.OrdinalOf(h, version)-h.Origin:
 		return 0, errs.New(errs.NotFound, "there is nothing %d versions back from version %d", ref.Back, version)
 	}
-	if version = versionsBack(h, version, ref.Back); version < h.Oldest && !rows.Get(numberKey(tablePins, version), &pb.Pin{}) {
+	if version = schema.VersionsBack(h, version, ref.Back); version < h.Oldest && !rows.Get(schema.NumberKey(schema.Pins, version), &pb.Pin{}) {
 		return 0, errs.New(errs.NotFound, "version %d has expired: versions are kept from %d on", version, h.Oldest)
 	}
 	return version, nil
@@ -65,15 +66,15 @@ func (q query) checkDate(unixMs int64) (uint64, error) {
 		return instead, err
 	}
 	named, _ := lastMadeBy(q.rows, h, unixMs) // Where there is none, a lost one may have been the first.
-	return instead, checkMomentNotLost(h, cmp.Or(instead, named, h.Origin), unixMs)
+	return instead, schema.CheckMomentNotLost(h, cmp.Or(instead, named, h.Origin), unixMs)
 }
 
 // firstCommit is the oldest retained version that a commit made, or will make.
-func firstCommit(h *pb.Header) uint64 { return max(h.Oldest, versionAfter(h, h.Origin)) }
+func firstCommit(h *pb.Header) uint64 { return max(h.Oldest, schema.VersionAfter(h, h.Origin)) }
 
 // headerAt lets resolve say what a ref named at an earlier head. It may fail if versions have expired since.
 func headerAt(h *pb.Header, head uint64) *pb.Header {
-	head = versionsBack(h, max(min(head, h.Head), h.Origin), 0)
+	head = schema.VersionsBack(h, max(min(head, h.Head), h.Origin), 0)
 	return &pb.Header{Head: head, Origin: h.Origin, Oldest: h.Oldest, LastSetback: h.LastSetback, Level: h.Level, Gaps: h.Gaps}
 }
 
@@ -89,8 +90,8 @@ func lastMadeBy(rows *tables.Reader, h *pb.Header, unixMs int64) (uint64, error)
 		}
 		setback = min(version.GetPreviousSetback(), setback-1) // A row that has gone wrong must not make a loop.
 	}
-	nth := func(i int) uint64 { return versionAt(h, ordinalOf(h, first)+uint64(i)) }
-	made := sort.Search(int(ordinalOf(h, h.Head)+1-ordinalOf(h, first)), func(i int) bool { return versions.read(nth(i)).GetUnixMs() > unixMs })
+	nth := func(i int) uint64 { return schema.VersionAt(h, schema.OrdinalOf(h, first)+uint64(i)) }
+	made := sort.Search(int(schema.OrdinalOf(h, h.Head)+1-schema.OrdinalOf(h, first)), func(i int) bool { return versions.read(nth(i)).GetUnixMs() > unixMs })
 	if made == 0 {
 		return 0, errs.New(errs.NotFound, "no version that is kept had been made by %s", time.UnixMilli(unixMs).UTC().Format(time.RFC3339))
 	}

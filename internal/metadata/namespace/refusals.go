@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -51,7 +52,7 @@ func (s step) noteRefusal(lease *pb.Lease, changes []*pb.Change, err *errs.Error
 	})
 	switch {
 	case refused < 0:
-	case s.hasWritten(lease.Id, path) && (absent || !s.intentAt(lease.Id, path).GetMoved() || changes[refused].Change.GetCopy().GetMove()):
+	case s.hasWritten(lease.Id, path) && (absent || !intentAt(s.Rows, lease.Id, path).GetMoved() || changes[refused].Change.GetCopy().GetMove()):
 	case len(t.Refusals.Listed) == maxRefusals:
 		t.Refusals = nil
 	default:
@@ -62,9 +63,9 @@ func (s step) noteRefusal(lease *pb.Lease, changes []*pb.Change, err *errs.Error
 // hasWritten reports whether a transaction has written or deleted a file, or any in a folder.
 func (s step) hasWritten(lease uint64, path string) bool {
 	if path != "" && !strings.HasSuffix(path, "/") {
-		return s.intentAt(lease, path) != nil
+		return intentAt(s.Rows, lease, path) != nil
 	}
-	intents := s.rows.ScanPrefix(numberTextKey(tableIntents, lease, path))
+	intents := s.Rows.ScanPrefix(schema.NumberTextKey(schema.Intents, lease, path))
 	defer intents.Close()
 	return intents.Valid()
 }
@@ -88,6 +89,6 @@ func (s step) refuseAgain(lease *pb.Lease, changes []*pb.Change) error {
 		err.Paths = []*varvepb.PathVersion{{Path: sourcePath(change)}}
 		return err
 	}
-	now := &varvepb.PathVersion{Path: change.Path, Version: publicVersion(treeOf(s.rows, s.header, lease).file(change.Path))}
-	return errConflict(s.header, "a condition failed in the job's first run", []*varvepb.PathVersion{now})
+	now := &varvepb.PathVersion{Path: change.Path, Version: publicVersion(treeOf(s.Rows, s.Header, lease).file(change.Path))}
+	return errConflict(s.Header, "a condition failed in the job's first run", []*varvepb.PathVersion{now})
 }

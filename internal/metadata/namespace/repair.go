@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -19,7 +21,7 @@ const (
 // repair replaces single shards, where a swap would move every block. Packs keep their IDs, so no block's row changes.
 func (s step) repair(repair *pb.Repair) *pb.Result {
 	if len(repair.GetReplacements()) > MaxReplacements {
-		return failed(errs.New(errs.Invalid, "one entry holds at most %d replacements", MaxReplacements))
+		return apply.Failed(errs.New(errs.Invalid, "one entry holds at most %d replacements", MaxReplacements))
 	}
 	result := &pb.Result{RefusedReplacements: make([]string, len(repair.GetReplacements()))}
 	for i, replacement := range repair.GetReplacements() {
@@ -36,7 +38,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 		return errors.New("the replacement is malformed")
 	}
 	row := &pb.Pack{}
-	if s.rows.Get(packKey(replacement.Pack), row); row.Pack == nil {
+	if s.Rows.Get(schema.PackKey(replacement.Pack), row); row.Pack == nil {
 		return errors.New("the pack is gone")
 	}
 	pack, id := row.Pack, replacement.New[0].Replacement
@@ -52,7 +54,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 	if err := s.checkLease(id, bytes); err != nil {
 		return err
 	}
-	if s.rows.Get(idKey(tableReplacements, id), &blockpb.PackId{}) {
+	if s.Rows.Get(schema.IdKey(schema.Replacements, id), &blockpb.PackId{}) {
 		return errors.New("a replacement's name has been used before")
 	}
 	others := slices.DeleteFunc(slices.Clone(after), func(shard *blockpb.Shard) bool { return slices.Contains(replacement.New, shard) })
@@ -65,13 +67,13 @@ func (s step) replace(replacement *pb.Replacement) error {
 
 	s.spend(id.Lease, bytes)
 	if slices.ContainsFunc(before, faulty) && !slices.ContainsFunc(after, faulty) {
-		s.header.FaultyPacks--
+		s.Header.FaultyPacks--
 	}
 	s.removeFromLayout(pack)
 	pack.Shards = after
 	s.addToLayout(pack)
-	s.batch.Put(packKey(pack.Id), row)
-	s.batch.Put(idKey(tableReplacements, id), pack.Id)
+	s.Batch.Put(schema.PackKey(pack.Id), row)
+	s.Batch.Put(schema.IdKey(schema.Replacements, id), pack.Id)
 	dropped := slices.DeleteFunc(before, func(shard *blockpb.Shard) bool { return slices.Contains(after, shard) })
 	s.unname(flatten(nil, pack.Id, dropped), flatten(nil, pack.Id, after))
 	s.resumeStagedCommit(pack.Id)
@@ -100,21 +102,21 @@ func placeOf(pack *blockpb.Pack, name block.ShardName) int {
 // report marks shards as faulty. The word of anyone will do, since a false one only costs a repair.
 func (s step) report(names []byte) *pb.Result {
 	if len(names)%block.ShardNameBytes != 0 || len(names) > MaxReported*block.ShardNameBytes {
-		return failed(errs.New(errs.Invalid, "a report holds at most %d whole names", MaxReported))
+		return apply.Failed(errs.New(errs.Invalid, "a report holds at most %d whole names", MaxReported))
 	}
 	for encoded := range slices.Chunk(names, block.ShardNameBytes) {
 		name, _ := block.ParseShardName(encoded)
-		row, shard := findShard(s.rows, name)
+		row, shard := findShard(s.Rows, name)
 		if row.GetPack() == nil || s.stores.lost(shard) {
 			continue
 		}
 		if !slices.ContainsFunc(row.Pack.Shards, faulty) {
-			s.header.FaultyPacks++
+			s.Header.FaultyPacks++
 		}
 		s.removeFromLayout(row.Pack)
 		shard.Faulty = true
 		s.addToLayout(row.Pack)
-		s.batch.Put(packKey(row.Pack.Id), row)
+		s.Batch.Put(schema.PackKey(row.Pack.Id), row)
 		s.recheckStagedCommit()
 	}
 	return &pb.Result{}
@@ -122,8 +124,8 @@ func (s step) report(names []byte) *pb.Result {
 
 // mended takes a planner's word only if no news has come since. The gate lets no pack in that is in need already.
 func (s step) mended(mended *pb.Mended) *pb.Result {
-	if mended.GetTroubleIndex() == s.header.TroubleIndex {
-		s.header.MendedIndex = s.header.TroubleIndex
+	if mended.GetTroubleIndex() == s.Header.TroubleIndex {
+		s.Header.MendedIndex = s.Header.TroubleIndex
 	}
 	return &pb.Result{}
 }

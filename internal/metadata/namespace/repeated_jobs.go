@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -20,7 +21,7 @@ func (p *plan) excuses(path string) bool {
 	t := p.leases.open[p.lease].GetTransaction()
 	if !seesFirstRun(t) {
 		return false
-	} else if intent := p.intentAt(p.lease, path); intent != nil {
+	} else if intent := intentAt(p.Rows, p.lease, path); intent != nil {
 		return intent.Retaken
 	}
 	file := p.base.file(path)
@@ -59,7 +60,7 @@ func (p *plan) excuseSource(change *varvepb.Change) (excused bool, _ error) {
 	}
 	// A copied file counts for the key, and is known only if it still lies where the first run has put it.
 	made := p.base.file(change.Path)
-	if !change.Recursive && (made.GetBirth() == t.Repeat.Version || p.intentAt(p.lease, change.Path).GetRetaken()) && p.excuses(sourcePath(change)) {
+	if !change.Recursive && (made.GetBirth() == t.Repeat.Version || intentAt(p.Rows, p.lease, change.Path).GetRetaken()) && p.excuses(sourcePath(change)) {
 		return true, p.reuse(change.Path, change.Path, made, nil)
 	}
 	if p.excusesFolder(p.leases.open[p.lease], change) {
@@ -94,11 +95,11 @@ func (p *plan) retake(change *varvepb.Change, from string) error {
 		if p.full(next, from) {
 			return errPlanFull
 		}
-		if file := w.take(next); file.GetBirth() == made && p.edits.find(next) == nil {
+		if file := w.take(next); file.GetBirth() == made && p.edits.Find(next) == nil {
 			if err := p.reuse(next, next, file, nil); err != nil {
 				return err
 			}
-			p.edits.find(next).retaken = true
+			p.edits.Find(next).retaken = true
 		}
 	}
 	return nil
@@ -115,14 +116,14 @@ func errAbsentFor(t *pb.Transaction, path string) *errs.Error {
 
 // judgeRepeat takes what its key and its condition say of a transaction's commit, which is nil if they let it be published.
 func (s step) judgeRepeat(t *pb.Transaction, options *varvepb.CommitOptions, result *pb.Result) *pb.Result {
-	if s.header.Level < level.Two || t.Kind != pb.Transaction_KIND_LONG || t.Branch || result.GetOutcome() != nil {
+	if s.Header.Level < level.Two || t.Kind != pb.Transaction_KIND_LONG || t.Branch || result.GetOutcome() != nil {
 		return result
 	}
 	key, used := options.GetIdempotencyKey(), &pb.Key{}
-	found := key != "" && findKey(s.rows, s.header, key, used) != nil
+	found := key != "" && findKey(s.Rows, s.Header, key, used) != nil
 	switch {
 	case !found && t.Repeat.GetExcused():
-		return failed(errs.New(errs.Invalid, "%s began as the repeat of version %d, and its conditions have not been checked; begin another; nothing was applied",
+		return apply.Failed(errs.New(errs.Invalid, "%s began as the repeat of version %d, and its conditions have not been checked; begin another; nothing was applied",
 			t.Ref, t.Repeat.Version))
 	case !found || t.Base < used.Version || len(options.KeyDigest) > 0:
 		return result
@@ -131,6 +132,6 @@ func (s step) judgeRepeat(t *pb.Transaction, options *varvepb.CommitOptions, res
 	if t.Repeat != nil {
 		why = "keep the version before that for longer"
 	}
-	return failed(errs.New(errs.Invalid, "the idempotency key %q made version %d. This transaction began after that, and asks for other changes. "+
+	return apply.Failed(errs.New(errs.Invalid, "the idempotency key %q made version %d. This transaction began after that, and asks for other changes. "+
 		"If it is the same job, that is done; to have it replayed, %s. If it is another, use a new key", key, used.Version, why))
 }

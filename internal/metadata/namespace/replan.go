@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -30,7 +32,7 @@ const (
 func (s step) nameChanges(t *pb.Transaction, changes []*pb.Change) {
 	for i, c := range changes {
 		if c.Id = nil; t.Kind == pb.Transaction_KIND_SPILL && c.Change.GetPut() == nil && c.Change.GetCopy().GetFromRef() == "" {
-			c.Id = binary.BigEndian.AppendUint64(append([]byte(sourcePath(c.Change)), 0), s.index)
+			c.Id = binary.BigEndian.AppendUint64(append([]byte(sourcePath(c.Change)), 0), s.Index)
 			c.Id = binary.BigEndian.AppendUint16(c.Id, uint16(i))
 		}
 	}
@@ -49,7 +51,7 @@ func markStale(l *pb.StagedCommit, path string) {
 // holdsUp reports whether a commit to some paths must wait, since it would make them stale faster than a spill can
 // plan them again. Else a busy folder could keep the spill from ever catching up.
 func (s step) holdsUp(paths iter.Seq[string]) bool {
-	l := s.header.StagedCommit
+	l := s.Header.StagedCommit
 	if l.GetStaleLimit() == 0 && len(l.GetStale()) < maxStale && !s.holding() {
 		return false
 	}
@@ -58,7 +60,7 @@ func (s step) holdsUp(paths iter.Seq[string]) bool {
 		room = 0
 	}
 	for path := range paths {
-		if s.claimed(l.Lease, path) {
+		if claimed(s.Rows, l.Lease, path) {
 			if room--; room < 0 {
 				return true
 			}
@@ -76,11 +78,11 @@ func errHeldUp() error {
 // intendedPaths leaves out those that yield to theirs, since the commit does not change them.
 func (s step) intendedPaths(lease uint64) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		intents := s.rows.ScanPrefix(numberKey(tableIntents, lease))
+		intents := s.Rows.ScanPrefix(schema.NumberKey(schema.Intents, lease))
 		defer intents.Close()
 		for ; intents.Valid(); intents.Next() {
 			intent := &pb.Intent{}
-			if intents.Read(intent); !intent.Yields && !yield(pathOf(intents, numberedBytes, 0)) {
+			if intents.Read(intent); !intent.Yields && !yield(pathOf(intents, schema.NumberedBytes, 0)) {
 				return
 			}
 		}
@@ -90,14 +92,14 @@ func (s step) intendedPaths(lease uint64) iter.Seq[string] {
 // replan works through the stale paths. If it cannot finish, others may add half as many as it did: so it gains on
 // them, and yet a small commit need not wait for it to work off a large one.
 func (s step) replan(lease *pb.Lease, l *pb.StagedCommit) {
-	b, before := s.budget(), len(l.Stale)
-	b.until += s.pieceWork
+	b, before := s.Budget(), len(l.Stale)
+	b.Extend(1)
 	for len(l.Stale) > 0 && lease.Transaction.Failure == nil {
-		s.leases.renew(lease, s.header.LoggedMs)
+		s.leases.renew(lease, s.Header.LoggedMs)
 		if !s.replanPath(lease, l, b) {
 			break
 		}
-		if l.Stale, l.ReplannedTo = l.Stale[1:], nil; b.spent() {
+		if l.Stale, l.ReplannedTo = l.Stale[1:], nil; b.Spent() {
 			break
 		}
 	}
@@ -107,10 +109,10 @@ func (s step) replan(lease *pb.Lease, l *pb.StagedCommit) {
 }
 
 // replanPath reports whether it has got through all the changes that read the first stale path. There may be thousands.
-func (s step) replanPath(lease *pb.Lease, l *pb.StagedCommit, b budget) (done bool) {
+func (s step) replanPath(lease *pb.Lease, l *pb.StagedCommit, b apply.Budget) (done bool) {
 	first := true
 	for c := range s.changesReading(lease.Id, l.Stale[0], l.ReplannedTo) {
-		if !first && b.spent() {
+		if !first && b.Spent() {
 			return false
 		}
 		first, l.ReplannedTo = false, c.Id
@@ -122,9 +124,9 @@ func (s step) replanPath(lease *pb.Lease, l *pb.StagedCommit, b budget) (done bo
 // changesReading yields a spill's changes that read a path, in the order of their IDs, and after the given one.
 func (s step) changesReading(lease uint64, path string, after []byte) iter.Seq[*pb.Change] {
 	return func(yield func(*pb.Change) bool) {
-		for claim := range s.claimsOver(lease, path) {
+		for claim := range claimsOver(s.Rows, lease, path) {
 			from, to := max(claim+"\x00", string(after)+"\x00"), claim+"\x01"
-			if from < to && !s.eachChange(s.rows.Scan(numberTextKey(tableChanges, lease, from), numberTextKey(tableChanges, lease, to)), yield) {
+			if from < to && !s.eachChange(s.Rows.Scan(schema.NumberTextKey(schema.Changes, lease, from), schema.NumberTextKey(schema.Changes, lease, to)), yield) {
 				return
 			}
 		}
@@ -134,7 +136,7 @@ func (s step) changesReading(lease uint64, path string, after []byte) iter.Seq[*
 func (s step) eachChange(rows *tables.Cursor, yield func(*pb.Change) bool) (all bool) {
 	defer rows.Close()
 	for ; rows.Valid(); rows.Next() {
-		c := &pb.Change{Change: &varvepb.Change{}, Id: bytes.Clone(rows.Key()[numberedBytes:])}
+		c := &pb.Change{Change: &varvepb.Change{}, Id: bytes.Clone(rows.Key()[schema.NumberedBytes:])}
 		if rows.Read(c.Change); !yield(c) {
 			return false
 		}
@@ -149,14 +151,14 @@ func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
 		return nil // It names a folder's marker, and not what lies in the folder.
 	}
 	target := targetPath(c.Change, path)
-	l := s.header.StagedCommit
+	l := s.Header.StagedCommit
 	unasked := l.GetAskedIndex() != 0 && (restores(c) && !s.wrote(lease.Id, c.Id, target) || lease.Transaction.WatchesCopies && c.Change.GetCopy() != nil)
 	s.takeBack(lease, c.Id, path, target)
 	p, err := s.planPath(c, path)
 	if err != nil {
 		return err
 	}
-	if e := p.edits.find(target); e != nil && e.after != nil {
+	if e := p.edits.Find(target); e != nil && e.after != nil {
 		if err := s.clearStaleWrite(lease, target); err != nil {
 			return err
 		}
@@ -169,17 +171,17 @@ func (s step) replanChange(lease *pb.Lease, c *pb.Change, path string) error {
 
 // wrote reports whether a change has a file among a spill's intents at a path.
 func (s step) wrote(lease uint64, changeID []byte, path string) bool {
-	intent := s.intentAt(lease, path)
+	intent := intentAt(s.Rows, lease, path)
 	return intent.GetFile() != nil && bytes.Equal(intent.ChangeId, changeID)
 }
 
 // takeBack removes the file that a change wrote at the target, and the deletion of a source that has gone by itself.
 func (s step) takeBack(lease *pb.Lease, changeID []byte, source, target string) {
-	if old := s.intentAt(lease.Id, target); old.GetFile() != nil && bytes.Equal(old.ChangeId, changeID) {
+	if old := intentAt(s.Rows, lease.Id, target); old.GetFile() != nil && bytes.Equal(old.ChangeId, changeID) {
 		s.release(old.File)
 		s.replaceIntent(lease, target, old, unlessVoid(&pb.Intent{Deletes: old.Deletes}))
 	}
-	if old := s.intentAt(lease.Id, source); old.GetDeletes() && s.head().file(source) == nil {
+	if old := intentAt(s.Rows, lease.Id, source); old.GetDeletes() && s.head().file(source) == nil {
 		old.Deletes = false
 		s.replaceIntent(lease, source, old, unlessVoid(old))
 	}
@@ -195,12 +197,12 @@ func unlessVoid(intent *pb.Intent) *pb.Intent {
 // clearStaleWrite takes back another change's write to a path if that change would no longer make it. Else the two
 // would seem to write it twice, although at no moment did both have a source.
 func (s step) clearStaleWrite(lease *pb.Lease, target string) error {
-	c, source := s.writerOf(lease, target, s.intentAt(lease.Id, target))
+	c, source := s.writerOf(lease, target, intentAt(s.Rows, lease.Id, target))
 	if c == nil {
 		return nil
 	}
 	p, err := s.planPath(c, source)
-	if e := p.edits.find(target); err == nil && (e == nil || e.after == nil) {
+	if e := p.edits.Find(target); err == nil && (e == nil || e.after == nil) {
 		s.takeBack(lease, c.Id, source, target)
 	}
 	return err
@@ -211,8 +213,8 @@ func (s step) writerOf(lease *pb.Lease, target string, intent *pb.Intent) (c *pb
 	if c = (&pb.Change{Change: &varvepb.Change{}, Id: intent.GetChangeId()}); len(c.Id) == 0 {
 		return nil, ""
 	}
-	if !s.rows.Get(numberTextKey(tableChanges, lease.Id, c.Id), c.Change) {
-		s.rows.Fail(fmt.Errorf("the change that wrote %q for lease %d is missing", target, lease.Id))
+	if !s.Rows.Get(schema.NumberTextKey(schema.Changes, lease.Id, c.Id), c.Change) {
+		s.Rows.Fail(fmt.Errorf("the change that wrote %q for lease %d is missing", target, lease.Id))
 		return nil, ""
 	}
 	return c, sourcePath(c.Change) + strings.TrimPrefix(target, c.Change.Path)
@@ -234,7 +236,7 @@ func (s step) doubtCopy(l *pb.StagedCommit, lease *pb.Lease, target string, inte
 // planPath plans, at the head, what a change makes of one path that it reads.
 func (s step) planPath(c *pb.Change, path string) (*plan, error) {
 	p := s.newPlan(s.head(), 1)
-	p.deferred, p.lease, p.changeID = true, s.header.StagedCommit.GetLease(), c.Id
+	p.deferred, p.lease, p.changeID = true, s.Header.StagedCommit.GetLease(), c.Id
 	source, err := p.sourceOf(c.Change)
 	switch file := p.base.file(path); {
 	case err != nil:

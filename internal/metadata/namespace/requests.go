@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -30,7 +32,7 @@ const (
 // A replica sets its clock by each entry of another's. A stamp made before it had seen the last of those may be
 // far ahead of them, and would make what they had just renewed seem old; so it moves nothing.
 func (s step) passTime(entry *pb.Entry) {
-	h := s.header
+	h := s.Header
 	if entry.Clock != h.Clock {
 		h.Clock, h.OtherClockIndex = entry.Clock, h.Applied
 	}
@@ -42,7 +44,7 @@ func (s step) passTime(entry *pb.Entry) {
 	s.outcomes.passTime(h.LoggedMs)
 	if h.LoggedMs >= h.FloorMs+outcomeLifeMs+floorStepMs {
 		floorMs := h.LoggedMs - outcomeLifeMs
-		s.batch.DeleteRange(numberKey(tableOutcomes, h.FloorMs/birthSpanMs), numberKey(tableOutcomes, floorMs/birthSpanMs))
+		s.Batch.DeleteRange(schema.NumberKey(schema.Outcomes, h.FloorMs/birthSpanMs), schema.NumberKey(schema.Outcomes, floorMs/birthSpanMs))
 		h.FloorMs = floorMs
 	}
 	if h.LoggedMs >= h.FatesMarkedMs+fateLifeMs {
@@ -58,13 +60,13 @@ func (s step) once(command *pb.Command) *pb.Result {
 		return result
 	}
 	if s.waitsToCommit(id) {
-		return failed(errStillChecking())
+		return apply.Failed(errStillChecking())
 	}
 	if s.waitsForJob(id) {
-		return failed(errStillWriting())
+		return apply.Failed(errStillWriting())
 	}
 	if err := s.checkRequest(command); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	result := s.markShown(command, s.serve(command))
 	// These judge the attempt and not the request, which may be sent again in another form or later.
@@ -76,10 +78,10 @@ func (s step) once(command *pb.Command) *pb.Result {
 
 // recorded returns a request's outcome, or nil.
 func (s step) recorded(id *varvepb.RequestId) *pb.Result {
-	if id.BirthMs >= s.header.FloorMs {
+	if id.BirthMs >= s.Header.FloorMs {
 		return s.findOutcome(id)
 	}
-	if result := (&pb.Result{}); s.rows.Get(slowOutcomeKey(id), result) {
+	if result := (&pb.Result{}); s.Rows.Get(schema.SlowOutcomeKey(id), result) {
 		return result
 	}
 	return nil
@@ -89,7 +91,7 @@ func (s step) record(id *varvepb.RequestId, result *pb.Result) {
 	if result.Error != nil {
 		result.Error.Settled = true
 	}
-	if id.BirthMs >= s.header.FloorMs {
+	if id.BirthMs >= s.Header.FloorMs {
 		s.addOutcome(id, result)
 	}
 }
@@ -98,19 +100,19 @@ func (s step) record(id *varvepb.RequestId, result *pb.Result) {
 // kept for good: its client has had no time to hear it, and such commits are few.
 func (s step) recordLate(id *varvepb.RequestId, result *pb.Result) {
 	s.record(id, result)
-	if id.BirthMs+outcomeLifeMs/2 < s.header.LoggedMs {
-		s.batch.Put(slowOutcomeKey(id), result)
+	if id.BirthMs+outcomeLifeMs/2 < s.Header.LoggedMs {
+		s.Batch.Put(schema.SlowOutcomeKey(id), result)
 	}
 }
 
 func (s step) waitsToCommit(id *varvepb.RequestId) bool {
-	return slices.ContainsFunc(s.header.Committing, func(lease uint64) bool {
+	return slices.ContainsFunc(s.Header.Committing, func(lease uint64) bool {
 		return sameRequest(s.leases.open[lease].Transaction.Commit.RequestId, id)
 	})
 }
 
 func (s step) waitsForJob(id *varvepb.RequestId) bool {
-	return slices.ContainsFunc(s.header.Working, func(lease uint64) bool {
+	return slices.ContainsFunc(s.Header.Working, func(lease uint64) bool {
 		waiter := waiterOf(s.leases.open[lease].Transaction)
 		return waiter != nil && sameRequest(waiter.Request, id)
 	})
@@ -131,14 +133,14 @@ func (s step) checkRequest(command *pb.Command) error {
 	switch id := command.Request; {
 	case len(id.Nonce) != NonceBytes:
 		return errs.New(errs.Invalid, "a request ID needs a nonce of %d bytes", NonceBytes)
-	case s.header.SealIndex != 0:
+	case s.Header.SealIndex != 0:
 		return errSealed()
-	case id.BirthMs < s.header.FloorMs:
+	case id.BirthMs < s.Header.FloorMs:
 		err = errs.New(errs.Unknown, "the request ID is so old that its outcome, if it had one, is forgotten")
-	case command.GetSettle() != nil && s.header.Level >= level.Two && id.BirthMs <= s.header.LoggedMs+settledFutureMs:
+	case command.GetSettle() != nil && s.Header.Level >= level.Two && id.BirthMs <= s.Header.LoggedMs+settledFutureMs:
 		return nil
-	case id.BirthMs > s.header.LoggedMs+farFutureMs:
-		err = errs.New(errs.Invalid, "the request ID is from the future: the namespace's logged time is %d ms", s.header.LoggedMs)
+	case id.BirthMs > s.Header.LoggedMs+farFutureMs:
+		err = errs.New(errs.Invalid, "the request ID is from the future: the namespace's logged time is %d ms", s.Header.LoggedMs)
 	default:
 		return nil
 	}
@@ -152,7 +154,7 @@ func (s step) replay(key string, c contents) *pb.Result {
 		return nil
 	}
 	used := &pb.Key{}
-	if findKey(s.rows, s.header, key, used) == nil {
+	if findKey(s.Rows, s.Header, key, used) == nil {
 		return nil
 	}
 	return replayUsed(key, used, c)
@@ -160,7 +162,7 @@ func (s step) replay(key string, c contents) *pb.Result {
 
 func replayUsed(key string, used *pb.Key, c contents) *pb.Result {
 	if !c.match(used) {
-		return failed(errs.New(errs.Invalid, "the idempotency key %q made version %d, with other paths or contents; use a new key", key, used.Version))
+		return apply.Failed(errs.New(errs.Invalid, "the idempotency key %q made version %d, with other paths or contents; use a new key", key, used.Version))
 	}
 	return replayed(used.Version)
 }
@@ -174,43 +176,43 @@ func (s step) useKey(key string, c contents) {
 	if key == "" {
 		return
 	}
-	row := c.key(s.header.Head)
-	if s.header.Level >= level.Two {
+	row := c.key(s.Header.Head)
+	if s.Header.Level >= level.Two {
 		row.Changes = c.changes
 	}
 	s.keepKey(key, row)
 }
 
 func (s step) keepKey(key string, row *pb.Key) {
-	s.batch.Put(textKey(tableKeys, key), row)
-	s.batch.Put(numberTextKey(tableKeyAges, s.header.LoggedMs, key), &pb.Mark{})
-	if s.header.OldestKeyMs == 0 {
-		s.header.OldestKeyMs = s.header.LoggedMs + 1
+	s.Batch.Put(schema.TextKey(schema.Keys, key), row)
+	s.Batch.Put(schema.NumberTextKey(schema.KeyAges, s.Header.LoggedMs, key), &pb.Mark{})
+	if s.Header.OldestKeyMs == 0 {
+		s.Header.OldestKeyMs = s.Header.LoggedMs + 1
 	}
 }
 
 func keysDueMs(h *pb.Header) uint64 {
 	if h.OldestKeyMs == 0 || h.Settings.GetKeepKeysForMs() == 0 {
-		return never
+		return schema.Never
 	}
-	return later(h.OldestKeyMs, h.Settings.GetKeepKeysForMs())
+	return schema.Later(h.OldestKeyMs, h.Settings.GetKeepKeysForMs())
 }
 
 // forgetKeys drops the idempotency keys that are older than their owner wants them kept.
-func (s step) forgetKeys(b budget) {
-	h := s.header
+func (s step) forgetKeys(b apply.Budget) {
+	h := s.Header
 	if keysDueMs(h) > h.LoggedMs {
 		return
 	}
-	ages := s.rows.Scan(numberKey(tableKeyAges, h.OldestKeyMs-1), tables.After(tableKey(tableKeyAges)))
+	ages := s.Rows.Scan(schema.NumberKey(schema.KeyAges, h.OldestKeyMs-1), tables.After(schema.TableKey(schema.KeyAges)))
 	defer ages.Close()
 	for ; ages.Valid(); ages.Next() {
-		if h.OldestKeyMs = numberOf(ages.Key()) + 1; keysDueMs(h) > h.LoggedMs {
+		if h.OldestKeyMs = schema.NumberOf(ages.Key()) + 1; keysDueMs(h) > h.LoggedMs {
 			return
 		}
-		s.batch.Delete(textKey(tableKeys, ages.Key()[numberedBytes:]))
-		s.batch.Delete(ages.Key())
-		if b.spent() {
+		s.Batch.Delete(schema.TextKey(schema.Keys, ages.Key()[schema.NumberedBytes:]))
+		s.Batch.Delete(ages.Key())
+		if b.Spent() {
 			return
 		}
 	}

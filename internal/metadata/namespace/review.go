@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -31,10 +32,11 @@ func (q query) review(ref string, from *pb.Review, work int) (*pb.Reviewed, erro
 	}
 	r, l := &review{guards: from.CloneVT().GetGuards()}, cmp.Or(from.GetCheck().CloneVT(), &pb.StagedCommit{})
 	lease.Transaction.OnConflict, l.Lease = "", lease.Id
-	s := step{Machine: &Machine{header: q.header, pieceWork: work}, scratch: &scratch{applying: applying{blocks: &q.scratch.blocks, review: r}}, rows: q.rows}
-	b, checkedBefore := s.budget(), l.ClaimsChecked
+	s := step{Machine: &Machine{header: q.header}, scratch: &scratch{applying: applying{blocks: &q.scratch.blocks, review: r}}}
+	s.Context = apply.Context{Header: q.header, Rows: q.rows, Arena: &s.arena, PieceWork: work, TouchedBlocks: &s.blocks.touched}
+	b, checkedBefore := s.Budget(), l.ClaimsChecked
 	if s.check(l, lease, b) {
-		for first := checkedBefore; len(r.guards) > 0 && (first || !b.spent()); first = false {
+		for first := checkedBefore; len(r.guards) > 0 && (first || !b.Spent()); first = false {
 			if l.Claim = r.guards[0].Metadata; !s.checkClaim(l, lease, r.guards[0].Shallow, b) {
 				break
 			}

@@ -5,6 +5,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -39,10 +41,10 @@ func (p *plan) countOwed(job *pb.Job) {
 		// Each block's row is written again, for its count.
 		bytes += uint64(len(e.path) + rowOverheadBytes + e.after.SizeVT() + len(e.after.GetBlocks())*blockRowBytes)
 	}
-	if job.OnTrial && p.header.Level >= level.Two {
+	if job.OnTrial && p.Header.Level >= level.Two {
 		job.OwedBytes = max(1, job.OwedBytes+bytes)
 	} else if job.OwedBytes != 0 {
-		job.OwedBytes = max(1, less(job.OwedBytes, bytes))
+		job.OwedBytes = max(1, schema.Less(job.OwedBytes, bytes))
 	}
 }
 
@@ -97,13 +99,13 @@ func guessOwed(rows *tables.Reader, l *pb.StagedCommit) uint64 {
 	if l.Version != 0 {
 		from = l.From
 	}
-	intents := rows.Scan(numberTextKey(tableIntents, l.Lease, from), numberKey(tableIntents, l.Lease+1))
+	intents := rows.Scan(schema.NumberTextKey(schema.Intents, l.Lease, from), schema.NumberKey(schema.Intents, l.Lease+1))
 	defer intents.Close()
 	var bytes, seen uint64
 	for ; intents.Valid() && seen < foldSample; intents.Next() {
-		path, intent, before := pathOf(intents, numberedBytes, 0), &pb.Intent{}, &pb.File{}
+		path, intent, before := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}, &pb.File{}
 		intents.Read(intent)
-		rows.Get(textKey(tableFiles, path), before)
+		rows.Get(schema.TextKey(schema.Files, path), before)
 		bytes, seen = bytes+foldBytes(path, intent, before), seen+1
 	}
 	return bytes / max(1, seen) * l.Changes
@@ -115,7 +117,7 @@ func guessOwed(rows *tables.Reader, l *pb.StagedCommit) uint64 {
 // deletionBytes is what it writes to delete a file: an intent, its fold, and the change and the dead file once more as a compaction
 // merges them all.
 func (s step) deletionBytes(path string, file *pb.File) uint64 {
-	if s.loggedBefore(format4) {
+	if s.LoggedBefore(apply.Format4) {
 		return 0
 	}
 	return uint64(7*(len(path)+rowOverheadBytes) + 3*file.SizeVT())

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -128,8 +129,8 @@ func TestACommitThatHasItsVersionLeavesRoomForDeleting(t *testing.T) {
 func (b *rig) foldedBytes() (sum uint64) {
 	rows := b.db.View(b.group)
 	defer rows.Close()
-	for _, table := range []byte{tableFiles, tableDeadFiles, tableVersions} {
-		cursor := rows.ScanPrefix(tableKey(table))
+	for _, table := range []byte{schema.Files, schema.DeadFiles, schema.Versions} {
+		cursor := rows.ScanPrefix(schema.TableKey(table))
 		for ; cursor.Valid(); cursor.Next() {
 			row := &pb.Mark{} // It keeps the fields that it does not know.
 			cursor.Read(row)

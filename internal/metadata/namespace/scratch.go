@@ -4,7 +4,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/poison"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -19,9 +20,9 @@ type scratch struct {
 	unsaved  pb.History
 	answered unsavedOutcomes
 	// These are for the gate.
-	uploadedSizes rowSet[block.Hash, uint32]
-	spentBytes    rowSet[uint64, uint64]
-	packsSeen     rowSet[packName, bool]
+	uploadedSizes sets.RowSet[block.Hash, uint32]
+	spentBytes    sets.RowSet[uint64, uint64]
+	packsSeen     sets.RowSet[packName, bool]
 	key           []byte
 	// small is the plan of the commit that is being made.
 	small plan
@@ -30,11 +31,8 @@ type scratch struct {
 
 // applying is what holds throughout an entry.
 type applying struct {
-	batch    *tables.Batch
-	blocks   *blockRows
-	index    uint64
-	unixMs   int64
-	loggedBy dataFormat
+	apply.Context
+	blocks *blockRows
 	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
 	unentered map[block.Hash]bool
 	guardsMet []guardMet

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -111,7 +112,7 @@ func (s *sim) noteRemovedArrays(t *modelTxn, changes []*pb.Change, written edits
 func (s *sim) observeArrays(t *modelTxn) {
 	for p := range t.edits {
 		claim := &pb.Claim{}
-		if !t.isSpill() && describesArray(p) && !slices.Contains(t.claims, p) && s.batch.Get(numberTextKey(tableClaims, t.lease, p), claim) && !claim.Shallow {
+		if !t.isSpill() && describesArray(p) && !slices.Contains(t.claims, p) && s.batch.Get(schema.NumberTextKey(schema.Claims, t.lease, p), claim) && !claim.Shallow {
 			t.claims, s.reached["array guarded"] = append(t.claims, p), true
 		}
 	}

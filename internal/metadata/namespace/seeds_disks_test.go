@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -57,8 +58,8 @@ func (m *model) isWhole(pack *blockpb.Pack) bool {
 // packHolding returns where the rows say that a block lies, or nil. Placement is no part of the model.
 func (s *sim) packHolding(b *blockpb.Block) *blockpb.Pack {
 	row, pack := &pb.Block{}, &pb.Pack{}
-	if s.batch.Get(textKey(tableBlocks, b.Sha256), row) {
-		s.batch.Get(packKey(row.Pack), pack)
+	if s.batch.Get(schema.TextKey(schema.Blocks, b.Sha256), row) {
+		s.batch.Get(schema.PackKey(row.Pack), pack)
 	}
 	if stripe, _, sliced := followSlices(pack.Slices, row.Offset); sliced {
 		pack, s.reached["sliced"] = readPack(&s.batch.Reader, stripe.into(&blockpb.PackId{})), true
@@ -191,7 +192,7 @@ func (s *sim) relieving(mostBytes uint64) *pb.Command {
 			// At level 0 a pack that has been repaired has a row for each ID in its shards' names, and the others may have ended.
 			own := place.CloneVT()
 			own.Pack.Shards = slices.DeleteFunc(own.Pack.Shards, func(shard *blockpb.Shard) bool {
-				return len(found.Key) == fallbackKeyBytes && !bytes.HasPrefix(found.Key, idKey(tableFallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
+				return len(found.Key) == fallbackKeyBytes && !bytes.HasPrefix(found.Key, schema.IdKey(schema.Fallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
 			})
 			s.checkOnDisks(own)
 			s.reachIf(slices.ContainsFunc(place.Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil }), "fallback was repaired")
@@ -265,7 +266,7 @@ func (s *sim) askSomeVerdicts() {
 
 // eachRow visits a table's rows. The batch has them all, once it has been flushed.
 func (s *sim) eachRow(table byte, visit func(row *tables.Cursor)) (count int) {
-	rows := s.batch.ScanPrefix(tableKey(table))
+	rows := s.batch.ScanPrefix(schema.TableKey(table))
 	defer rows.Close()
 	for ; rows.Valid(); rows.Next() {
 		if count++; visit != nil {
@@ -282,17 +283,17 @@ func (s *sim) checkRows() {
 		historical += file.Size
 		s.reachIf(true, "dead file inline")
 	}
-	s.eachRow(tableDeadFiles, func(row *tables.Cursor) {
+	s.eachRow(schema.DeadFiles, func(row *tables.Cursor) {
 		file := &pb.File{}
 		row.Read(file)
 		historical += file.Size
 	})
-	s.eachRow(tableBlocks, func(row *tables.Cursor) {
+	s.eachRow(schema.Blocks, func(row *tables.Cursor) {
 		b := &pb.Block{}
 		row.Read(b)
 		stored += uint64(b.Size)
 	})
-	s.eachRow(tablePacks, func(row *tables.Cursor) {
+	s.eachRow(schema.Packs, func(row *tables.Cursor) {
 		p := &pb.Pack{}
 		if row.Read(p); p.Pack == nil {
 			return
@@ -315,7 +316,7 @@ func (s *sim) checkRows() {
 			breakf("the audit finds: %q", faults)
 		}
 	}
-	s.eachRow(tableKept, func(row *tables.Cursor) {
+	s.eachRow(schema.Kept, func(row *tables.Cursor) {
 		tombstone := (&changeReader{rows: &s.batch.Reader}).readRow(row).Birth == tombstoneBirth
 		s.reachIf(tombstone, "tombstone")
 		s.reachIf(!tombstone, "kept for a pin")
@@ -370,7 +371,7 @@ func (s *sim) checkOnlyNeededBlocks() {
 			}
 		}
 	}
-	if rows, h := s.eachRow(tableBlocks, nil), s.machine.header; rows != len(needed) || h.HistoricalBytes != historical {
+	if rows, h := s.eachRow(schema.Blocks, nil), s.machine.header; rows != len(needed) || h.HistoricalBytes != historical {
 		breakf("nothing is due, and there are %d blocks and %d historical bytes, want %d and %d", rows, h.HistoricalBytes, len(needed), historical)
 	}
 }
@@ -425,26 +426,26 @@ func (s *sim) checkNothingRemains() {
 			pack := s.packHolding(b)
 			references[string(b.Sha256)]++
 			row := &pb.Block{}
-			s.batch.Get(textKey(tableBlocks, b.Sha256), row)
+			s.batch.Get(schema.TextKey(schema.Blocks, b.Sha256), row)
 			packRows[nameOf(row.Pack)], packRows[nameOf(pack.Id)] = true, true
-			shards[string(packKey(pack.Id))], layouts[string(layoutKey(pack))] = len(pack.Shards), true
+			shards[string(schema.PackKey(pack.Id))], layouts[string(layoutKey(pack))] = len(pack.Shards), true
 			for _, shard := range pack.Shards {
 				if shard.Replacement != nil {
-					replacements[string(packKey(shard.Replacement))] = true
+					replacements[string(schema.PackKey(shard.Replacement))] = true
 				}
 			}
 			if readPack(&s.batch.Reader, pack.Id).RecodableMs != 0 && pack.Scheme.Data == 1 {
-				recodable[string(packKey(pack.Id))] = true
+				recodable[string(schema.PackKey(pack.Id))] = true
 			}
 		}
 	}
 	want := map[byte]int{
-		tableHeader: 1, tableStores: simNodes, tableFiles: len(head.files), tableVersions: int(min(1, s.newest())) + len(head.changed) - len(readVersion(&s.batch.Reader, s.newest()).GetListed()),
-		tableBlocks: len(references), tablePacks: len(packRows), tableContents: len(shards) - len(recodable), tableSnapshots: len(s.removedSnapshots),
-		tableSlowOutcomes: s.eachRow(tableSlowOutcomes, nil), tableReplacements: len(replacements), tableRecodable: len(recodable),
-		tableLayouts: len(layouts), tableMembers: len(shards),
+		schema.Header: 1, schema.Stores: simNodes, schema.Files: len(head.files), schema.Versions: int(min(1, s.newest())) + len(head.changed) - len(readVersion(&s.batch.Reader, s.newest()).GetListed()),
+		schema.Blocks: len(references), schema.Packs: len(packRows), schema.Contents: len(shards) - len(recodable), schema.Snapshots: len(s.removedSnapshots),
+		schema.SlowOutcomes: s.eachRow(schema.SlowOutcomes, nil), schema.Replacements: len(replacements), schema.Recodable: len(recodable),
+		schema.Layouts: len(layouts), schema.Members: len(shards),
 	}
-	want[tableFates] = s.eachRow(tableFates, func(row *tables.Cursor) {
+	want[schema.Fates] = s.eachRow(schema.Fates, func(row *tables.Cursor) {
 		fate := &pb.Fate{}
 		if row.Read(fate); fate.Version == 0 && fate.Error == nil {
 			breakf("%s remains open", row.Key()[1:])
@@ -461,7 +462,7 @@ func (s *sim) checkNothingRemains() {
 		if want[key[0]]--; want[key[0]] < 0 {
 			breakf("too many rows remain in table %c, such as %q", key[0], key)
 		}
-		if hash, isBlock := bytes.CutPrefix(key, tableKey(tableBlocks)); isBlock {
+		if hash, isBlock := bytes.CutPrefix(key, schema.TableKey(schema.Blocks)); isBlock {
 			if rows.Read(b); b.References != references[string(hash)] {
 				breakf("block %x has %d references, want %d", hash[0], b.References, references[string(hash)])
 			}

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -250,7 +252,7 @@ func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForeca
 	}
 	uploaded := map[string]bool{}
 	for _, pack := range commit.Packs {
-		g.mustRefuse = g.mustRefuse || !s.gatewayLeases[pack.Id.Lease] || !s.isWhole(pack) || s.batch.Get(packKey(pack.Id), &pb.Pack{})
+		g.mustRefuse = g.mustRefuse || !s.gatewayLeases[pack.Id.Lease] || !s.isWhole(pack) || s.batch.Get(schema.PackKey(pack.Id), &pb.Pack{})
 		for _, b := range pack.Blocks {
 			uploaded[string(b.Sha256)] = true
 			old, owed := s.packHolding(b), simScheme(commit.Protection, b)
@@ -298,7 +300,7 @@ func (s *sim) judgeSwap(command *pb.Command) *pb.Result {
 	var blocks []*blockpb.Block
 	var gate gateForecast
 	for _, pack := range swap.Packs {
-		gate.mustRefuse = gate.mustRefuse || !s.gatewayLeases[pack.Id.Lease] || !s.isWhole(pack) || s.batch.Get(packKey(pack.Id), &pb.Pack{})
+		gate.mustRefuse = gate.mustRefuse || !s.gatewayLeases[pack.Id.Lease] || !s.isWhole(pack) || s.batch.Get(schema.PackKey(pack.Id), &pb.Pack{})
 		for _, b := range pack.Blocks {
 			old := s.packHolding(b)
 			if want[b] = old.GetId(); old != nil && alike(old.Id, swap.From[len(blocks)]) && old.Scheme.Parity <= pack.Scheme.Parity {
@@ -340,7 +342,7 @@ func (s *sim) observeExpiry(command *pb.Command) {
 		s.oldest = oldest
 	}
 	for key, used := range s.keys {
-		if s.keepKeysForMs != 0 && s.nowMs-used.usedMs >= s.keepKeysForMs && !s.batch.Get(textKey(tableKeys, key), &pb.Key{}) {
+		if s.keepKeysForMs != 0 && s.nowMs-used.usedMs >= s.keepKeysForMs && !s.batch.Get(schema.TextKey(schema.Keys, key), &pb.Key{}) {
 			delete(s.keys, key)
 			s.reached["key forgotten"] = true
 		}
@@ -362,7 +364,7 @@ func (s *sim) checkHeader() {
 
 // outcomeOf finds what the log recorded for a request that had to wait.
 func (s *sim) outcomeOf(id *varvepb.RequestId) *pb.Result {
-	result := step{Machine: &Machine{header: s.machine.header, outcomes: loadOutcomes(&s.batch.Reader)}, scratch: &scratch{}, rows: &s.batch.Reader}.recorded(id)
+	result := step{Machine: &Machine{header: s.machine.header, outcomes: loadOutcomes(&s.batch.Reader)}, scratch: &scratch{applying: applying{Context: apply.Context{Header: s.machine.header, Rows: &s.batch.Reader}}}}.recorded(id)
 	if result == nil {
 		breakf("a commit has stopped waiting, and has no outcome")
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -11,7 +12,7 @@ import (
 
 func (s *sim) packRow(id *blockpb.PackId) *blockpb.Pack {
 	row := &pb.Pack{}
-	s.batch.Get(packKey(id), row)
+	s.batch.Get(schema.PackKey(id), row)
 	return row.Pack
 }
 
@@ -141,7 +142,7 @@ func (s *sim) renewPatience(awaited []*blockpb.PackId, worked ...*blockpb.PackId
 func (s *sim) checkQueued() {
 	short, p := uint64(0), s.machine.Progress()
 	s.endBatch()
-	s.eachRow(tablePacks, func(cursor *tables.Cursor) {
+	s.eachRow(schema.Packs, func(cursor *tables.Cursor) {
 		row := &pb.Pack{}
 		if cursor.Read(row); !s.isWhole(row.Pack) {
 			short++

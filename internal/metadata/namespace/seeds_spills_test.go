@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -137,7 +138,7 @@ func (r reader) intentsOf(t *modelTxn) (count int) {
 	if !t.triedOurs && (t.kind != pb.Transaction_KIND_SPILL || !r.mayBePlannedAgain(t)) {
 		return len(t.edits)
 	}
-	rows := r.rows.ScanPrefix(numberKey(tableIntents, t.lease))
+	rows := r.rows.ScanPrefix(schema.NumberKey(schema.Intents, t.lease))
 	defer rows.Close()
 	for ; rows.Valid(); rows.Next() {
 		count++

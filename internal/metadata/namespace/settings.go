@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -102,19 +103,19 @@ func CheckProtection(s *varvepb.Settings, protection string) error {
 
 // configure changes the settings. Blocks that are already stored are never made weaker.
 func (s step) configure(change, ifRetention *varvepb.Settings) *pb.Result {
-	if now := s.header.Settings; ifRetention != nil && (now.GetKeepVersions() != ifRetention.GetKeepVersions() ||
+	if now := s.Header.Settings; ifRetention != nil && (now.GetKeepVersions() != ifRetention.GetKeepVersions() ||
 		min(now.GetKeepForMs(), longestComparedMs) != min(ifRetention.GetKeepForMs(), longestComparedMs)) {
-		return failed(errs.New(errs.Conflict, "somebody has changed the namespace's retention meanwhile; no setting was changed"))
+		return apply.Failed(errs.New(errs.Conflict, "somebody has changed the namespace's retention meanwhile; no setting was changed"))
 	}
-	settings := overlay(s.header.Settings, change)
-	if settings.GetBlockSize() != s.header.Settings.GetBlockSize() {
-		return failed(errs.New(errs.Invalid, "a namespace's block size is fixed when it is created"))
+	settings := overlay(s.Header.Settings, change)
+	if settings.GetBlockSize() != s.Header.Settings.GetBlockSize() {
+		return apply.Failed(errs.New(errs.Invalid, "a namespace's block size is fixed when it is created"))
 	}
 	if err := checkSettings(settings, change, s.stores.machines); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	s.noteRaise(settings)
 	s.noteQuota(settings)
-	s.header.Settings, s.header.SettingsIndex, s.header.NextExpiryMs = settings, s.index, 0
-	return succeeded(s.header.Head)
+	s.Header.Settings, s.Header.SettingsIndex, s.Header.NextExpiryMs = settings, s.Index, 0
+	return apply.Succeeded(s.Header.Head)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 )
 
@@ -21,7 +22,7 @@ type slice struct {
 	stripeOffset   uint32
 }
 
-const sliceBytes = 3*4 + packIDBytes
+const sliceBytes = 3*4 + schema.PackIDBytes
 
 func parsePackName(b []byte) packName {
 	return packName{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
@@ -78,7 +79,7 @@ func (known *blockRows) addSlice(row *packRow, s slice) {
 // unslice follows blocks' rows ceasing to lead through a pack's slices.
 func (s step) unslice(row *packRow, blockBytes uint32) {
 	if blockBytes > row.slicedBytes {
-		s.rows.Fail(errors.New("the slices of a pack lose more than they had"))
+		s.Rows.Fail(errors.New("the slices of a pack lose more than they had"))
 	} else if row.slicedBytes -= blockBytes; row.slicedBytes == 0 {
 		row.slices = nil
 	}
@@ -108,7 +109,7 @@ func (s step) proveSources(sources []source) {
 	for i, each := range sources {
 		from := s.blocks.unreadPack(each.from)
 		if from.lastSource == 0 {
-			s.rows.Expect(s.blocks.packKey(each.from))
+			s.Rows.Expect(s.blocks.packKey(each.from))
 		} else {
 			sources[from.lastSource-1].next = uint32(i)
 		}
@@ -121,7 +122,7 @@ func (s step) proveSources(sources []source) {
 				run = append(run, &sources[next])
 			}
 			from.examined, s.blocks.memory.run = true, run
-			if s.blocks.loadPack(s.rows, from); from.recodableMs != 0 && s.proveLive(from, run) {
+			if s.blocks.loadPack(s.Rows, from); from.recodableMs != 0 && s.proveLive(from, run) {
 				for _, proven := range run {
 					proven.pack = from
 				}
@@ -142,13 +143,13 @@ func (s step) proveLive(from *packRow, run []*source) bool {
 		return false
 	}
 	unsliced := s.blocks.memory.listed[:0]
-	for b := range blocksIn(s.rows, s.blocks.readContents(s.rows, from)) {
+	for b := range blocksIn(s.Rows, s.blocks.readContents(s.Rows, from)) {
 		if !isSliced(from, b.offset) {
 			unsliced = append(unsliced, b)
 		}
 	}
 	s.blocks.memory.listed = unsliced
-	isLeft := func(b listedBlock) bool { return b.hash != nil && s.blocks.liesAt(s.rows, b.hash, from.name, b.offset) }
+	isLeft := func(b listedBlock) bool { return b.hash != nil && s.blocks.liesAt(s.Rows, b.hash, from.name, b.offset) }
 	return strikeOff(unsliced, run) && (allLive || !slices.ContainsFunc(unsliced, isLeft))
 }
 

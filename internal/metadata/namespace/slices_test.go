@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -84,11 +85,11 @@ func (b slicingRig) wantCopiesJudged(want pb.Verdict) {
 
 func TestRecodingChangesNoBlocksRowAndItsSlicesGoWithTheirLastBlock(t *testing.T) {
 	b := newSlicingRig(t, level.One)
-	before := b.table(tableBlocks)
+	before := b.table(schema.Blocks)
 	second := b.recode("c", "d")
 	b.wantAt("b", b.copies, 1)
 	first := b.recode("a", "b")
-	if !maps.EqualFunc(before, b.table(tableBlocks), bytes.Equal) {
+	if !maps.EqualFunc(before, b.table(schema.Blocks), bytes.Equal) {
 		t.Fatal("the rows of blocks have changed")
 	}
 	b.commit(cp("d", "copy", false))
@@ -101,8 +102,8 @@ func TestRecodingChangesNoBlocksRowAndItsSlicesGoWithTheirLastBlock(t *testing.T
 		b.erase(file)
 		b.wantAt("copy", second, 1)
 	}
-	if b.erase("copy"); len(b.table(tablePacks)) > 0 {
-		t.Fatalf("rows of packs remain: %q", b.table(tablePacks))
+	if b.erase("copy"); len(b.table(schema.Packs)) > 0 {
+		t.Fatalf("rows of packs remain: %q", b.table(schema.Packs))
 	}
 }
 
@@ -166,12 +167,12 @@ func TestCopiesStayUntilEachEntryThatTookFromThemHasReleasedThemWhateverItsLevel
 
 func TestBlocksThatAreSortedByKindAreStillSlicedEachOnce(t *testing.T) {
 	b := newSlicingRig(t, level.One)
-	before := b.table(tableBlocks)
+	before := b.table(schema.Blocks)
 	stripe := b.recode("b", "d", "a", "c")
 	for offset, file := range []string{"b", "d", "a", "c"} {
 		b.wantAt(file, stripe, uint32(offset))
 	}
-	if !maps.EqualFunc(before, b.table(tableBlocks), bytes.Equal) {
+	if !maps.EqualFunc(before, b.table(schema.Blocks), bytes.Equal) {
 		t.Error("the rows of the blocks have changed")
 	}
 	b = newSlicingRig(t, level.One)
@@ -184,7 +185,7 @@ func TestASurveySaysWhichBlocksCameInThePlaceOfOthers(t *testing.T) {
 	b := newSlicingRig(t, level.One)
 	b.recode("a", "b", "c", "d")
 	b.commit(put("a", "again"), put("e", "new"))
-	places := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Recodable: &pb.Recodable{BeforeMs: never}, MostBytes: 1 << 20}}}).Places
+	places := b.ask(&pb.Query{Op: &pb.Query_Survey{Survey: &pb.Survey{Recodable: &pb.Recodable{BeforeMs: schema.Never}, MostBytes: 1 << 20}}}).Places
 	if len(places) != 2 || !places[0].Block.Overwrites || places[1].Block.Overwrites {
 		t.Errorf("the survey has %v", places)
 	}

@@ -4,6 +4,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -13,7 +15,7 @@ const snapshotsPerPage = 1000
 
 func readSnapshot(rows *tables.Reader, name string) (*pb.Snapshot, error) {
 	snapshot := &pb.Snapshot{}
-	switch found := rows.Get(textKey(tableSnapshots, name), snapshot); {
+	switch found := rows.Get(schema.TextKey(schema.Snapshots, name), snapshot); {
 	case !found && namesBranch(rows, name):
 		return nil, errs.New(errs.Invalid, "%q is a branch's name, and a version or a snapshot is needed here: a branch has no history of its own", name)
 	case !found:
@@ -32,63 +34,63 @@ func errRemoved(snapshot string) *errs.Error {
 // To ask again for what a name already means is a repeat.
 func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	if !names.IsName(create.GetName()) {
-		return failed(errs.New(errs.Invalid, "%.80q cannot name a snapshot", create.GetName()))
+		return apply.Failed(errs.New(errs.Invalid, "%.80q cannot name a snapshot", create.GetName()))
 	}
-	key, earlier := textKey(tableSnapshots, create.GetName()), &pb.Snapshot{}
-	if s.rows.Get(key, earlier) {
-		if s.header.Level >= level.One && !earlier.Deleted {
-			if version, err := resolve(s.rows, s.header, create.GetRef()); err == nil && version == earlier.Version {
+	key, earlier := schema.TextKey(schema.Snapshots, create.GetName()), &pb.Snapshot{}
+	if s.Rows.Get(key, earlier) {
+		if s.Header.Level >= level.One && !earlier.Deleted {
+			if version, err := resolve(s.Rows, s.Header, create.GetRef()); err == nil && version == earlier.Version {
 				return replayed(version)
 			}
 		}
-		if s.header.EraOffset != 0 && earlier.Deleted { // A mirror may not have been told of which version.
-			return failed(errs.New(errs.Conflict, "the snapshot %q has been removed, and a snapshot's name is never used again", create.GetName()))
+		if s.Header.EraOffset != 0 && earlier.Deleted { // A mirror may not have been told of which version.
+			return apply.Failed(errs.New(errs.Conflict, "the snapshot %q has been removed, and a snapshot's name is never used again", create.GetName()))
 		}
-		return failed(errs.New(errs.Conflict, "the name %q was given to version %d, and a snapshot's name is never used again",
+		return apply.Failed(errs.New(errs.Conflict, "the name %q was given to version %d, and a snapshot's name is never used again",
 			create.GetName(), earlier.Version))
 	}
-	if namesBranch(s.rows, create.GetName()) {
-		return failed(errs.New(errs.Conflict, "the name %q was given to a branch, and so can never be a snapshot's", create.GetName()))
+	if namesBranch(s.Rows, create.GetName()) {
+		return apply.Failed(errs.New(errs.Conflict, "the name %q was given to a branch, and so can never be a snapshot's", create.GetName()))
 	}
-	version, err := resolve(s.rows, s.header, create.GetRef())
+	version, err := resolve(s.Rows, s.Header, create.GetRef())
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
-	s.addSnapshot(create.GetName(), &pb.Snapshot{Version: version, UnixMs: s.unixMs})
-	return succeeded(version)
+	s.addSnapshot(create.GetName(), &pb.Snapshot{Version: version, UnixMs: s.UnixMs})
+	return apply.Succeeded(version)
 }
 
 // addSnapshot takes a new name. Only an import gives one that is deleted already.
 func (s step) addSnapshot(name string, snapshot *pb.Snapshot) {
 	if !snapshot.Deleted {
 		snapshot.CommittedUnixMs = s.pin(snapshot.Version, false).Version.GetUnixMs()
-		s.header.Snapshots++
+		s.Header.Snapshots++
 	}
 	s.putSnapshot(name, snapshot)
-	s.header.HadSnapshot = true
+	s.Header.HadSnapshot = true
 }
 
 func (s step) deleteSnapshot(del *pb.DeleteSnapshot) *pb.Result {
 	result := s.removeSnapshot(del.GetName())
-	if snapshot := (&pb.Snapshot{}); del.GetSayRemoved() && s.rows.Get(textKey(tableSnapshots, del.GetName()), snapshot) && snapshot.Deleted {
+	if snapshot := (&pb.Snapshot{}); del.GetSayRemoved() && s.Rows.Get(schema.TextKey(schema.Snapshots, del.GetName()), snapshot) && snapshot.Deleted {
 		result.RemovedSnapshot = del.GetName()
 	}
 	return result
 }
 
 func (s step) removeSnapshot(name string) *pb.Result {
-	snapshot, err := readSnapshot(s.rows, name)
+	snapshot, err := readSnapshot(s.Rows, name)
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	snapshot.Deleted = true
 	s.putSnapshot(name, snapshot)
-	s.header.Snapshots--
-	if s.header.SnapshotEpoch > 0 {
-		s.header.SnapshotEpoch++
+	s.Header.Snapshots--
+	if s.Header.SnapshotEpoch > 0 {
+		s.Header.SnapshotEpoch++
 	}
 	s.unpin(snapshot.Version, false)
-	return succeeded(snapshot.Version)
+	return apply.Succeeded(snapshot.Version)
 }
 
 func (q query) listSnapshots(asked *pb.ListSnapshots) *varvepb.ListSnapshotsResponse {
@@ -97,9 +99,9 @@ func (q query) listSnapshots(asked *pb.ListSnapshots) *varvepb.ListSnapshotsResp
 	if asked.GetRemoved() && q.header.EraOffset != 0 {
 		q.answer.Awaited = showing(nil, q.header, &pb.Snapshot{ChangedIndex: q.header.SnapshotsIndex})
 	}
-	cursor := q.rows.ScanPrefix(tableKey(tableSnapshots))
+	cursor := q.rows.ScanPrefix(schema.TableKey(schema.Snapshots))
 	defer cursor.Close()
-	cursor.Seek(textKey(tableSnapshots, asked.GetFrom()))
+	cursor.Seek(schema.TextKey(schema.Snapshots, asked.GetFrom()))
 	for seen := 0; cursor.Valid(); cursor.Next() {
 		name, snapshot := string(cursor.Key()[1:]), &pb.Snapshot{}
 		if seen++; seen > snapshotsPerPage {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -36,7 +38,7 @@ func (s step) noteSource(t *pb.Transaction, change *varvepb.Change) {
 	all, moves := t.Sources, names.IsMoving(ref)
 	i := slices.IndexFunc(all.Listed, func(source *pb.Source) bool { return source.Ref == ref })
 	if i < 0 && len(all.Listed) < maxSources {
-		version, _ := resolve(s.rows, s.header, ref) // Its plan has just done the same, and has any error.
+		version, _ := resolve(s.Rows, s.Header, ref) // Its plan has just done the same, and has any error.
 		i, all.Listed = len(all.Listed), append(all.Listed, &pb.Source{Ref: ref, Version: version})
 	}
 	switch {
@@ -45,8 +47,8 @@ func (s step) noteSource(t *pb.Transaction, change *varvepb.Change) {
 	case moves:
 		all.MoreMove = true
 	case i < 0 && all.SnapshotEpoch == 0:
-		s.header.SnapshotEpoch = max(s.header.SnapshotEpoch, 1)
-		all.SnapshotEpoch = s.header.SnapshotEpoch
+		s.Header.SnapshotEpoch = max(s.Header.SnapshotEpoch, 1)
+		all.SnapshotEpoch = s.Header.SnapshotEpoch
 	}
 }
 
@@ -84,16 +86,16 @@ func addPrefix(prefixes [][]byte, prefix []byte) [][]byte {
 // watchSources dooms a spill whose sources have changed. It comes after the last of its changes was staged, does a piece
 // of the looking, and returns how many versions that leaves.
 func (s step) watchSources(lease *pb.Lease) (behind uint64) {
-	t, b := lease.Transaction, s.budget()
+	t, b := lease.Transaction, s.Budget()
 	if t.Sources == nil {
 		return 0
 	}
-	s.leases.renew(lease, s.header.LoggedMs)
+	s.leases.renew(lease, s.Header.LoggedMs)
 	for _, source := range t.Sources.Listed {
 		if ref, _ := names.ParseRef(source.Ref); ref.Snapshot != "" {
-			_, err := readSnapshot(s.rows, ref.Snapshot)
+			_, err := readSnapshot(s.Rows, ref.Snapshot)
 			s.fail(lease, err)
-		} else if now, err := resolve(s.rows, s.header, source.Ref); err != nil {
+		} else if now, err := resolve(s.Rows, s.Header, source.Ref); err != nil {
 			s.fail(lease, err)
 		} else if s.advanceSource(source, now, b) {
 			behind += now - source.Version
@@ -101,7 +103,7 @@ func (s step) watchSources(lease *pb.Lease) (behind uint64) {
 			s.fail(lease, errSourceMoved(source))
 		}
 	}
-	if epoch := t.Sources.SnapshotEpoch; t.Sources.MoreMove && t.Base != s.header.Head || epoch != 0 && epoch != s.header.SnapshotEpoch {
+	if epoch := t.Sources.SnapshotEpoch; t.Sources.MoreMove && t.Base != s.Header.Head || epoch != 0 && epoch != s.Header.SnapshotEpoch {
 		s.fail(lease, errs.New(errs.Unavailable,
 			"the commit reads over %d refs, and some may have changed while it was carried out; nothing was applied. Name their versions", maxSources))
 	}
@@ -119,7 +121,7 @@ func (s step) gainOnSources(lease *pb.Lease) (caughtUp bool) {
 			"a ref that the commit reads moves on faster than it can be followed; nothing was applied. Name its version"))
 	}
 	// While it waits for the stores nobody asks for its pieces, so the next shows nothing by being further behind.
-	if !awaitsVouch(s.header.StagedCommit) {
+	if !awaitsVouch(s.Header.StagedCommit) {
 		all.Behind = behind
 	}
 	return behind == 0
@@ -128,16 +130,16 @@ func (s step) gainOnSources(lease *pb.Lease) (caughtUp bool) {
 // unlessMixed returns a spill's failure, unless that may come of having read at several heads. Two changes may seem to write
 // one path twice, although the file has moved from one's source to the other's.
 func (s step) unlessMixed(t *pb.Transaction, err error) error {
-	if t.Sources == nil || t.Base == s.header.Head || !errs.Is(err, errs.Invalid) {
+	if t.Sources == nil || t.Base == s.Header.Head || !errs.Is(err, errs.Invalid) {
 		return err
 	}
-	atBase, b := headerAt(s.header, t.Base), s.budget()
+	atBase, b := headerAt(s.Header, t.Base), s.Budget()
 	mayDiffer := func(source *pb.Source) bool {
 		if !names.IsMoving(source.Ref) {
 			return false
 		}
-		then, errThen := resolve(s.rows, atBase, source.Ref)
-		now, errNow := resolve(s.rows, s.header, source.Ref)
+		then, errThen := resolve(s.Rows, atBase, source.Ref)
+		now, errNow := resolve(s.Rows, s.Header, source.Ref)
 		since := &pb.Source{Version: then, Prefixes: source.Prefixes}
 		return errThen != nil || errNow != nil || !s.advanceSource(since, now, b) || since.Version != now
 	}
@@ -158,18 +160,18 @@ func doubtSource(l *pb.StagedCommit, t *pb.Transaction, intent *pb.Intent) bool 
 
 // advanceSource goes on towards a version, and reports whether those that it has passed are known to leave the source's paths alone.
 // It passes at least one, unless that is still being folded, and so does not yet list its changes.
-func (s step) advanceSource(source *pb.Source, to uint64, b budget) (same bool) {
+func (s step) advanceSource(source *pb.Source, to uint64, b apply.Budget) (same bool) {
 	if to == source.Version {
 		return true
 	}
-	if to < source.Version || source.Version < s.header.Oldest {
+	if to < source.Version || source.Version < s.Header.Oldest {
 		return false
 	}
 	s.saveHistory()
-	versions := &versionReader{rows: s.rows}
-	for first := true; source.Version < to && (first || !b.spent()); first = false {
-		next := versionAfter(s.header, source.Version)
-		if next == s.header.StagedCommit.GetVersion() {
+	versions := &versionReader{rows: s.Rows}
+	for first := true; source.Version < to && (first || !b.Spent()); first = false {
+		next := schema.VersionAfter(s.Header, source.Version)
+		if next == s.Header.StagedCommit.GetVersion() {
 			break
 		}
 		version := versions.read(next)
@@ -188,9 +190,9 @@ func (s step) changesUnder(number uint64, version *pb.Version, prefix []byte) bo
 	if listed := version.GetListed(); len(listed) > 0 {
 		return slices.ContainsFunc(listed, func(changed *pb.Changed) bool { return under(changed.Path) })
 	}
-	rows := s.rows.Scan(numberTextKey(tableVersions, number, start), historyKey(number))
+	rows := s.Rows.Scan(schema.NumberTextKey(schema.Versions, number, start), historyKey(number))
 	defer rows.Close()
-	return rows.Valid() && under(pathOf(rows, numberedBytes, 0))
+	return rows.Valid() && under(pathOf(rows, schema.NumberedBytes, 0))
 }
 
 func errSourceMoved(source *pb.Source) error {

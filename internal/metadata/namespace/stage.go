@@ -8,6 +8,9 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -28,20 +31,20 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	}
 	lease, err := s.use(commit.Transaction)
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	t := lease.Transaction
 	switch {
 	case t.Kind == pb.Transaction_KIND_READ_ONLY:
-		return failed(errs.New(errs.Invalid, "%s is read-only", t.Ref))
+		return apply.Failed(errs.New(errs.Invalid, "%s is read-only", t.Ref))
 	case t.Upload != nil && slices.ContainsFunc(commit.Changes, notAPart):
-		return failed(errUpload(t.Ref))
+		return apply.Failed(errUpload(t.Ref))
 	case t.Commit != nil:
-		return failed(errs.New(errs.Conflict, "%s is committing, and takes no more writes", t.Ref))
+		return apply.Failed(errs.New(errs.Conflict, "%s is committing, and takes no more writes", t.Ref))
 	case t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0:
-		return failed(errBusy(t.Ref))
+		return apply.Failed(errBusy(t.Ref))
 	case t.Branch && t.Failure != nil:
-		told := failed(t.Failure)
+		told := apply.Failed(t.Failure)
 		t.Failure = nil
 		return told
 	}
@@ -55,18 +58,18 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		return replayed
 	}
 	if err := s.checkCompletion(completed); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	if s.overtakenIn(lease, commit) {
 		return refuseOvertaken()
 	}
 	if err := s.refuseAgain(lease, commit.Changes); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	s.nameChanges(t, commit.Changes)
 	// While a search goes on, the plan would cost four times as much, and only show again that the change is a job.
 	var refusedSource *pb.Result
-	sought := !s.loggedBefore(format4) && t.Kind == pb.Transaction_KIND_LONG && commit.SeekFrom != "" && len(commit.Changes) == 1 && recursive(commit.Changes[0])
+	sought := !s.LoggedBefore(apply.Format4) && t.Kind == pb.Transaction_KIND_LONG && commit.SeekFrom != "" && len(commit.Changes) == 1 && recursive(commit.Changes[0])
 	if sought {
 		if refusedSource = s.seekSource(lease, commit); refusedSource.GetSeekFrom() != "" {
 			return refusedSource
@@ -86,11 +89,11 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	}
 	if err != nil && (t.Kind == pb.Transaction_KIND_LONG || errs.Is(err, errs.Overloaded)) {
 		s.noteRefusal(lease, commit.Changes, errs.From(err, errs.Invalid))
-		return failed(err)
+		return apply.Failed(err)
 	}
 	if err == nil && t.Failure == nil {
 		if !froze && (s.frozen(lease.Id, p.eachPath) || len(jobs) > 0 && s.hasFreeze(lease.Id)) {
-			return failed(errHeldUp())
+			return apply.Failed(errHeldUp())
 		}
 		if refused := s.refuseLate(lease, commit, id, p, jobs); refused != nil {
 			return refused
@@ -127,7 +130,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		}
 	}
 	s.fail(lease, err)
-	return succeeded(0)
+	return apply.Succeeded(0)
 }
 
 // planStage plans what fits this entry, and returns the rest as jobs, with their sources made versions.
@@ -156,7 +159,7 @@ func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []
 	case err != nil || len(large) == 0:
 	case waiting+len(large) > MaxPieceChanges:
 		err = errBusy(lease.Transaction.Ref)
-	case waiting == 0 && len(s.header.Working) >= maxWorking:
+	case waiting == 0 && len(s.Header.Working) >= maxWorking:
 		err = errs.New(errs.Overloaded, "the namespace is at work on too many large changes")
 	}
 	for i := 0; i < len(large) && err == nil; i++ {
@@ -188,7 +191,7 @@ func (p *plan) addSome(changes []*pb.Change) (left []*pb.Change, err error) {
 // looks at a piece of it, and says where the next goes on.
 func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	pieces := piecesPerEntry
-	if !s.loggedBefore(format4) {
+	if !s.LoggedBefore(apply.Format4) {
 		pieces = 1
 	}
 	change, p := commit.Changes[0].Change, s.planFor(lease, pieces)
@@ -200,9 +203,9 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	}
 	source, err := p.sourceOf(change)
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
-	search := watch{began: s.index}
+	search := watch{began: s.Index}
 	w := source.walk(sourcePath(change), string(search.resume([]byte(commit.SeekFrom))))
 	defer w.close()
 	for next, first := w.peek(), w.peek(); next != ""; next = w.peek() {
@@ -215,22 +218,22 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	}
 	// A file may have moved to where the search had already been.
 	if sourceRef(change) == "" && lease.Transaction.Written > search.began {
-		return failed(errs.New(errs.Unavailable, "%s was written to while %q was being searched; nothing was applied", lease.Transaction.Ref, sourcePath(change)))
+		return apply.Failed(errs.New(errs.Unavailable, "%s was written to while %q was being searched; nothing was applied", lease.Transaction.Ref, sourcePath(change)))
 	}
 	if commit.SeekVersion != nil {
 		searched := &pb.Source{Ref: sourceRef(change), Version: *commit.SeekVersion, Prefixes: [][]byte{prefixRead(change)}}
-		if !s.advanceSource(searched, source.at, s.budget()) || searched.Version != source.at {
-			return failed(errSourceMoved(searched))
+		if !s.advanceSource(searched, source.at, s.Budget()) || searched.Version != source.at {
+			return apply.Failed(errSourceMoved(searched))
 		}
 	}
-	return failed(errAbsentFor(lease.Transaction, sourcePath(change)))
+	return apply.Failed(errAbsentFor(lease.Transaction, sourcePath(change)))
 }
 
 // planFor begins a plan of a transaction's writes. A spill's changes are one commit's, and so do not see each other.
 func (s step) planFor(lease *pb.Lease, pieces int) *plan {
-	p := s.newPlan(treeAt(s.rows, s.header, lease.Transaction.Base), pieces)
+	p := s.newPlan(treeAt(s.Rows, s.Header, lease.Transaction.Base), pieces)
 	if p.lease, p.deferred = lease.Id, lease.Transaction.Kind != pb.Transaction_KIND_LONG; !p.deferred {
-		p.base = treeOf(s.rows, s.header, lease)
+		p.base = treeOf(s.Rows, s.Header, lease)
 	}
 	return p
 }
@@ -245,7 +248,7 @@ func (s step) fixSource(change *varvepb.Change) error {
 	if sourceRef(change) == "" {
 		return nil
 	}
-	version, err := resolve(s.rows, s.header, sourceRef(change))
+	version, err := resolve(s.Rows, s.Header, sourceRef(change))
 	if from := change.GetCopy(); from != nil {
 		from.FromRef = names.VersionRef(version)
 	} else {
@@ -266,7 +269,7 @@ func excuseAbsence(change *varvepb.Change) {
 func (s step) addJobs(lease *pb.Lease, jobs []*pb.Job) {
 	t := lease.Transaction
 	if len(jobs) > 0 && len(t.Jobs) == 0 {
-		s.header.Working = append(s.header.Working, lease.Id)
+		s.Header.Working = append(s.Header.Working, lease.Id)
 	}
 	for _, job := range jobs {
 		if source, _ := names.ParseRef(sourceRef(job.Change)); source.Numbered && !slices.Contains(t.Pinned, source.Version) {
@@ -288,8 +291,8 @@ func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
 			s.leases.update(lease.Id, s.leases.open[lease.Id])
 		}
 		for _, b := range pack.Blocks {
-			if key := numberTextKey(tableHolds, lease.Id, b.Sha256); len(commit.Changes) == 0 && !marked(s.rows, key) {
-				s.batch.Put(key, &pb.Mark{})
+			if key := schema.NumberTextKey(schema.Holds, lease.Id, b.Sha256); len(commit.Changes) == 0 && !schema.Marked(s.Rows, key) {
+				s.Batch.Put(key, &pb.Mark{})
 				s.changeBlock(b.Sha256).References++
 			}
 		}
@@ -304,10 +307,10 @@ func (s step) claim(lease *pb.Lease, c *pb.Change) {
 	if len(c.Id) > 0 {
 		kept := change.CloneVT()
 		s.fail(lease, s.fixSource(kept))
-		s.batch.Put(numberTextKey(tableChanges, lease.Id, c.Id), kept)
+		s.Batch.Put(schema.NumberTextKey(schema.Changes, lease.Id, c.Id), kept)
 	}
 	if len(c.Id) > 0 || change.Recursive && (change.GetCopy() == nil || change.GetCopy().Move) {
-		s.batch.Put(numberTextKey(tableClaims, lease.Id, sourcePath(change)), &pb.Mark{})
+		s.Batch.Put(schema.NumberTextKey(schema.Claims, lease.Id, sourcePath(change)), &pb.Mark{})
 	}
 	t.Restores = t.Restores || change.GetRestore() != nil
 }
@@ -317,10 +320,10 @@ func (s step) claim(lease *pb.Lease, c *pb.Change) {
 func (s step) intend(lease *pb.Lease, p *plan) error {
 	t := lease.Transaction
 	for _, e := range p.inOrder() {
-		path, old := e.path, s.intentAt(lease.Id, e.path)
+		path, old := e.path, intentAt(s.Rows, lease.Id, e.path)
 		intent := &pb.Intent{File: e.after, IfVersion: e.ifVersion, Uploaded: e.uploaded, ChangeId: e.changeID, Retaken: e.retaken}
-		if l := s.header.StagedCommit; t.WatchesCopies && l.GetLease() == lease.Id && l.AskedIndex != 0 {
-			intent.Written = s.index
+		if l := s.Header.StagedCommit; t.WatchesCopies && l.GetLease() == lease.Id && l.AskedIndex != 0 {
+			intent.Written = s.Index
 		}
 		switch {
 		case t.Kind == pb.Transaction_KIND_LONG:
@@ -332,11 +335,11 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 				s.addFile(t, 1, path, e.after)
 			}
 			if e.after != nil {
-				e.after.UnixMs, t.Written = s.unixMs, s.index
+				e.after.UnixMs, t.Written = s.UnixMs, s.Index
 			}
-			intent.Written = s.index
+			intent.Written = s.Index
 			s.rewrite(t, path, old, intent, e)
-			if e.before != nil && e.after == nil && names.IsZarrMetadata(path) && s.heedsArrays(t) && !s.claimed(lease.Id, folderOf(path)) {
+			if e.before != nil && e.after == nil && names.IsZarrMetadata(path) && s.heedsArrays(t) && !claimed(s.Rows, lease.Id, folderOf(path)) {
 				s.guardArray(lease, path, false)
 			}
 		case old.GetFile() != nil && e.after != nil:
@@ -352,8 +355,8 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 }
 
 // intentAt is nil if the transaction has no intent on the path.
-func (s step) intentAt(lease uint64, path string) *pb.Intent {
-	if intent := (&pb.Intent{}); s.rows.Get(numberTextKey(tableIntents, lease, path), intent) {
+func intentAt(rows *tables.Reader, lease uint64, path string) *pb.Intent {
+	if intent := (&pb.Intent{}); rows.Get(schema.NumberTextKey(schema.Intents, lease, path), intent) {
 		return intent
 	}
 	return nil
@@ -365,13 +368,13 @@ func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent
 		lease.Transaction.Intents--
 	}
 	s.countVoid(lease.Transaction, path, old, intent)
-	if key := numberTextKey(tableIntents, lease.Id, path); intent == nil {
-		s.batch.Delete(key)
+	if key := schema.NumberTextKey(schema.Intents, lease.Id, path); intent == nil {
+		s.Batch.Delete(key)
 	} else {
-		s.batch.Put(key, intent)
+		s.Batch.Put(key, intent)
 		lease.Transaction.Intents++
 	}
-	if l := s.header.StagedCommit; l.GetLease() == lease.Id && checked(l, path) {
+	if l := s.Header.StagedCommit; l.GetLease() == lease.Id && checked(l, path) {
 		file := s.head().file(path)
 		tally(l, -1, old, file)
 		tally(l, 1, intent, file)
@@ -388,15 +391,15 @@ func (s step) fail(lease *pb.Lease, err error) {
 	case t.Kind == pb.Transaction_KIND_LONG:
 		s.discard(lease, errs.From(err, errs.Invalid))
 	default:
-		t.Failure, t.Jobs, s.header.Working = errs.From(s.unlessMixed(t, err), errs.Invalid), nil, without(s.header.Working, lease.Id)
+		t.Failure, t.Jobs, s.Header.Working = errs.From(s.unlessMixed(t, err), errs.Invalid), nil, without(s.Header.Working, lease.Id)
 	}
 }
 
 // work does a piece of the jobs, taking the transactions in turn.
 func (s step) work() {
-	for b := s.budget(); s.anyGoesOn(s.header.Working) && !b.spent(); {
-		if first := s.header.Working[0]; !s.goesOn(first) {
-			s.header.Working = append(s.header.Working[1:], first)
+	for b := s.Budget(); s.anyGoesOn(s.Header.Working) && !b.Spent(); {
+		if first := s.Header.Working[0]; !s.goesOn(first) {
+			s.Header.Working = append(s.Header.Working[1:], first)
 		} else {
 			s.workOnce()
 		}
@@ -404,9 +407,9 @@ func (s step) work() {
 }
 
 func (s step) workOnce() {
-	lease := s.leases.open[s.header.Working[0]]
+	lease := s.leases.open[s.Header.Working[0]]
 	t := lease.Transaction
-	s.leases.renew(lease, s.header.LoggedMs)
+	s.leases.renew(lease, s.Header.LoggedMs)
 	p, job := s.planFor(lease, 1), t.Jobs[0]
 	trial := job.OnTrial
 	p.takesLost = job.Passed
@@ -431,8 +434,8 @@ func (s step) workOnce() {
 	default:
 		t.Jobs = t.Jobs[1:]
 	}
-	if s.header.Working = s.header.Working[1:]; len(t.Jobs) > 0 {
-		s.header.Working = append(s.header.Working, lease.Id)
+	if s.Header.Working = s.Header.Working[1:]; len(t.Jobs) > 0 {
+		s.Header.Working = append(s.Header.Working, lease.Id)
 	}
 	if err == nil {
 		err = p.verdict()
@@ -440,7 +443,7 @@ func (s step) workOnce() {
 	if err == nil && !trial {
 		err = s.intend(lease, p)
 	}
-	if most := uint64(maxGrowthPieces*s.pieceWork) + 2*s.header.Changes; err == nil && t.Kind == pb.Transaction_KIND_SPILL && t.Intents > most {
+	if most := uint64(maxGrowthPieces*s.PieceWork) + 2*s.Header.Changes; err == nil && t.Kind == pb.Transaction_KIND_SPILL && t.Intents > most {
 		err = errs.New(errs.Invalid, "the commit changes more than %d paths; make it in a transaction, or in parts", most)
 	}
 	s.endPiece(lease, job, trial, err)

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -23,14 +25,14 @@ const (
 func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.RequestId) *pb.Result {
 	ref := commit.GetTransaction()
 	if err := cmp.Or(CheckOptions(commit.GetOptions()), checkOnConflict(commit.GetOnConflict())); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	fate, err := s.fateMeant(ref, commit.GetBranchId())
 	if fate == nil {
-		return failed(errs.New(errs.Unknown, "%s", errs.From(err, errs.Unknown).Message))
+		return apply.Failed(errs.New(errs.Unknown, "%s", errs.From(err, errs.Unknown).Message))
 	}
 	if err := s.checkMeant(ref, commit.GetBranchId(), fate, true); err != nil && !s.keyMerged(commit.Options, fate) {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	switch byKey, doubt := s.replayMerge(commit, fate), s.doubtOfSource(commit); {
 	case byKey != nil:
@@ -38,9 +40,9 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	case fate.Version != 0:
 		return replayed(fate.Version)
 	case doubt != nil:
-		return failed(doubt)
+		return apply.Failed(doubt)
 	case err != nil && commit.GetBranchId() != 0:
-		return failed(err)
+		return apply.Failed(err)
 	}
 	lease, err := s.use(ref)
 	if errs.Is(err, errs.NotFound) && strings.HasPrefix(ref, spillPrefix) {
@@ -48,16 +50,16 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 		err = errs.New(errs.Unavailable, "the commit's pieces were let go before it was complete; nothing was applied")
 	}
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	t := lease.Transaction
 	switch {
 	case t.Kind == pb.Transaction_KIND_READ_ONLY:
-		return failed(errs.New(errs.Invalid, "%s is read-only; abort it", ref))
+		return apply.Failed(errs.New(errs.Invalid, "%s is read-only; abort it", ref))
 	case t.Upload != nil:
-		return failed(errUpload(ref))
+		return apply.Failed(errUpload(ref))
 	case t.Commit != nil:
-		return failed(errBusy(ref))
+		return apply.Failed(errBusy(ref))
 	}
 	options := cmp.Or(commit.Options, &varvepb.CommitOptions{})
 	options.RequestId, options.Author = id.CloneVT(), cmp.Or(options.Author, t.Author)
@@ -69,14 +71,14 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	if result := s.commitAtOnce(lease, options, unread, commit.AskAgain); result != nil {
 		return result
 	}
-	if len(s.header.Committing) >= maxCommitting {
-		return failed(errs.New(errs.Overloaded, "too many large commits are waiting; nothing was applied"))
+	if len(s.Header.Committing) >= maxCommitting {
+		return apply.Failed(errs.New(errs.Overloaded, "too many large commits are waiting; nothing was applied"))
 	}
-	t.Commit, s.header.Committing = options, append(s.header.Committing, lease.Id)
+	t.Commit, s.Header.Committing = options, append(s.Header.Committing, lease.Id)
 	if t.AskAgain = commit.AskAgain; unread {
-		t.UnreadIndex = s.index
+		t.UnreadIndex = s.Index
 	}
-	return failed(errStillChecking())
+	return apply.Failed(errStillChecking())
 }
 
 // refuseUnconfirmed answers a commit whose gateway could not find its bytes on the stores. Its key still comes first.
@@ -86,7 +88,7 @@ func (s step) refuseUnconfirmed(lease *pb.Lease, options *varvepb.CommitOptions,
 			return result
 		}
 	}
-	result := failed(why)
+	result := apply.Failed(why)
 	s.conclude(lease, result)
 	return result
 }
@@ -97,7 +99,7 @@ func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
 	if !strings.HasPrefix(commit.GetTransaction(), spillPrefix) {
 		return
 	}
-	fate, _ := readFate(s.rows, s.header, commit.Transaction)
+	fate, _ := readFate(s.Rows, s.Header, commit.Transaction)
 	if lease := s.leases.open[fate.GetLease()]; lease != nil && lease.Transaction.Commit == nil {
 		s.discard(lease, nil)
 	}
@@ -105,7 +107,7 @@ func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
 
 // commitAtOnce is nil if the transaction needs more than this entry.
 func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unread, asksAgain bool) *pb.Result {
-	t, l, b := lease.Transaction, &pb.StagedCommit{Lease: lease.Id}, s.budget()
+	t, l, b := lease.Transaction, &pb.StagedCommit{Lease: lease.Id}, s.Budget()
 	if t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 {
 		return nil // Its fingerprint is not complete.
 	}
@@ -113,8 +115,8 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 	if result := s.prejudgeTransaction(lease, options); result != nil {
 		return result
 	}
-	b.until += (piecesPerEntry - 1) * s.pieceWork
-	if behind > 0 || len(t.Jobs) > 0 || t.Intents*workPerIntent > uint64(piecesPerEntry*s.pieceWork) {
+	b.Extend(piecesPerEntry - 1)
+	if behind > 0 || len(t.Jobs) > 0 || t.Intents*workPerIntent > uint64(piecesPerEntry*s.PieceWork) {
 		return nil
 	}
 	done := s.check(l, lease, b)
@@ -122,7 +124,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 		return s.lose(lease, l)
 	}
 	// Only its check finds the files that "ours" puts back, so the stores are asked after that.
-	putsBack := asksAgain && t.Restores && t.OnConflict == ours && t.Base != s.header.Head
+	putsBack := asksAgain && t.Restores && t.OnConflict == ours && t.Base != s.Header.Head
 	if !done || unread || putsBack || s.meetsTooMuch(s.intendedPaths(lease.Id)) {
 		return nil
 	}
@@ -130,16 +132,16 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 		if t.Kind == pb.Transaction_KIND_SPILL {
 			return nil // It serves one attempt, and so waits its turn.
 		}
-		return failed(errHeldUp())
+		return apply.Failed(errHeldUp())
 	}
 	if result := s.refuseChecked(lease, l); result != nil {
 		return result
 	}
 	s.publish(lease, l, options)
-	intents := s.rows.ScanPrefix(numberKey(tableIntents, lease.Id))
+	intents := s.Rows.ScanPrefix(schema.NumberKey(schema.Intents, lease.Id))
 	defer intents.Close()
 	for ; intents.Valid(); intents.Next() {
-		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
+		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
 		if !intent.Yields {
 			s.meetStagedCommit(path, s.head().file(path), intent.File)
@@ -147,7 +149,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 		s.fold(l, path, intent)
 	}
 	s.judgeGuardsMet()
-	return succeeded(l.Version)
+	return apply.Succeeded(l.Version)
 }
 
 // prejudgeTransaction answers a commit that is decided without looking at its intents, and is else nil.
@@ -159,9 +161,9 @@ func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOption
 		s.noteMerge(t.Ref, options)
 	case result != nil:
 	case ended != nil:
-		result = failed(ended)
+		result = apply.Failed(ended)
 	case t.Failure != nil:
-		result, t.Failure = failed(t.Failure), nil
+		result, t.Failure = apply.Failed(t.Failure), nil
 	default:
 		return nil
 	}
@@ -173,9 +175,9 @@ func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOption
 func (s step) refuseChecked(lease *pb.Lease, l *pb.StagedCommit) (result *pb.Result) {
 	switch t, onlyDeletes := lease.Transaction, int64(l.Changes) == -l.Files; {
 	case s.shortOfRoom && !onlyDeletes:
-		result = failed(ErrShortOfRoom())
+		result = apply.Failed(ErrShortOfRoom())
 	case t.Kind == pb.Transaction_KIND_SPILL && t.Intents == 0 && !t.Restores:
-		result = failed(errNothingToCommit())
+		result = apply.Failed(errNothingToCommit())
 	default:
 		return nil
 	}
@@ -191,7 +193,7 @@ func (s step) conclude(lease *pb.Lease, result *pb.Result) {
 		s.stopWaiting(lease, result)
 	}
 	if result.Outcome != nil {
-		s.addCleanup(numberKey(tableIntents, lease.Id))
+		s.addCleanup(schema.NumberKey(schema.Intents, lease.Id))
 		s.end(lease, &pb.Fate{Version: result.Outcome.Version})
 	} else if t.Kind == pb.Transaction_KIND_SPILL {
 		s.discard(lease, nil)
@@ -201,28 +203,28 @@ func (s step) conclude(lease *pb.Lease, result *pb.Result) {
 // stopWaiting answers the request that a transaction has waited to commit for.
 func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
 	s.recordLate(lease.Transaction.Commit.RequestId, result)
-	lease.Transaction.Commit, s.header.Committing = nil, without(s.header.Committing, lease.Id)
+	lease.Transaction.Commit, s.Header.Committing = nil, without(s.Header.Committing, lease.Id)
 	lease.Transaction.AskAgain, lease.Transaction.UnreadIndex = false, 0
-	s.leases.renew(lease, s.header.LoggedMs)
-	if l := s.header.StagedCommit; l.GetLease() == lease.Id && l.Version == 0 {
-		s.header.StagedCommit = nil
+	s.leases.renew(lease, s.Header.LoggedMs)
+	if l := s.Header.StagedCommit; l.GetLease() == lease.Id && l.Version == 0 {
+		s.Header.StagedCommit = nil
 	}
 }
 
 // publish makes the version. It costs the same however many intents there are.
 func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.CommitOptions) {
-	if s.header.Mirror != nil {
+	if s.Header.Mirror != nil {
 		s.newImportedVersion(l.Changes)
 	} else {
 		s.newVersion(options, s.contentsOf(lease.Transaction), l.Changes, false)
 	}
 	s.noteMerge(lease.Transaction.Ref, options)
-	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.header.Head)
-	s.header.Files += uint64(l.Files)
-	s.header.Bytes += uint64(l.Bytes)
-	l.Version, l.UnixMs, l.From = s.header.Head, s.unixMs, ""
+	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.Header.Head)
+	s.Header.Files += uint64(l.Files)
+	s.Header.Bytes += uint64(l.Bytes)
+	l.Version, l.UnixMs, l.From = s.Header.Head, s.UnixMs, ""
 	if lease.Transaction.Commit != nil {
-		s.stopWaiting(lease, succeeded(l.Version))
+		s.stopWaiting(lease, apply.Succeeded(l.Version))
 	}
 	s.end(lease, &pb.Fate{Version: l.Version})
 	s.complete(lease.Transaction.Completes, l.Version)
@@ -230,7 +232,7 @@ func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.Comm
 
 // advanceStagedCommit does a piece of the staged commit, or starts the next.
 func (s step) advanceStagedCommit() {
-	h := s.header
+	h := s.Header
 	if s.prejudgeUnread(); h.StagedCommit == nil {
 		ready := slices.IndexFunc(h.Committing, s.readyForCheck)
 		if ready < 0 {
@@ -240,7 +242,7 @@ func (s step) advanceStagedCommit() {
 	}
 	l := h.StagedCommit
 	if l.Version != 0 {
-		s.foldSome(l, s.budget())
+		s.foldSome(l, s.Budget())
 		return
 	}
 	lease := s.leases.open[l.Lease]
@@ -249,44 +251,44 @@ func (s step) advanceStagedCommit() {
 	if s.replan(lease, l); s.prejudgeTransaction(lease, t.Commit) != nil || len(l.Stale) > 0 || !caughtUp {
 		return
 	}
-	switch done := s.check(l, lease, s.budget()); {
+	switch done := s.check(l, lease, s.Budget()); {
 	case s.hasLost(l, t):
 		s.lose(lease, l)
 	case done && s.refuseChecked(lease, l) == nil && s.vouchedFor(l, t):
 		s.publish(lease, l, t.Commit)
 	case len(l.Mend) > 0 && h.LoggedMs > l.StalledMs+mendPatienceMs:
-		s.conclude(lease, failed(errs.New(errs.Unavailable,
+		s.conclude(lease, apply.Failed(errs.New(errs.Unavailable,
 			"some of its bytes are on stores that are down, and could not be stored again; nothing was applied")))
 	}
 }
 
 // fold moves a committed intent into the tables, references and all. No reader can tell.
 func (s step) fold(l *pb.StagedCommit, path string, intent *pb.Intent) {
-	s.batch.Delete(numberTextKey(tableIntents, l.Lease, path))
+	s.Batch.Delete(schema.NumberTextKey(schema.Intents, l.Lease, path))
 	if intent.Yields {
 		s.release(intent.File)
 		return
 	}
 	before := &pb.File{}
-	if !s.rows.Get(textKey(tableFiles, path), before) {
+	if !s.Rows.Get(schema.TextKey(schema.Files, path), before) {
 		before = nil
 	}
-	if l == s.header.StagedCommit {
-		s.owedBytes = less(s.owedBytes, foldBytes(path, intent, before))
+	if l == s.Header.StagedCommit {
+		s.owedBytes = schema.Less(s.owedBytes, foldBytes(path, intent, before))
 	}
 	s.change(path, before, intent.File, layer{birth: l.Version, unixMs: l.UnixMs}.maker(intent))
 }
 
-func (s step) foldSome(l *pb.StagedCommit, b budget) {
-	intents := s.rows.Scan(numberTextKey(tableIntents, l.Lease, l.From), numberKey(tableIntents, l.Lease+1))
+func (s step) foldSome(l *pb.StagedCommit, b apply.Budget) {
+	intents := s.Rows.Scan(schema.NumberTextKey(schema.Intents, l.Lease, l.From), schema.NumberKey(schema.Intents, l.Lease+1))
 	defer intents.Close()
 	for ; intents.Valid(); intents.Next() {
 		intent := &pb.Intent{}
 		intents.Read(intent)
-		l.From = pathOf(intents, numberedBytes, 0)
-		if s.fold(l, l.From, intent); b.spent() {
+		l.From = pathOf(intents, schema.NumberedBytes, 0)
+		if s.fold(l, l.From, intent); b.Spent() {
 			return
 		}
 	}
-	s.header.StagedCommit = nil
+	s.Header.StagedCommit = nil
 }

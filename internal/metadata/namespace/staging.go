@@ -4,6 +4,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -41,9 +43,6 @@ type staging struct {
 
 func (s staging) unstored() uint64 { return s.bytes - s.storedBytes }
 
-// less is a - b, or 0.
-func less(a, b uint64) uint64 { return a - min(a, b) }
-
 // grant returns the lease's new budget, and how much of the cap that leaves free. It may take the lease's job out from under the cap.
 func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint64, err error) {
 	extra := s.unreserved(lease, r)
@@ -59,44 +58,44 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 	if r.GetShrink() {
 		budgetBytes = max(lease.PublishedBytes, r.GetNeedBytes())
 	}
-	underCap := less(budgetBytes, lease.BudgetBytes)
+	underCap := schema.Less(budgetBytes, lease.BudgetBytes)
 	if uncapped {
 		s.uncap(lease)
 		underCap = 0
 	}
-	return budgetBytes, less(s.header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep).bytes+underCap), nil
+	return budgetBytes, schema.Less(s.Header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep).bytes+underCap), nil
 }
 
 // unreserved is what a lease needs beyond its budget, and beyond what its transaction has set aside.
 func (s step) unreserved(lease *pb.Lease, r *pb.Reserve) uint64 {
-	return less(less(r.GetNeedBytes(), lease.BudgetBytes), s.leases.counted[lease.ForTransaction].unused)
+	return schema.Less(schema.Less(r.GetNeedBytes(), lease.BudgetBytes), s.leases.counted[lease.ForTransaction].unused)
 }
 
 // checkCap returns how much spare the lease may have beside what it needs. Upkeep's leases are counted apart,
 // since a transaction may hold the cap for hours, and itself be waiting for a repair.
 func (s step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err error) {
-	whole, now := s.header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep)
-	limit, extra := whole, less(r.GetNeedBytes(), lease.BudgetBytes)
+	whole, now := s.Header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep)
+	limit, extra := whole, schema.Less(r.GetNeedBytes(), lease.BudgetBytes)
 	switch {
 	case lease.Upkeep:
 		limit = max(limit, leastUpkeepBytes)
 	case r.GetSmall():
 		limit -= halfKept(whole)
-	case lease.Own || extra > limit/SmallShare && (extra > smallPublishBytes || s.loggedBefore(format4)):
+	case lease.Own || extra > limit/SmallShare && (extra > smallPublishBytes || s.LoggedBefore(apply.Format4)):
 		limit -= limit / KeptShare
 	}
-	room := less(limit, now.bytes)
+	room := schema.Less(limit, now.bytes)
 	// To wait would not help an upload that does not fit beside the shared leases, since its own tries keep one open. So those count as
 	// lying in the room that is kept for small publishes, which is what they are for, as far as that leaves half of it to other gateways.
-	crowded := !s.loggedBefore(format4) && lease.Own && !lease.Upkeep && !r.GetSmall() && r.GetNeedBytes() > less(limit, now.sharedBytes)
+	crowded := !s.LoggedBefore(apply.Format4) && lease.Own && !lease.Upkeep && !r.GetSmall() && r.GetNeedBytes() > schema.Less(limit, now.sharedBytes)
 	if crowded {
-		room = less(limit, now.bytes-min(now.sharedBytes, halfKept(whole)))
+		room = schema.Less(limit, now.bytes-min(now.sharedBytes, halfKept(whole)))
 	}
 	extra = s.unreserved(lease, r)
 	// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
 	again := extra
 	if t := s.leases.open[lease.ForTransaction]; t != nil {
-		again += less(stagedBytes(lease), less(t.Transaction.GetReservedBytes(), stagedBytes(t)))
+		again += schema.Less(stagedBytes(lease), schema.Less(t.Transaction.GetReservedBytes(), stagedBytes(t)))
 	}
 	if extra > room {
 		// All that an own lease has published is in its upload's spill, and so is staged still.
@@ -104,8 +103,8 @@ func (s step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err e
 			return 0, s.neverFits(raiseStaging, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
 				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)
 		}
-		if crowded && extra <= less(limit, now.bytes-now.sharedBytes) {
-			s.header.LittleSpareUntilMs = later(s.header.LoggedMs, littleSpareForMs)
+		if crowded && extra <= schema.Less(limit, now.bytes-now.sharedBytes) {
+			s.Header.LittleSpareUntilMs = schema.Later(s.Header.LoggedMs, littleSpareForMs)
 		}
 		if again > limit {
 			return 0, s.neverFits(raiseStaging, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", again, limit)
@@ -117,7 +116,7 @@ func (s step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err e
 	}
 	spare := (room - extra) / spareShare
 	if s.getsLittleSpare(lease) {
-		spare = min(spare, less(halfKept(whole), now.sharedBytes+extra)/spareShare)
+		spare = min(spare, schema.Less(halfKept(whole), now.sharedBytes+extra)/spareShare)
 	}
 	return spare, nil
 }
@@ -126,7 +125,7 @@ const raiseStaging = " with `varve ns set --max-staged SIZE`, which must be a fi
 
 // neverFits refuses what no waiting lets in. Level 0 gave a time to retry, and no remedy.
 func (s step) neverFits(remedy, format string, args ...any) *errs.Error {
-	if s.header.Level < level.One {
+	if s.Header.Level < level.One {
 		return errs.New(errs.Full, format, args...)
 	}
 	return errs.NeverFits(format+remedy, args...)
@@ -136,12 +135,12 @@ func halfKept(whole uint64) uint64 { return whole / KeptShare / 2 }
 
 // getsLittleSpare reports whether a lease is a shared one, and those have lately kept an upload out.
 func (s step) getsLittleSpare(lease *pb.Lease) bool {
-	return !s.loggedBefore(format4) && !lease.Own && !lease.Upkeep && s.header.LoggedMs < s.header.LittleSpareUntilMs
+	return !s.LoggedBefore(apply.Format4) && !lease.Own && !lease.Upkeep && s.Header.LoggedMs < s.Header.LittleSpareUntilMs
 }
 
 // spareIsWanted reports whether they still would.
 func (s step) spareIsWanted(lease *pb.Lease) bool {
-	return s.getsLittleSpare(lease) && s.leases.staging(false).sharedBytes > halfKept(s.header.Settings.GetMaxStagedBytes())
+	return s.getsLittleSpare(lease) && s.leases.staging(false).sharedBytes > halfKept(s.Header.Settings.GetMaxStagedBytes())
 }
 
 // outgrown reports whether an upload that has begun would not fit even if it were alone with the shared leases, which its own tries
@@ -179,6 +178,6 @@ func (s step) leaseOf(ref string) uint64 {
 	if ref == "" {
 		return 0
 	}
-	fate, _ := readFate(s.rows, s.header, ref) // The write itself will be told why there is none.
+	fate, _ := readFate(s.Rows, s.Header, ref) // The write itself will be told why there is none.
 	return fate.GetLease()
 }

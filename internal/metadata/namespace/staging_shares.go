@@ -2,6 +2,8 @@ package namespace
 
 import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -16,22 +18,22 @@ type holding struct{ bytes, otherJobsBytes uint64 }
 // outgrows reports whether more bytes, out of the room that is free, would take it beyond its share. A lone job has no share, since
 // the cap is also the size of the largest job. And a key may always have a little, for its small writes.
 func (h holding) outgrows(bytes, room, whole uint64) bool {
-	return h.otherJobsBytes > 0 && h.bytes+bytes > max((KeyShare-1)*less(room, bytes), halfKept(whole))
+	return h.otherJobsBytes > 0 && h.bytes+bytes > max((KeyShare-1)*schema.Less(room, bytes), halfKept(whole))
 }
 
 // checkShare is for an upload's own lease that has room for `extra` more bytes. Were it refused, its next try would need `again`.
 func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) error {
-	if s.loggedBefore(format4) || lease.Holder == "" || extra == 0 {
+	if s.LoggedBefore(apply.Format4) || lease.Holder == "" || extra == 0 {
 		return nil
 	}
-	whole := s.header.Settings.GetMaxStagedBytes()
+	whole := s.Header.Settings.GetMaxStagedBytes()
 	limit := whole - whole/KeptShare
 	all, inTransactions, youngest := s.leases.holdings(lease)
 	switch {
-	case !all.outgrows(extra, less(limit, now.bytes), whole):
+	case !all.outgrows(extra, schema.Less(limit, now.bytes), whole):
 		return nil
-	case now.isYoungest(lease.ForTransaction) && inTransactions.outgrows(again, less(limit, now.transactionBytes+now.sharedBytes), whole),
-		youngest && inTransactions.outgrows(again, less(limit, inTransactions.bytes+now.sharedBytes), whole):
+	case now.isYoungest(lease.ForTransaction) && inTransactions.outgrows(again, schema.Less(limit, now.transactionBytes+now.sharedBytes), whole),
+		youngest && inTransactions.outgrows(again, schema.Less(limit, inTransactions.bytes+now.sharedBytes), whole):
 		// As at the cap, they could wait for each other for ever. So could the key's own, if no other key's ending would help.
 		return errs.New(errs.Full, "the key's transactions hold %d of the %d bytes that the namespace stages, the rest is for other keys, and this is the youngest: "+
 			"commit or abort it, and give its size when it begins again", inTransactions.bytes, limit)
@@ -47,5 +49,5 @@ func (t *totals) holdings(asking *pb.Lease) (all, inTransactions holding, younge
 	h, job := t.ofHolder(asking.Holder), jobOf(asking)
 	all = holding{h.bytes, h.jobBytes - h.byJob[job]}
 	inTransactions = holding{h.transactionBytes, h.transactionJobBytes - h.transactionsByJob[job]}
-	return all, inTransactions, asking.ForTransaction != 0 && asking.ForTransaction == h.written.last()
+	return all, inTransactions, asking.ForTransaction != 0 && asking.ForTransaction == h.written.Last()
 }

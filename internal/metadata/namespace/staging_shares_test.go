@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -62,7 +63,7 @@ func TestSpareIsGivenBackForALargeUploadAndReturnsLater(t *testing.T) {
 
 func TestOlderEntriesGetTheStagingRoomThatTheyDid(t *testing.T) {
 	b := newRigAt(t, level.Zero)
-	old := func(command *pb.Command) *pb.Result { return b.applyBy(format3, command) }
+	old := func(command *pb.Command) *pb.Result { return b.applyBy(apply.Format3, command) }
 	b.wantCode(old(sharedReserve(0, 1<<20)).Error, "")
 	b.wantCode(old(b.sizedBegin("greedy", largeRoom)).Error, errs.Overloaded)
 	b.wantCode(old(b.sizedBegin("greedy", largeRoom/2)).Error, "")

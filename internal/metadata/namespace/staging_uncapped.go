@@ -5,6 +5,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -38,11 +40,11 @@ func (s step) findRoom(lease *pb.Lease, r *pb.Reserve, extra uint64) (uncapped b
 	if lease.Uncapped || into.uncapped {
 		return beyondCap(r)
 	}
-	if s.header.Level < level.One || !lease.Own || lease.Upkeep || extra == 0 || hasHardCap(s.header.Settings) {
+	if s.Header.Level < level.One || !lease.Own || lease.Upkeep || extra == 0 || hasHardCap(s.Header.Settings) {
 		spareBytes, err = s.checkCap(lease, r)
 		return false, spareBytes, err
 	}
-	whole := s.header.Settings.GetMaxStagedBytes()
+	whole := s.Header.Settings.GetMaxStagedBytes()
 	jobBytes := max(r.GetNeedBytes(), into.staged+into.unused+s.leases.uploading[lease.ForTransaction]+extra)
 	if jobBytes <= whole/largeJobShare {
 		if spareBytes, err = s.checkCap(lease, r); err == nil {
@@ -79,9 +81,9 @@ func (s step) uncap(lease *pb.Lease) {
 // mostIdleBytes is what a key may have left idle, and still take a job beyond the cap: as much as would fit under the cap now.
 // When that is full, the keys share half of it, so that one paused transaction does not stop a job of many.
 func (s step) mostIdleBytes() uint64 {
-	whole := s.header.Settings.GetMaxStagedBytes()
+	whole := s.Header.Settings.GetMaxStagedBytes()
 	limit := whole - whole/KeptShare
-	return max(less(limit, s.leases.jobs.bytes), limit/2/uint64(max(1, len(s.leases.activity))))
+	return max(schema.Less(limit, s.leases.jobs.bytes), limit/2/uint64(max(1, len(s.leases.activity))))
 }
 
 // idleBytes sums what a key's transactions hold, but for the one that asks, and those that are being written or committed.
@@ -91,14 +93,14 @@ func (s step) idleBytes(holder string, asking uint64) uint64 {
 		return 0
 	}
 	active := map[uint64]bool{asking: true}
-	for _, id := range s.header.Committing {
+	for _, id := range s.Header.Committing {
 		active[id] = true
 	}
-	for r := range a.latestFirst.all() {
-		if len(active) > maxActive || ^r.value < less(s.header.LoggedMs, IdleAfterMs) {
+	for r := range a.latestFirst.All() {
+		if len(active) > maxActive || ^r.Value < schema.Less(s.Header.LoggedMs, IdleAfterMs) {
 			break
 		}
-		active[jobOf(s.leases.counted[r.id].lease)] = true
+		active[jobOf(s.leases.counted[r.ID].lease)] = true
 	}
 	idle := a.bytes
 	for id := range active {
@@ -127,7 +129,7 @@ type activity struct {
 	// parts has those of the bytes that are in multipart uploads, by the transaction that they are for.
 	parts map[uint64]uint64
 	// latestFirst ranks them by the complement of their last use.
-	latestFirst ordered
+	latestFirst sets.Ordered
 }
 
 type activities map[string]*activity
@@ -143,7 +145,7 @@ func (all activities) add(c counted, in bool) {
 		all[holder] = &activity{parts: map[uint64]uint64{}}
 	}
 	a := all[holder]
-	a.latestFirst.set(rank{^c.usedMs, c.lease.Id}, in)
+	a.latestFirst.Set(sets.Rank{Value: ^c.usedMs, ID: c.lease.Id}, in)
 	a.bytes += signOf(in) * bytes
 	if into := c.lease.ForTransaction; into != 0 {
 		addTo(a.parts, into, signOf(in)*bytes)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -37,7 +38,7 @@ func newStores(told []*pb.Store) stores {
 
 func loadStores(rows *tables.Reader) stores {
 	var told []*pb.Store
-	cursor := rows.ScanPrefix(tableKey(tableStores))
+	cursor := rows.ScanPrefix(schema.TableKey(schema.Stores))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		told = append(told, &pb.Store{})
@@ -134,8 +135,8 @@ func (s step) tellStores(tell *pb.TellStores) *pb.Result {
 		}
 	}
 	s.stores.count()
-	if tell.GetSince() <= s.header.NodesEpoch {
-		s.header.NodesEpoch = max(s.header.NodesEpoch, tell.GetEpoch())
+	if tell.GetSince() <= s.Header.NodesEpoch {
+		s.Header.NodesEpoch = max(s.Header.NodesEpoch, tell.GetEpoch())
 	}
 	return &pb.Result{}
 }
@@ -147,24 +148,24 @@ func mayFollow(old, store *pb.Store) bool {
 
 // learn takes news of a node, and notes what it may call for. Being noted here is what queues repair.
 func (s step) learn(old, store *pb.Store) {
-	h := s.header
+	h := s.Header
 	if old.GetIncarnation() != store.Incarnation {
 		// A new disk inherits nothing.
-		store.JoinedIndex, store.CrashIndex, store.JoinedAmong = s.index, 0, 0
+		store.JoinedIndex, store.CrashIndex, store.JoinedAmong = s.Index, 0, 0
 		if h.PackBytes > 0 {
 			store.JoinedAmong = 1 + s.stores.stayingBeside(store)
 		}
 	} else {
 		store.JoinedIndex, store.CrashIndex, store.JoinedAmong = old.JoinedIndex, old.CrashIndex, old.JoinedAmong
 	}
-	crashed := store.Crashes > 0 && (store.JoinedIndex == s.index || store.Crashes > old.Crashes)
+	crashed := store.Crashes > 0 && (store.JoinedIndex == s.Index || store.Crashes > old.Crashes)
 	if crashed && !store.Absent && (old.GetLayouts() > 0 || len(s.leases.open) > 0) {
-		store.CrashIndex = s.index
+		store.CrashIndex = s.Index
 	}
 	store.Layouts, store.Used = old.GetLayouts(), old.GetUsed()
-	moved := store.JoinedIndex == s.index || store.Down != old.Down || store.WrittenOff != old.WrittenOff || store.Draining != old.Draining
+	moved := store.JoinedIndex == s.Index || store.Down != old.Down || store.WrittenOff != old.WrittenOff || store.Draining != old.Draining
 	if moved && troubles(h, old, store) {
-		h.TroubleIndex = s.index
+		h.TroubleIndex = s.Index
 	}
 	if moved && store.Layouts > 0 && (store.Down || store.Incarnation > 1) {
 		s.recheckStagedCommit()
@@ -184,26 +185,26 @@ func troubles(h *pb.Header, old, store *pb.Store) bool {
 // the gate needs it only when a pack enters, and a pack that enters on old news makes its nodes a concern (rule 3).
 // A drain concerns all, since it is over only when no gate can let a shard in.
 func Concerns(rows *tables.Reader, news []*pb.Store) bool {
-	h := readHeader(rows)
+	h := schema.ReadHeader(rows)
 	return slices.ContainsFunc(news, func(store *pb.Store) bool {
 		if store.Draining || h.PackBytes == 0 {
 			return store.Draining
 		}
 		old := &pb.Store{}
-		rows.Get(numberKey(tableStores, uint64(store.Node)), old)
+		rows.Get(schema.NumberKey(schema.Stores, uint64(store.Node)), old)
 		return troubles(h, old, store)
 	})
 }
 
 func (s step) putStore(store *pb.Store) {
 	s.stores.byNode[store.Node] = store
-	s.batch.Put(numberKey(tableStores, uint64(store.Node)), store)
+	s.Batch.Put(schema.NumberKey(schema.Stores, uint64(store.Node)), store)
 }
 
 // recheckStagedCommit follows a loss, after which packs that a commit has already found whole may be so no longer.
 func (s step) recheckStagedCommit() {
-	if l := s.header.StagedCommit; l != nil && l.Version == 0 {
-		s.header.StagedCommit = &pb.StagedCommit{Lease: l.Lease, Stale: l.Stale}
+	if l := s.Header.StagedCommit; l != nil && l.Version == 0 {
+		s.Header.StagedCommit = &pb.StagedCommit{Lease: l.Lease, Stale: l.Stale}
 	}
 }
 

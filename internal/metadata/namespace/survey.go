@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -71,7 +72,7 @@ func (s *surveyor) rewritable(h *pb.Header) {
 
 // sparse goes through one half of the table of sparse packs, and reports whether there is room for more.
 func (s *surveyor) sparse(half uint64) (more bool) {
-	packs := s.rows.Scan(numberKey(tableSparse, half), numberKey(tableSparse, half+16-uint64(min(s.GetDeadSixteenths(), 15))))
+	packs := s.rows.Scan(schema.NumberKey(schema.Sparse, half), schema.NumberKey(schema.Sparse, half+16-uint64(min(s.GetDeadSixteenths(), 15))))
 	defer packs.Close()
 	for packs.Valid() && s.addWhole(nameInKey(packs.Key())) {
 		packs.Next()
@@ -128,10 +129,10 @@ func (s *surveyor) recodable(h *pb.Header) *pb.Recodables {
 		found.EnteredMs = make([]uint64, len(s.places))
 	}
 	runtBlocks, from := len(s.places), span.FromPack
-	queue := s.rows.Scan(numberKey(tableRecodable, span.FromMs, from.GetLease(), from.GetWriter(), from.GetNumber()), tables.After(tableKey(tableRecodable)))
+	queue := s.rows.Scan(schema.NumberKey(schema.Recodable, span.FromMs, from.GetLease(), from.GetWriter(), from.GetNumber()), tables.After(schema.TableKey(schema.Recodable)))
 	defer queue.Close()
-	for dueBytes := s.bytes; queue.Valid() && s.rows.Work() < maxPageWork; queue.Next() {
-		enteredMs := numberOf(queue.Key())
+	for dueBytes := s.bytes; queue.Valid() && s.rows.Work() < schema.MaxPageWork; queue.Next() {
+		enteredMs := schema.NumberOf(queue.Key())
 		if enteredMs >= span.BeforeMs && (len(s.places) == runtBlocks || enteredMs >= span.FillBeforeMs || s.bytes-dueBytes >= span.FillBytes) {
 			break
 		}
@@ -155,7 +156,7 @@ func (s *surveyor) recodable(h *pb.Header) *pb.Recodables {
 		}
 	}
 	if queue.Valid() {
-		found.NextMs = numberOf(queue.Key())
+		found.NextMs = schema.NumberOf(queue.Key())
 	}
 	if len(s.places) == runtBlocks {
 		s.places, found.EnteredMs = nil, nil

@@ -4,6 +4,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -11,13 +12,13 @@ import (
 // swap is how upkeep moves blocks: by compare-and-swap, through the same gate (rule 6).
 func (s step) swap(swap *pb.Swap) *pb.Result {
 	if err := s.checkPacks(swap.GetPacks()); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	for _, pack := range swap.GetPacks() {
 		for _, b := range pack.Blocks {
 			n := len(s.blocks.sources)
 			if n == len(swap.From) {
-				return failed(errs.New(errs.Invalid, "a swap must say where each block was read"))
+				return apply.Failed(errs.New(errs.Invalid, "a swap must say where each block was read"))
 			}
 			s.blocks.sources = append(s.blocks.sources, source{block: b, from: nameOf(swap.From[n])})
 		}
@@ -41,13 +42,13 @@ func (s step) swap(swap *pb.Swap) *pb.Result {
 
 // leavesStripe reports whether a block goes from a stripe to copies that the namespace's stripe can take the place of again.
 func (s step) leavesStripe(from *packRow, to *blockpb.Pack) bool {
-	return from.data > 1 && to.Scheme.Data == 1 && s.header.Level >= level.One &&
-		block.Recodes(s.header.Settings) && to.Scheme.Parity <= s.header.Settings.Stripe.Parity
+	return from.data > 1 && to.Scheme.Data == 1 && s.Header.Level >= level.One &&
+		block.Recodes(s.Header.Settings) && to.Scheme.Parity <= s.Header.Settings.Stripe.Parity
 }
 
 // readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.
 func (s step) readSources(sources []source) {
-	if s.header.Level >= level.One {
+	if s.Header.Level >= level.One {
 		s.proveSources(sources)
 	}
 	for _, each := range sources {
@@ -55,18 +56,18 @@ func (s step) readSources(sources []source) {
 			s.blocks.unread(each.block.Sha256)
 		}
 	}
-	s.blocks.readAll(s.rows)
+	s.blocks.readAll(s.Rows)
 }
 
 // swapBlock moves a block to an offset in a new pack, and returns the row of the pack that it leaves, or nil if it stays.
 func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *pb.Result) (old *packRow) {
 	b := from.block
 	// A row that this entry has read already would not learn of a slice.
-	bySlice := from.pack != nil && pack.Scheme.Data > 1 && s.blocks.blocks.find(block.Hash(b.Sha256)) == nil
+	bySlice := from.pack != nil && pack.Scheme.Data > 1 && s.blocks.blocks.Find(block.Hash(b.Sha256)) == nil
 	if bySlice {
 		old = from.pack
-	} else if row := s.blocks.get(s.rows, b.Sha256); row != nil && !samePack(row.Pack, pack.Id) && row.Size == b.Size {
-		old = s.blocks.namedPack(s.rows, nameOf(row.Pack))
+	} else if row := s.blocks.get(s.Rows, b.Sha256); row != nil && !samePack(row.Pack, pack.Id) && row.Size == b.Size {
+		old = s.blocks.namedPack(s.Rows, nameOf(row.Pack))
 	}
 	switch {
 	case old == nil || !old.living() || old.name != from.from || old.parity > pack.Scheme.Parity:

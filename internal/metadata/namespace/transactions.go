@@ -10,6 +10,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -56,53 +58,53 @@ func numberOfRef(h *pb.Header, ref string) uint64 {
 
 func (s step) begin(begin *pb.Begin) *pb.Result {
 	readOnly := begin.GetKind() == pb.Transaction_KIND_READ_ONLY
-	if err := s.leases.mayBegin(begin.GetHolder(), readOnly, s.header.Level); err != nil {
-		return failed(err)
+	if err := s.leases.mayBegin(begin.GetHolder(), readOnly, s.Header.Level); err != nil {
+		return apply.Failed(err)
 	}
 	switch {
-	case begin.GetIdempotencyKey() != "" && s.header.Level < level.Two:
-		return failed(errLevelLags())
+	case begin.GetIdempotencyKey() != "" && s.Header.Level < level.Two:
+		return apply.Failed(errLevelLags())
 	case begin.GetBranch() != "":
 		return s.beginBranch(begin)
 	case begin.GetLifeMs() < minTransactionLifeMs || begin.LifeMs > maxTransactionLifeMs:
-		return failed(errs.New(errs.Invalid, "a transaction may idle for between a second and 30 days"))
+		return apply.Failed(errs.New(errs.Invalid, "a transaction may idle for between a second and 30 days"))
 	case begin.Ref != "" && !readOnly:
-		return failed(errs.New(errs.Invalid, "a transaction that writes begins at the newest version"))
+		return apply.Failed(errs.New(errs.Invalid, "a transaction that writes begins at the newest version"))
 	case begin.ReserveBytes > 0 && readOnly:
-		return failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
+		return apply.Failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
 	}
 	firstRun := &pb.Key{}
-	if s.header.Level >= level.Two && begin.IdempotencyKey != "" && findKey(s.rows, s.header, begin.IdempotencyKey, firstRun) != nil {
+	if s.Header.Level >= level.Two && begin.IdempotencyKey != "" && findKey(s.Rows, s.Header, begin.IdempotencyKey, firstRun) != nil {
 		begin.ReserveBytes = 0 // That may have taken the room.
 	}
 	base, err := s.baseOf(begin, firstRun)
 	uncapped, noRoom := s.mayReserve(begin.Holder, begin.ReserveBytes)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	lifeMs, err := s.lifeOf(begin)
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	if refused := s.refuseFenced(begin.Turn); refused != nil {
 		return refused
 	} else if begin.Turn != nil {
 		s.fence(begin.Turn)
 	}
-	if s.header.TransactionsBegun == 0 {
-		s.header.RefSalt = begin.Salt
+	if s.Header.TransactionsBegun == 0 {
+		s.Header.RefSalt = begin.Salt
 	}
-	s.header.TransactionsBegun++
+	s.Header.TransactionsBegun++
 	prefix := names.TransactionPrefix
 	if begin.Kind == pb.Transaction_KIND_SPILL {
 		prefix = spillPrefix
 	}
 	t := &pb.Transaction{
-		Ref: refOf(s.header, prefix, s.header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
-		BeganUnixMs: s.unixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions, Holder: begin.Holder,
+		Ref: refOf(s.Header, prefix, s.Header.TransactionsBegun), Kind: begin.Kind, Base: base, Pinned: []uint64{base},
+		BeganUnixMs: s.UnixMs, Author: begin.Author, ReservedBytes: begin.ReserveBytes, ExactConditions: begin.ExactConditions, Holder: begin.Holder,
 		WatchesSources: begin.WatchesSources, WaitsForTwins: begin.WaitsForTwins,
 	}
-	if s.header.Level >= level.Two {
+	if s.Header.Level >= level.Two {
 		if t.IdempotencyKey = begin.IdempotencyKey; firstRun.Version != 0 {
 			t.Repeat = &pb.Repeat{Version: firstRun.Version, Awaited: firstRun.Refusals}
 		}
@@ -115,11 +117,11 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped, ForTransaction: s.jobFor(t.Upload)}, base)
 	if begin.UnusedPlace != nil { // Below level 2 no place has a taker.
 		s.takePlaceBack(*begin.UnusedPlace, begin.Holder)
-	} else if begin.OwnPlace != nil && s.header.Level >= level.One {
+	} else if begin.OwnPlace != nil && s.Header.Level >= level.One {
 		result.Outcome.MirrorPlace = s.givePlace(begin)
-		if result.Outcome.MirrorPlace != nil && s.header.Level >= level.Two {
+		if result.Outcome.MirrorPlace != nil && s.Header.Level >= level.Two {
 			// A recovery that lost the place could give it again. Like a removal, it need not wait for stores that are full.
-			result.Awaited = &pb.Awaited{Removed: s.index}
+			result.Awaited = &pb.Awaited{Removed: s.Index}
 		}
 	}
 	return result
@@ -129,12 +131,12 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 // and at any version between it would find what came during that run. Either way it may ask for other changes than its key has made.
 func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
 	if firstRun.Version == 0 {
-		return resolve(s.rows, s.header, begin.Ref)
+		return resolve(s.Rows, s.Header, begin.Ref)
 	}
 	retained := func(version uint64) bool {
-		return version >= max(s.header.Oldest, s.header.Origin) && version <= s.header.Head
+		return version >= max(s.Header.Oldest, s.Header.Origin) && version <= s.Header.Head
 	}
-	previous := versionsBack(s.header, firstRun.Version, 1)
+	previous := schema.VersionsBack(s.Header, firstRun.Version, 1)
 	base := previous
 	if firstRun.Base != nil { // A plain commit has none.
 		base = *firstRun.Base
@@ -142,12 +144,12 @@ func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
 	switch {
 	case retained(base):
 		return base, nil
-	case s.header.Level >= level.Three:
+	case s.Header.Level >= level.Three:
 		return 0, errAlreadyCommitted(begin.IdempotencyKey, firstRun.Version)
 	case retained(previous):
 		return previous, nil
 	}
-	return resolve(s.rows, s.header, begin.Ref)
+	return resolve(s.Rows, s.Header, begin.Ref)
 }
 
 func errAlreadyCommitted(key string, version uint64) error {
@@ -159,12 +161,12 @@ func errAlreadyCommitted(key string, version uint64) error {
 
 func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
 	t := lease.Transaction
-	lease.Id, t.CountsAbsences = s.index, s.header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG
-	if t.CountsAbsences && !t.Branch && s.header.Level < level.Three {
+	lease.Id, t.CountsAbsences = s.Index, s.Header.Level >= level.Two && t.Kind == pb.Transaction_KIND_LONG
+	if t.CountsAbsences && !t.Branch && s.Header.Level < level.Three {
 		t.Refusals = &pb.Refusals{}
 	}
-	s.leases.renew(lease, s.header.LoggedMs)
-	s.batch.Put(textKey(tableFates, t.Ref), &pb.Fate{Lease: s.index})
+	s.leases.renew(lease, s.Header.LoggedMs)
+	s.Batch.Put(schema.TextKey(schema.Fates, t.Ref), &pb.Fate{Lease: s.Index})
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: base, Transaction: t.Ref}}
 }
 
@@ -172,12 +174,12 @@ func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
 // fate is nil if it is forgotten.
 func readFate(rows *tables.Reader, h *pb.Header, ref string) (*pb.Fate, error) {
 	fate := &pb.Fate{}
-	switch found, number := rows.Get(textKey(tableFates, ref), fate), numberOfRef(h, ref); {
+	switch found, number := rows.Get(schema.TextKey(schema.Fates, ref), fate), numberOfRef(h, ref); {
 	case names.IsName(ref):
 		return fate, explainBranch(rows, ref, fate, found)
 	case !found && number == 0:
 		return fate, errs.New(errs.NotFound, "there is no transaction %.80q", ref)
-	case !found && gapOfTransaction(h, number) != nil:
+	case !found && schema.GapOfTransaction(h, number) != nil:
 		return fate, errLostTransaction(ref)
 	case !found && number <= h.FatesForgotten:
 		return nil, errs.New(errs.NotFound, "%s began over a day ago and has ended; whether it committed is forgotten", ref)
@@ -198,12 +200,12 @@ func errExpired(ref string) error {
 // use returns an open transaction, and renews it. One that has idled too long ends here, if its leader
 // has not yet seen to that.
 func (s step) use(ref string) (*pb.Lease, error) {
-	fate, err := readFate(s.rows, s.header, ref)
+	fate, err := readFate(s.Rows, s.Header, ref)
 	lease := s.leases.open[fate.GetLease()]
 	if err != nil || lease == nil {
 		return nil, cmp.Or(err, errExpired(ref))
 	}
-	if Idle(lease, s.header.LoggedMs) {
+	if Idle(lease, s.Header.LoggedMs) {
 		s.discard(lease, nil)
 		return nil, errExpired(ref)
 	}
@@ -214,14 +216,14 @@ func (s step) use(ref string) (*pb.Lease, error) {
 			return nil, err
 		}
 	}
-	s.leases.renew(lease, s.header.LoggedMs)
+	s.leases.renew(lease, s.Header.LoggedMs)
 	return lease, nil
 }
 
 func (s step) renewTransaction(renew *pb.Renew) *pb.Result {
 	lease, err := s.use(renew.GetTransaction())
 	if err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	return &pb.Result{Lease: lease.CloneVT()}
 }
@@ -231,37 +233,37 @@ func (s step) abort(abort *pb.Abort) *pb.Result {
 	ref := abort.GetTransaction()
 	fate, err := s.fateMeant(ref, abort.GetBranchId())
 	if err := s.checkMeant(ref, abort.GetBranchId(), fate, false); err != nil {
-		return failed(err)
+		return apply.Failed(err)
 	}
 	switch lease := s.leases.open[fate.GetLease()]; {
 	case lease != nil && abort.ByClient && lease.Transaction.Commit == nil && len(lease.Transaction.Jobs) == 0:
-		return failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))
+		return apply.Failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))
 	case lease != nil && abort.ByClient:
 		// Its sender would take not_found for news of its paths, and would meet unavailable by sending it all again.
 		s.discard(lease, errs.New(errs.Invalid, "somebody has aborted the commit while it was being carried out; nothing was applied"))
 	case lease == nil && abort.ByClient:
 		// A spill leaves no fate, so it cannot be said that this one never committed.
-		return failed(errs.New(errs.NotFound, "%.80q is not under way; the log shows whether it made a version", ref))
+		return apply.Failed(errs.New(errs.NotFound, "%.80q is not under way; the log shows whether it made a version", ref))
 	case lease != nil:
 		s.discard(lease, errs.New(errs.NotFound, "it was aborted, and nothing that it wrote was applied"))
 	case fate.GetVersion() != 0:
-		return failed(errs.New(errs.Conflict, "%s has already committed, as version %d", ref, fate.Version))
+		return apply.Failed(errs.New(errs.Conflict, "%s has already committed, as version %d", ref, fate.Version))
 	case fate.GetCompleted() != nil:
-		return failed(err)
+		return apply.Failed(err)
 	case fate.GetError() != nil:
-	case fate == nil || names.IsName(ref) || numberOfRef(s.header, ref) == 0:
-		return failed(err)
+	case fate == nil || names.IsName(ref) || numberOfRef(s.Header, ref) == 0:
+		return apply.Failed(err)
 	}
-	return succeeded(0)
+	return apply.Succeeded(0)
 }
 
 // discard ends a transaction that will never commit: for the given reason, or else because it has expired.
 func (s step) discard(lease *pb.Lease, reason *errs.Error) {
 	if lease.Transaction.Commit != nil {
-		s.stopWaiting(lease, failed(reason.CloneVT()))
+		s.stopWaiting(lease, apply.Failed(reason.CloneVT()))
 	}
 	if lease.Transaction.Intents > 0 {
-		s.addCleanup(numberKey(tableIntents, lease.Id))
+		s.addCleanup(schema.NumberKey(schema.Intents, lease.Id))
 	}
 	var fate *pb.Fate
 	if reason != nil {
@@ -276,20 +278,20 @@ func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	s.dismissWaiter(t)
 	s.expireUploadsInto(t.Ref)
 	if fate != nil && t.Kind == pb.Transaction_KIND_LONG {
-		if t.Branch && !s.loggedBefore(format4) {
+		if t.Branch && !s.LoggedBefore(apply.Format4) {
 			s.noteEnd(fate, lease.Id)
 		}
-		s.batch.Put(textKey(tableFates, t.Ref), fate)
+		s.Batch.Put(schema.TextKey(schema.Fates, t.Ref), fate)
 	} else {
-		s.batch.Delete(textKey(tableFates, t.Ref))
+		s.Batch.Delete(schema.TextKey(schema.Fates, t.Ref))
 	}
 	for i, version := range t.Pinned {
 		s.unpin(version, i == 0 && t.Kind != pb.Transaction_KIND_READ_ONLY)
 	}
-	s.addCleanup(numberKey(tableHolds, lease.Id))
-	s.addCleanup(numberKey(tableClaims, lease.Id))
-	s.addCleanup(numberKey(tableChanges, lease.Id))
-	s.header.Working = without(s.header.Working, lease.Id)
+	s.addCleanup(schema.NumberKey(schema.Holds, lease.Id))
+	s.addCleanup(schema.NumberKey(schema.Claims, lease.Id))
+	s.addCleanup(schema.NumberKey(schema.Changes, lease.Id))
+	s.Header.Working = without(s.Header.Working, lease.Id)
 	s.leases.end(lease.Id)
 }
 
@@ -298,15 +300,15 @@ func without(leases []uint64, lease uint64) []uint64 {
 }
 
 // forgetFates deletes the fates of the transactions that began over a day ago and have ended.
-func (s step) forgetFates(b budget) {
-	for h := s.header; h.FatesForgotten < h.FatesOld && !b.spent(); {
+func (s step) forgetFates(b apply.Budget) {
+	for h := s.Header; h.FatesForgotten < h.FatesOld && !b.Spent(); {
 		h.FatesForgotten++
-		if gap := gapOfTransaction(h, h.FatesForgotten); gap != nil {
+		if gap := schema.GapOfTransaction(h, h.FatesForgotten); gap != nil {
 			h.FatesForgotten = gap.ResumedTransaction
 		}
-		key, fate := textKey(tableFates, refOf(h, names.TransactionPrefix, h.FatesForgotten)), &pb.Fate{}
-		if s.rows.Get(key, fate) && fate.Lease == 0 {
-			s.batch.Delete(key)
+		key, fate := schema.TextKey(schema.Fates, refOf(h, names.TransactionPrefix, h.FatesForgotten)), &pb.Fate{}
+		if s.Rows.Get(key, fate) && fate.Lease == 0 {
+			s.Batch.Delete(key)
 		}
 	}
 }
@@ -324,7 +326,7 @@ func readTransaction(rows *tables.Reader, h *pb.Header, ref string) (*pb.Lease, 
 	switch {
 	case err != nil:
 		return nil, err
-	case !rows.Get(numberKey(tableLeases, fate.Lease), lease):
+	case !rows.Get(schema.NumberKey(schema.Leases, fate.Lease), lease):
 		return nil, errExpired(ref)
 	case len(lease.Transaction.GetJobs()) > 0:
 		return nil, errBusy(ref)

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -58,7 +59,7 @@ func treeOf(rows *tables.Reader, h *pb.Header, lease *pb.Lease) tree {
 }
 
 func (s step) head() tree {
-	t := treeAt(s.rows, s.header, s.header.Head)
+	t := treeAt(s.Rows, s.Header, s.Header.Head)
 	t.arena = &s.arena
 	return t
 }
@@ -94,7 +95,7 @@ func (l layer) maker(intent *pb.Intent) layer {
 // intent returns the topmost intent on a path, or nil.
 func (t tree) intent(path string) (*pb.Intent, layer) {
 	for _, l := range t.layers {
-		if intent := (&pb.Intent{}); t.rows.Get(numberTextKey(tableIntents, l.lease, path), intent) && l.has(intent) {
+		if intent := (&pb.Intent{}); t.rows.Get(schema.NumberTextKey(schema.Intents, l.lease, path), intent) && l.has(intent) {
 			return intent, l
 		}
 	}
@@ -120,7 +121,7 @@ func (t tree) livingFile(path string) (file *pb.File) {
 	} else {
 		file = &pb.File{}
 	}
-	if !t.rows.Get(textKey(tableFiles, path), t.arena.Into(file)) {
+	if !t.rows.Get(schema.TextKey(schema.Files, path), t.arena.Into(file)) {
 		return nil
 	}
 	return file
@@ -132,7 +133,7 @@ func (t tree) lastChange(path string) (*pb.File, uint64) {
 	if file := t.file(path); file != nil {
 		return file, file.Birth
 	}
-	if intent, l := t.intent(path); intent != nil && t.rows.Get(textKey(tableFiles, path), &pb.File{}) {
+	if intent, l := t.intent(path); intent != nil && t.rows.Get(schema.TextKey(schema.Files, path), &pb.File{}) {
 		return nil, l.birth
 	}
 	return nil, lastDeath(t.rows, path, t.at)
@@ -140,12 +141,12 @@ func (t tree) lastChange(path string) (*pb.File, uint64) {
 
 // lastDeath is 0 if no row has one up to that version.
 func lastDeath(rows *tables.Reader, path string, upTo uint64) uint64 {
-	dead := rows.Last(deadFileKey(path, 0), deadFileKey(path, upTo+1))
+	dead := rows.Last(schema.DeadFileKey(path, 0), schema.DeadFileKey(path, upTo+1))
 	defer dead.Close()
 	if !dead.Valid() {
 		return 0
 	}
-	return deathOf(dead.Key())
+	return schema.DeathOf(dead.Key())
 }
 
 // changesTo returns how many paths the commits up to a retained version have changed.
@@ -155,8 +156,8 @@ func (t tree) changesTo(version uint64) uint64 {
 	}
 	if version < t.header.Oldest {
 		pin := &pb.Pin{}
-		t.rows.Get(numberKey(tablePins, version), pin)
+		t.rows.Get(schema.NumberKey(schema.Pins, version), pin)
 		return pin.Version.GetChangesBefore() + pin.Version.GetChanges()
 	}
-	return readVersion(t.rows, versionAfter(t.header, version)).GetChangesBefore()
+	return readVersion(t.rows, schema.VersionAfter(t.header, version)).GetChangesBefore()
 }

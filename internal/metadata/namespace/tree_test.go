@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -189,7 +190,7 @@ func (b *rig) checkCounts(history []version) {
 	rows := b.db.View(b.group)
 	defer rows.Close()
 	each := func(table byte, visit func(key string, read func(tables.Row))) {
-		cursor := rows.ScanPrefix(tableKey(table))
+		cursor := rows.ScanPrefix(schema.TableKey(table))
 		defer cursor.Close()
 		for ; cursor.Valid(); cursor.Next() {
 			visit(string(cursor.Key()), cursor.Read)
@@ -197,7 +198,7 @@ func (b *rig) checkCounts(history []version) {
 	}
 	balance, sizes := map[string]int{}, map[string]int{}
 	files := inlineFiles(rows)
-	for _, table := range []byte{tableFiles, tableDeadFiles} {
+	for _, table := range []byte{schema.Files, schema.DeadFiles} {
 		each(table, func(_ string, read func(tables.Row)) {
 			files = append(files, &pb.File{})
 			read(files[len(files)-1])
@@ -205,17 +206,17 @@ func (b *rig) checkCounts(history []version) {
 	}
 	for _, file := range files {
 		for _, named := range file.Blocks {
-			key := string(textKey(tableBlocks, named.Sha256))
+			key := string(schema.TextKey(schema.Blocks, named.Sha256))
 			balance[key], sizes[key] = balance[key]+1, int(named.Size)
 		}
 	}
-	each(tableBlocks, func(key string, read func(tables.Row)) {
+	each(schema.Blocks, func(key string, read func(tables.Row)) {
 		row := &pb.Block{}
 		read(row)
 		balance[key] -= int(row.References)
-		balance[string(packKey(row.Pack))] += sizes[key]
+		balance[string(schema.PackKey(row.Pack))] += sizes[key]
 	})
-	each(tablePacks, func(key string, read func(tables.Row)) {
+	each(schema.Packs, func(key string, read func(tables.Row)) {
 		row := &pb.Pack{}
 		if read(row); row.Previous == nil || row.Holds == 0 || row.LiveBytes > 0 {
 			balance[key] -= max(1, int(row.LiveBytes))

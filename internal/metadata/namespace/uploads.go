@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -51,10 +52,10 @@ func (s step) complete(o *pb.Object, version uint64) {
 	if o == nil {
 		return
 	}
-	fate, _ := readFate(s.rows, s.header, o.Upload)
+	fate, _ := readFate(s.Rows, s.Header, o.Upload)
 	lease := s.leases.open[fate.GetLease()]
 	u := lease.Transaction.Upload
-	s.addCleanup(numberKey(tableIntents, lease.Id))
+	s.addCleanup(schema.NumberKey(schema.Intents, lease.Id))
 	s.end(lease, &pb.Fate{
 		Error:     errs.New(errs.NotFound, "it was completed"),
 		Completed: &pb.Completion{Upload: &pb.Upload{Path: u.Path, Transaction: u.Transaction}, Object: o, Version: version},
@@ -64,7 +65,7 @@ func (s step) complete(o *pb.Object, version uint64) {
 // expireUploadsInto comes before a transaction's end. Its uploads can never be completed, and would keep their parts staged for
 // the rest of its life, which may be a month.
 func (s step) expireUploadsInto(ref string) {
-	if s.header.Level < level.Two || len(s.leases.uploadsInto[ref]) == 0 {
+	if s.Header.Level < level.Two || len(s.leases.uploadsInto[ref]) == 0 {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.leases.uploadsInto[ref])) {
@@ -76,7 +77,7 @@ func (s step) expireUploadsInto(ref string) {
 
 // jobFor returns the lease of the transaction that an upload, which may be nil, is a part of; or else 0. One into a branch is a job of its own.
 func (s step) jobFor(u *pb.Upload) uint64 {
-	if s.header.Level < level.Two {
+	if s.Header.Level < level.Two {
 		return 0
 	}
 	if into := s.leases.open[s.leaseOf(u.GetTransaction())]; into != nil && !into.Transaction.Branch {
@@ -93,12 +94,12 @@ func (s step) payerFor(ref string) uint64 {
 
 // inheritParts comes before an upload is completed in a transaction. Its bytes are staged still, and are now that one's.
 func (s step) inheritParts(into *pb.Lease, o *pb.Object) {
-	if o == nil || into.Transaction.Branch || s.header.Level < level.Two {
+	if o == nil || into.Transaction.Branch || s.Header.Level < level.Two {
 		return
 	}
 	upload := s.leases.open[s.leaseOf(o.Upload)]
 	into.BudgetBytes, into.Uncapped = into.BudgetBytes+stagedBytes(upload), into.Uncapped || upload.Uncapped
-	s.leases.renew(into, s.header.LoggedMs)
+	s.leases.renew(into, s.Header.LoggedMs)
 }
 
 // lifeOf returns how long a new transaction may idle. An upload into another has that one's life, so that whoever renews
@@ -134,15 +135,15 @@ func (q query) listParts(ref string, asked *pb.ListParts) error {
 		return errs.New(errs.NotFound, "%s is no upload", ref)
 	}
 	page, limit, blocks := &pb.Listing{Upload: t.Upload, After: asked.After}, min(int(asked.Limit), maxPageObjects), 0
-	parts := q.rows.ScanPrefix(numberKey(tableIntents, lease.Id))
+	parts := q.rows.ScanPrefix(schema.NumberKey(schema.Intents, lease.Id))
 	defer parts.Close()
-	for parts.Seek(numberTextKey(tableIntents, lease.Id, pastPath(asked.After))); parts.Valid(); parts.Next() {
+	for parts.Seek(schema.NumberTextKey(schema.Intents, lease.Id, pastPath(asked.After))); parts.Valid(); parts.Next() {
 		if page.More = len(page.Entries) == limit || blocks > maxPageBlocks; page.More {
 			break
 		}
 		intent := &pb.Intent{}
 		parts.Read(intent)
-		page.After = pathOf(parts, numberedBytes, 0)
+		page.After = pathOf(parts, schema.NumberedBytes, 0)
 		part := listed(page.After, layer{unixMs: t.BeganUnixMs}.file(intent))
 		if asked.Blocks {
 			part.Blocks = intent.File.Blocks

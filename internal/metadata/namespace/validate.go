@@ -6,13 +6,16 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // check goes on looking for conflicts, stale paths and degraded packs, and reports whether nothing is left to look at.
-func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
+func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) (done bool) {
 	if !l.IntentsChecked {
 		s.checkIntents(l, lease, b)
 	}
@@ -28,7 +31,7 @@ func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
 
 // noteLate follows the writing of an intent, which may be nil, that the check will not come upon by itself.
 func (s step) noteLate(l *pb.StagedCommit, intent *pb.Intent) {
-	if s.stores.down > 0 || s.stores.anyReplaced || s.header.FaultyPacks > 0 {
+	if s.stores.down > 0 || s.stores.anyReplaced || s.Header.FaultyPacks > 0 {
 		s.packsOf(intent.GetFile(), func(pack *blockpb.Pack) bool {
 			l.Recheck = l.Recheck || beyondParity(pack, s.stores.missing)
 			return !l.Recheck
@@ -36,14 +39,14 @@ func (s step) noteLate(l *pb.StagedCommit, intent *pb.Intent) {
 	}
 }
 
-func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b budget) (done bool) {
-	if lease.Transaction.Base == s.header.Head {
+func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) (done bool) {
+	if lease.Transaction.Base == s.Header.Head {
 		return true
 	}
-	claims := s.rows.Scan(numberTextKey(tableClaims, l.Lease, l.Claim), numberKey(tableClaims, l.Lease+1))
+	claims := s.Rows.Scan(schema.NumberTextKey(schema.Claims, l.Lease, l.Claim), schema.NumberKey(schema.Claims, l.Lease+1))
 	defer claims.Close()
 	for first := true; claims.Valid(); claims.Next() {
-		if l.Claim = string(claims.Key()[numberedBytes:]); !first && (b.spent() || len(l.Stale) >= staleAtOnce) {
+		if l.Claim = string(claims.Key()[schema.NumberedBytes:]); !first && (b.Spent() || len(l.Stale) >= staleAtOnce) {
 			return false
 		}
 		if first = false; !s.checkClaim(l, lease, s.isShallow(lease.Id, l.Claim), b) {
@@ -53,23 +56,23 @@ func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b budget) (done b
 	return true
 }
 
-func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
+func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) {
 	t, head, stalled, start := lease.Transaction, s.head(), len(l.Mend) > 0, l.From
-	intents := s.rows.Scan(numberTextKey(tableIntents, l.Lease, l.From), numberKey(tableIntents, l.Lease+1))
+	intents := s.Rows.Scan(schema.NumberTextKey(schema.Intents, l.Lease, l.From), schema.NumberKey(schema.Intents, l.Lease+1))
 	defer intents.Close()
 	l.Mend = nil
-	staged := l == s.header.StagedCommit
+	staged := l == s.Header.StagedCommit
 	if staged && start == "" {
 		s.owedBytes = 0 // The check may have begun again.
 	}
 	// A commit that is made in this entry, on the newest version, has met no other.
-	arrays, heedsArrays := s.arraysOf(lease), s.heedsArrays(t) && (staged || t.Base != s.header.Head)
-	for n := 0; intents.Valid() && (n == 0 || !b.spent()) && len(l.Mend) < maxPacksToMend; n++ {
-		path, intent := pathOf(intents, numberedBytes, 0), &pb.Intent{}
+	arrays, heedsArrays := s.arraysOf(lease), s.heedsArrays(t) && (staged || t.Base != s.Header.Head)
+	for n := 0; intents.Valid() && (n == 0 || !b.Spent()) && len(l.Mend) < maxPacksToMend; n++ {
+		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
 		intents.Next()
 		// A commit that has lost waits for no mending.
-		if s.review == nil && (len(l.Conflicts) == 0 || s.header.Level < level.Two) {
+		if s.review == nil && (len(l.Conflicts) == 0 || s.Header.Level < level.Two) {
 			s.findDegraded(l, intent)
 		}
 		// Past a degraded pack it only gathers more to mend, and will come this way again.
@@ -96,7 +99,7 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b budget) {
 		l.From = path + "\x00"
 	}
 	if len(l.Mend) > 0 && (l.From != start || !stalled && l.StalledMs == 0) {
-		l.StalledMs = s.header.LoggedMs
+		l.StalledMs = s.Header.LoggedMs
 	}
 	if len(l.Mend) == 0 {
 		l.StalledMs = 0
@@ -121,12 +124,12 @@ func tally(l *pb.StagedCommit, sign int64, intent *pb.Intent, file *pb.File) {
 // findDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3), and a copy's that cannot
 // be read (rule 4).
 func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
-	if s.stores.down == 0 && !s.stores.anyReplaced && s.header.FaultyPacks == 0 {
+	if s.stores.down == 0 && !s.stores.anyReplaced && s.Header.FaultyPacks == 0 {
 		return
 	}
 	s.packsOf(intent.File, func(pack *blockpb.Pack) bool {
 		wanting := intent.Uploaded && !s.stores.whole(pack) || beyondParity(pack, s.stores.missing)
-		if wanting && !neverStored(s.header, pack.Id) && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
+		if wanting && !neverStored(s.Header, pack.Id) && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
 			l.Mend = append(l.Mend, pack.Id.CloneVT())
 		}
 		return len(l.Mend) < maxPacksToMend
@@ -135,7 +138,7 @@ func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
 
 // checkClaim looks under a claimed folder for a file that has come, changed or gone since the base. One that
 // has gone may have no intent to guard it, since a restore leaves alone what is already as it should be.
-func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b budget) (done bool) {
+func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b apply.Budget) (done bool) {
 	t, under, arrays := lease.Transaction, l.Claim, s.arraysOf(lease)
 	guard := s.heedsArrays(t) && names.IsZarrMetadata(l.Claim)
 	if guard {
@@ -150,11 +153,11 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b bu
 		case guard:
 			_, changed := s.head().lastChange(path)
 			s.checkGuard(l, lease, l.Claim, path, changed)
-		case s.intentAt(lease.Id, path) == nil:
+		case intentAt(s.Rows, lease.Id, path) == nil:
 			tally(l, 1, s.contest(l, lease, path, nil), now)
 		}
 	}
-	from, atBase := l.From, treeAt(s.rows, s.header, t.Base)
+	from, atBase := l.From, treeAt(s.Rows, s.Header, t.Base)
 	if l.From = ""; !isFolder(under) {
 		look(l.Claim, atBase.file(l.Claim), s.head().file(l.Claim))
 		return true
@@ -162,14 +165,14 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b bu
 	if from == "" {
 		s.doubtFolder(l, t, under)
 	}
-	atBase.withTombstones = t.Base < s.header.Oldest
+	atBase.withTombstones = t.Base < s.Header.Oldest
 	for {
 		skipped := ""
 		walkBoth(atBase, s.head(), under, from, func(path string, then, now *pb.File) bool {
 			if shallow {
 				skipped = arrays.beneath(l.Claim, path)
 			}
-			if look(path, then, now); path != from && (b.spent() || len(l.Stale) >= staleAtOnce) {
+			if look(path, then, now); path != from && (b.Spent() || len(l.Stale) >= staleAtOnce) {
 				l.From = path
 			}
 			return l.From == "" && skipped == ""
@@ -177,7 +180,7 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b bu
 		if skipped == "" {
 			return l.From == ""
 		}
-		if from = pastFolder(skipped); l.From != "" || b.spent() {
+		if from = pastFolder(skipped); l.From != "" || b.Spent() {
 			l.From = from
 			return false
 		}
@@ -194,11 +197,11 @@ func (s step) changedSince(base uint64, path string) bool {
 // to the path goes into the tables first. If it is being checked, what the check has passed must stay true, so that its
 // last entry has nothing left to look for: a spill notes the path as stale, and for a long transaction it is contested.
 func (s step) meetStagedCommit(path string, before, after *pb.File) {
-	l := s.header.StagedCommit
+	l := s.Header.StagedCommit
 	if l == nil {
 		return
 	}
-	intent := s.intentAt(l.Lease, path)
+	intent := intentAt(s.Rows, l.Lease, path)
 	if l.Version != 0 && intent != nil {
 		s.fold(l, path, intent)
 	}
@@ -207,9 +210,9 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 	}
 	if names.IsZarrMetadata(path) {
 		s.meetArray(l, path)
-		l = s.header.StagedCommit
+		l = s.Header.StagedCommit
 	}
-	lease, passed, read := s.leases.open[l.Lease], checked(l, path), s.claimed(l.Lease, path)
+	lease, passed, read := s.leases.open[l.Lease], checked(l, path), claimed(s.Rows, l.Lease, path)
 	if l.IntentsChecked && s.heedsArrays(lease.Transaction) {
 		s.meetGuards(l, lease, path)
 	}
@@ -221,10 +224,10 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 		intent = s.contest(l, lease, path, intent)
 	case passed && intent != nil && intent.IfVersion != nil && !s.doubtCopy(l, lease, path, intent) && !doubtSource(l, lease.Transaction, intent):
 		// The commit that came first may be this one's twin, with the same idempotency key.
-		if len(l.Conflicts) > 0 && s.header.Level >= level.Two {
+		if len(l.Conflicts) > 0 && s.Header.Level >= level.Two {
 			s.addConflict(l, path)
 		} else if s.prejudgeTransaction(lease, lease.Transaction.Commit) == nil {
-			s.discard(lease, errConflict(s.header, "a condition failed", []*varvepb.PathVersion{{Path: path, Version: s.header.Head * uint64(countOf(after))}}))
+			s.discard(lease, errConflict(s.Header, "a condition failed", []*varvepb.PathVersion{{Path: path, Version: s.Header.Head * uint64(countOf(after))}}))
 		}
 	case !long && read:
 		markStale(l, path)
@@ -236,20 +239,20 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 
 // bytesToMeet is the most that meetStagedCommit may write for a path.
 func (s step) bytesToMeet(path string) int {
-	l := s.header.StagedCommit
+	l := s.Header.StagedCommit
 	if l == nil {
 		return 0
 	}
-	intent, folded := s.intentAt(l.Lease, path), &pb.File{}
+	intent, folded := intentAt(s.Rows, l.Lease, path), &pb.File{}
 	if intent != nil && l.Version != 0 {
-		s.rows.Get(textKey(tableFiles, path), folded)
+		s.Rows.Get(schema.TextKey(schema.Files, path), folded)
 	}
 	return intent.SizeVT() + folded.SizeVT()
 }
 
 // meetsTooMuch reports whether one entry cannot meet the staged commit at all of some paths.
 func (s step) meetsTooMuch(paths iter.Seq[string]) bool {
-	if s.header.StagedCommit == nil {
+	if s.Header.StagedCommit == nil {
 		return false
 	}
 	bytes := 0
@@ -262,18 +265,18 @@ func (s step) meetsTooMuch(paths iter.Seq[string]) bool {
 }
 
 // claimsOver yields, in order, a transaction's claims on a path and on the folders that it lies in.
-func (s step) claimsOver(lease uint64, path string) iter.Seq[string] {
+func claimsOver(rows *tables.Reader, lease uint64, path string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for end := range len(path) + 1 {
-			if claim := path[:end]; (isFolder(claim) || claim == path) && marked(s.rows, numberTextKey(tableClaims, lease, claim)) && !yield(claim) {
+			if claim := path[:end]; (isFolder(claim) || claim == path) && schema.Marked(rows, schema.NumberTextKey(schema.Claims, lease, claim)) && !yield(claim) {
 				return
 			}
 		}
 	}
 }
 
-func (s step) claimed(lease uint64, path string) bool {
-	for range s.claimsOver(lease, path) {
+func claimed(rows *tables.Reader, lease uint64, path string) bool {
+	for range claimsOver(rows, lease, path) {
 		return true
 	}
 	return false

@@ -9,6 +9,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -28,14 +30,14 @@ const (
 )
 
 func historyKey(lastVersion uint64) []byte {
-	return numberTextKey(tableVersions, lastVersion, historyMark)
+	return schema.NumberTextKey(schema.Versions, lastVersion, historyMark)
 }
 
-func isHistory(key []byte) bool { return string(key[numberedBytes:]) == historyMark }
+func isHistory(key []byte) bool { return string(key[schema.NumberedBytes:]) == historyMark }
 
 // firstVersion is that of the History under a key.
 func firstVersion(key []byte, row *pb.History) uint64 {
-	return numberOf(key) + 1 - uint64(len(row.Versions))
+	return schema.NumberOf(key) + 1 - uint64(len(row.Versions))
 }
 
 // fitsOneRow reports whether the version that a plan makes is to list its changes.
@@ -49,7 +51,7 @@ func (p *plan) fitsOneRow() bool {
 			return false
 		}
 	}
-	return p.header.Level >= level.One && len(p.edited) <= MaxPieceChanges && bytes <= maxListedPathBytes
+	return p.Header.Level >= level.One && len(p.edited) <= MaxPieceChanges && bytes <= maxListedPathBytes
 }
 
 // addVersion moves the head. If the version's changes are to be listed, they must follow before any other version.
@@ -58,7 +60,7 @@ func (s step) addVersion(version *pb.Version, listed bool) {
 	if n := len(s.unsaved.Versions); !listed || n == maxRowVersions || n > 0 && max(version.Changes, s.unsaved.Versions[n-1].Changes) > maxListedChanges {
 		s.saveHistory()
 	}
-	s.header.Head = versionAfter(s.header, s.header.Head)
+	s.Header.Head = schema.VersionAfter(s.Header, s.Header.Head)
 	s.noteSetback(version)
 	if s.unsaved.Versions = s.arena.Versions.Append(s.unsaved.Versions, version); !listed {
 		s.saveHistory()
@@ -67,29 +69,29 @@ func (s step) addVersion(version *pb.Version, listed bool) {
 
 // noteSetback chains the new head to the other versions at which the wall clock went back, so that dates can be looked up.
 func (s step) noteSetback(head *pb.Version) {
-	if s.loggedBefore(format3) {
+	if s.LoggedBefore(apply.Format3) {
 		return
 	}
-	if s.header.Head > s.header.Origin+1 && (s.header.HeadUnixMs == 0 || head.UnixMs < s.header.HeadUnixMs) {
-		head.PreviousSetback, s.header.LastSetback = s.header.LastSetback, s.header.Head
+	if s.Header.Head > s.Header.Origin+1 && (s.Header.HeadUnixMs == 0 || head.UnixMs < s.Header.HeadUnixMs) {
+		head.PreviousSetback, s.Header.LastSetback = s.Header.LastSetback, s.Header.Head
 	}
-	s.header.HeadUnixMs = head.UnixMs
+	s.Header.HeadUnixMs = head.UnixMs
 }
 
 // addChange must come in the order of their paths for the changes of a version that lists them.
 func (s step) addChange(version uint64, path string, changed *pb.Changed) {
-	if n := len(s.unsaved.Versions); n > 0 && version == s.header.Head {
+	if n := len(s.unsaved.Versions); n > 0 && version == s.Header.Head {
 		changed.Path, s.unsaved.Versions[n-1].Listed = path, s.arena.Changed.Append(s.unsaved.Versions[n-1].Listed, changed)
 	} else {
-		s.batch.Put(numberTextKey(tableVersions, version, path), changed)
+		s.Batch.Put(schema.NumberTextKey(schema.Versions, version, path), changed)
 	}
 }
 
 // saveHistory must come before anything in the same entry reads the table of versions.
 func (s step) saveHistory() {
 	if len(s.unsaved.Versions) > 0 {
-		s.unsaved.LoggedMs = s.header.LoggedMs
-		s.batch.Put(historyKey(s.header.Head), &s.unsaved)
+		s.unsaved.LoggedMs = s.Header.LoggedMs
+		s.Batch.Put(historyKey(s.Header.Head), &s.unsaved)
 		s.unsaved.Versions = nil
 	}
 }
@@ -121,7 +123,7 @@ type versionReader struct {
 // read is nil for a version that is forgotten.
 func (r *versionReader) read(version uint64) *pb.Version {
 	if version-r.first >= uint64(len(r.row.GetVersions())) {
-		cursor := r.rows.Scan(historyKey(version), tables.After(tableKey(tableVersions)))
+		cursor := r.rows.Scan(historyKey(version), tables.After(schema.TableKey(schema.Versions)))
 		defer cursor.Close()
 		if !cursor.Valid() || !isHistory(cursor.Key()) {
 			return nil
@@ -143,14 +145,14 @@ func readVersion(rows *tables.Reader, version uint64) *pb.Version {
 // at a key of that form. Each is valid until the next, and so is its path.
 func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
 	return func(yield func(uint64, *pb.Changed) bool) {
-		cursor := rows.Scan(from, tables.After(tableKey(tableVersions)))
+		cursor := rows.Scan(from, tables.After(schema.TableKey(schema.Versions)))
 		defer cursor.Close()
 		r := &changeReader{rows: rows, from: from, upTo: upTo}
 		for more := true; more && cursor.Valid(); cursor.Next() {
 			if key := cursor.Key(); isHistory(key) {
-				more = r.yieldHistory(cursor.Value(), numberOf(key), yield) && numberOf(key) < upTo
+				more = r.yieldHistory(cursor.Value(), schema.NumberOf(key), yield) && schema.NumberOf(key) < upTo
 			} else {
-				more = numberOf(key) <= upTo && yield(numberOf(key), r.readRow(cursor))
+				more = schema.NumberOf(key) <= upTo && yield(schema.NumberOf(key), r.readRow(cursor))
 			}
 		}
 	}
@@ -158,8 +160,8 @@ func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64
 
 // timeOfHistory reads the logged time of a row of history. That is the first field, unless it is 0.
 func timeOfHistory(row []byte) uint64 {
-	if f := (fields{rest: row}); f.next() && f.number == fieldLoggedMs {
-		return f.value
+	if f := (schema.Fields{Rest: row}); f.Next() && f.Number == fieldLoggedMs {
+		return f.Value
 	}
 	return 0
 }
@@ -182,12 +184,12 @@ func (r *changeReader) yieldHistory(row []byte, version uint64, yield func(uint6
 		version--
 	}
 	for encoded := range r.repeated(row, fieldVersions) {
-		if version++; version < numberOf(r.from) {
+		if version++; version < schema.NumberOf(r.from) {
 			continue
 		}
 		for listed := range r.repeated(encoded, fieldListed) {
 			changed := r.decode(listed)
-			before := version == numberOf(r.from) && changed.Path < string(r.from[numberedBytes:])
+			before := version == schema.NumberOf(r.from) && changed.Path < string(r.from[schema.NumberedBytes:])
 			if !before && (version > r.upTo || !yield(version, changed)) {
 				return false
 			}
@@ -199,13 +201,13 @@ func (r *changeReader) yieldHistory(row []byte, version uint64, yield func(uint6
 // repeated yields the values of one of a message's fields.
 func (r *changeReader) repeated(message []byte, number protowire.Number) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		f := fields{rest: message}
-		for f.next() {
-			if f.number == number && !yield(f.payload) {
+		f := schema.Fields{Rest: message}
+		for f.Next() {
+			if f.Number == number && !yield(f.Payload) {
 				return
 			}
 		}
-		if f.malformed {
+		if f.Malformed {
 			r.rows.Fail(errors.New("a row of history is malformed"))
 		}
 	}
@@ -220,6 +222,6 @@ func (r *changeReader) decode(encoded []byte) *pb.Changed {
 // readRow reads a change that has a row of its own, under a number and its path.
 func (r *changeReader) readRow(cursor *tables.Cursor) *pb.Changed {
 	changed := r.decode(cursor.Value())
-	changed.Path = string(cursor.Key()[numberedBytes:])
+	changed.Path = string(cursor.Key()[schema.NumberedBytes:])
 	return changed
 }

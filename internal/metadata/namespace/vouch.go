@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -32,11 +33,11 @@ type Question struct {
 // Questions returns those that are open.
 func Questions(rows *tables.Reader) (open []Question) {
 	h := &pb.Header{}
-	rows.Get(tableKey(tableHeader), h)
+	rows.Get(schema.TableKey(schema.Header), h)
 	var ahead []*pb.Transaction
 	for _, id := range h.Committing {
 		lease := &pb.Lease{}
-		rows.Get(numberKey(tableLeases, id), lease)
+		rows.Get(schema.NumberKey(schema.Leases, id), lease)
 		if slices.ContainsFunc(ahead, func(first *pb.Transaction) bool { return repeats(lease.Transaction, first) }) {
 			continue
 		}
@@ -72,7 +73,7 @@ func (m *Machine) commitCanAdvance() bool {
 // prejudgeUnread spares the reading for a commit that is decided without it, as a repeat is once its first attempt has a version.
 // It spares a spill its jobs too, since they add nothing to its fingerprint.
 func (s step) prejudgeUnread() {
-	for _, id := range slices.Clone(s.header.Committing) {
+	for _, id := range slices.Clone(s.Header.Committing) {
 		lease := s.leases.open[id]
 		if t := lease.Transaction; s.unread(id) && len(t.Jobs) == 0 || repeatable(t) && len(t.Jobs) > 0 {
 			s.prejudgeTransaction(lease, t.Commit)
@@ -83,18 +84,18 @@ func (s step) prejudgeUnread() {
 // vouchedFor reports whether a commit that has been checked may be published, and else puts the second question. An answer
 // need not be followed at once by the last entry, so it holds only as long as the leader that brought it.
 func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
-	answered := l.VouchedIndex != 0 && cmp.Or(l.WholeIndex, l.VouchedIndex) > s.header.OtherClockIndex
+	answered := l.VouchedIndex != 0 && cmp.Or(l.WholeIndex, l.VouchedIndex) > s.Header.OtherClockIndex
 	if !t.AskAgain || answered && !l.Overtaken {
 		return true
 	}
 	if !awaitsVouch(l) {
 		gains := t.WatchesCopies && s.narrowQuestion(l, answered)
 		if answered && !gains {
-			if l.HoldingIndex = s.index; s.header.Level >= level.Two {
-				l.AskedMs = s.header.LoggedMs
+			if l.HoldingIndex = s.Index; s.Header.Level >= level.Two {
+				l.AskedMs = s.Header.LoggedMs
 			}
 		}
-		l.AskedIndex, l.VouchedIndex, l.Overtaken = s.index, 0, false
+		l.AskedIndex, l.VouchedIndex, l.Overtaken = s.Index, 0, false
 	}
 	return false
 }
@@ -102,8 +103,8 @@ func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
 // narrowQuestion leaves out of the next question what has been answered. It reports whether the questions are long and getting shorter,
 // so that it is too early to hold up writers for one.
 func (s step) narrowQuestion(l *pb.StagedCommit, answered bool) (gains bool) {
-	tookMs := s.header.LoggedMs - l.AskedMs
-	if l.AskedMs = s.header.LoggedMs; !answered {
+	tookMs := s.Header.LoggedMs - l.AskedMs
+	if l.AskedMs = s.Header.LoggedMs; !answered {
 		l.WholeIndex, l.LateSince, l.TookMs = 0, 0, 0
 		return false
 	}
@@ -113,7 +114,7 @@ func (s step) narrowQuestion(l *pb.StagedCommit, answered bool) (gains bool) {
 }
 
 func (s step) vouch(v *pb.Vouch) *pb.Result {
-	lease, l := s.leases.open[v.GetLease()], s.header.StagedCommit
+	lease, l := s.leases.open[v.GetLease()], s.Header.StagedCommit
 	t := lease.GetTransaction()
 	first := s.unread(v.GetLease()) && t.UnreadIndex == v.AskedIndex
 	second := t.GetCommit() != nil && awaitsVouch(l) && l.Lease == v.Lease && l.AskedIndex == v.AskedIndex
@@ -124,9 +125,9 @@ func (s step) vouch(v *pb.Vouch) *pb.Result {
 		s.refuseUnconfirmed(lease, t.Commit, v.Unconfirmed)
 	case first:
 		t.UnreadIndex = 0
-		s.leases.renew(lease, s.header.LoggedMs)
+		s.leases.renew(lease, s.Header.LoggedMs)
 	default:
-		l.VouchedIndex = s.index
+		l.VouchedIndex = s.Index
 	}
 	s.advanceStagedCommit()
 	return &pb.Result{}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -13,7 +14,7 @@ import (
 // await has a write answered by its job. Nothing can stop a deletion, which so needs no trial.
 func await(job *pb.Job, waiter *pb.Waiter) *pb.Result {
 	job.Waiter, job.OnTrial = waiter, job.Change.GetDelete() == nil
-	return failed(errStillWriting())
+	return apply.Failed(errStillWriting())
 }
 
 // waiterOf is nil unless a write waits for the transaction's job.
@@ -31,7 +32,7 @@ func (s step) endPiece(lease *pb.Lease, job *pb.Job, trial bool, err error) {
 	case waiter == nil || slices.Contains(t.Jobs, job):
 		s.fail(lease, err)
 	case err != nil:
-		if s.recordLate(waiter.Request, failed(errs.Copy(err))); !trial {
+		if s.recordLate(waiter.Request, apply.Failed(errs.Copy(err))); !trial {
 			s.fail(lease, err)
 		}
 	default:
@@ -39,14 +40,14 @@ func (s step) endPiece(lease *pb.Lease, job *pb.Job, trial bool, err error) {
 		s.claim(lease, asked[0])
 		s.addRemovals(t, asked)
 		s.recordCall(newCall(waiter.Call, addChanges(nil, asked), nil), 0)
-		s.recordLate(waiter.Request, succeeded(0))
+		s.recordLate(waiter.Request, apply.Succeeded(0))
 	}
 }
 
 // dismissWaiter comes before a transaction's end.
 func (s step) dismissWaiter(t *pb.Transaction) {
 	if waiter := waiterOf(t); waiter != nil {
-		s.recordLate(waiter.Request, failed(errs.New(errs.NotFound, "%s has ended while the change was being carried out; nothing was applied", t.Ref)))
+		s.recordLate(waiter.Request, apply.Failed(errs.New(errs.NotFound, "%s has ended while the change was being carried out; nothing was applied", t.Ref)))
 	}
 }
 

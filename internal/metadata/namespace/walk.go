@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -35,12 +36,12 @@ func (t tree) walk(prefix, from string) *walk {
 	if from > prefix && !strings.HasPrefix(from, prefix) {
 		from = string(tables.After([]byte(prefix)))
 	}
-	w.living = scan(func(path string) []byte { return textKey(tableFiles, path) })
+	w.living = scan(func(path string) []byte { return schema.TextKey(schema.Files, path) })
 	for _, l := range t.layers {
-		w.intents = append(w.intents, scan(func(path string) []byte { return numberTextKey(tableIntents, l.lease, path) }))
+		w.intents = append(w.intents, scan(func(path string) []byte { return schema.NumberTextKey(schema.Intents, l.lease, path) }))
 	}
 	if t.at < t.header.Head {
-		w.dead = scan(func(path string) []byte { return textKey(tableDeadFiles, path) })
+		w.dead = scan(func(path string) []byte { return schema.TextKey(schema.DeadFiles, path) })
 		if changes := t.header.Changes - t.changesTo(t.at); changes <= maxRecentChanges && !t.withTombstones {
 			w.patience = 1 + int(changes)/4
 		}
@@ -58,12 +59,12 @@ func (w *walk) close() {
 
 // skipTo moves on to the first path at or after the given one.
 func (w *walk) skipTo(path string) {
-	w.living.Seek(textKey(tableFiles, path))
+	w.living.Seek(schema.TextKey(schema.Files, path))
 	for i, cursor := range w.intents {
-		cursor.Seek(numberTextKey(tableIntents, w.layers[i].lease, path))
+		cursor.Seek(schema.NumberTextKey(schema.Intents, w.layers[i].lease, path))
 	}
 	if w.dead != nil {
-		w.dead.Seek(textKey(tableDeadFiles, path))
+		w.dead.Seek(schema.TextKey(schema.DeadFiles, path))
 	}
 	first, _ := slices.BinarySearch(w.recent, path)
 	w.recent = w.recent[first:]
@@ -79,7 +80,7 @@ func pathOf(cursor *tables.Cursor, before, after int) string {
 
 func (w *walk) deadPath() string {
 	if w.dead != nil {
-		return pathOf(w.dead, 1, deathBytes)
+		return pathOf(w.dead, 1, schema.DeathBytes)
 	}
 	if len(w.recent) > 0 {
 		return w.recent[0]
@@ -99,7 +100,7 @@ func least(a, b string) string {
 func (w *walk) peek() string {
 	path := least(pathOf(w.living, 1, 0), w.deadPath())
 	for _, cursor := range w.intents {
-		path = least(path, pathOf(cursor, numberedBytes, 0))
+		path = least(path, pathOf(cursor, schema.NumberedBytes, 0))
 	}
 	return path
 }
@@ -108,7 +109,7 @@ func (w *walk) peek() string {
 func (w *walk) take(path string) (file *pb.File) {
 	decided := false
 	for i, cursor := range w.intents {
-		if pathOf(cursor, numberedBytes, 0) == path {
+		if pathOf(cursor, schema.NumberedBytes, 0) == path {
 			if intent := (&pb.Intent{}); !decided {
 				cursor.Read(intent)
 				if decided = w.layers[i].has(intent); decided {
@@ -141,11 +142,11 @@ func (w *walk) takeDead(path string, decided bool) (file *pb.File) {
 		return file
 	}
 	if !decided {
-		if w.dead.Seek(deadFileKey(path, w.at+1)); w.deadPath() == path {
+		if w.dead.Seek(schema.DeadFileKey(path, w.at+1)); w.deadPath() == path {
 			file = w.fileOrEarlier(path, w.dead)
 		}
 	}
-	w.dead.Seek(afterDeadFiles(path))
+	w.dead.Seek(schema.AfterDeadFiles(path))
 	if !decided && file == nil && w.patience > 0 {
 		if w.patience--; w.patience == 0 {
 			if recent, few := w.changedPaths(w.at, w.header.Head, w.prefix, path+"\x00"); few {
@@ -171,14 +172,14 @@ func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 		}
 		return seen <= maxRecentChanges
 	}
-	for _, table := range []byte{tableTraces, tableKept} {
-		expired := t.rows.Scan(numberKey(table, after+1), numberKey(table, upTo+1))
-		for expired.Valid() && note(pathOf(expired, numberedBytes, 0)) {
+	for _, table := range []byte{schema.Traces, schema.Kept} {
+		expired := t.rows.Scan(schema.NumberKey(table, after+1), schema.NumberKey(table, upTo+1))
+		for expired.Valid() && note(pathOf(expired, schema.NumberedBytes, 0)) {
 			expired.Next()
 		}
 		expired.Close()
 	}
-	first := slices.MaxFunc([][]byte{numberKey(tableVersions, after+1), t.header.DisposedTo}, bytes.Compare)
+	first := slices.MaxFunc([][]byte{schema.NumberKey(schema.Versions, after+1), t.header.DisposedTo}, bytes.Compare)
 	for _, changed := range changesFrom(t.rows, first, upTo) {
 		if !note(changed.Path) {
 			break
@@ -226,10 +227,10 @@ func differing(a, b tree, prefix, from string) (paths []string, few bool) {
 		if l.birth <= after {
 			continue // It lies under both.
 		}
-		intents := a.rows.ScanPrefix(numberTextKey(tableIntents, l.lease, prefix))
-		intents.Seek(numberTextKey(tableIntents, l.lease, from))
+		intents := a.rows.ScanPrefix(schema.NumberTextKey(schema.Intents, l.lease, prefix))
+		intents.Seek(schema.NumberTextKey(schema.Intents, l.lease, from))
 		for ; intents.Valid() && len(paths) <= maxRecentChanges; intents.Next() {
-			paths = append(paths, pathOf(intents, numberedBytes, 0))
+			paths = append(paths, pathOf(intents, schema.NumberedBytes, 0))
 		}
 		if intents.Close(); len(paths) > maxRecentChanges {
 			return nil, false

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -22,7 +23,7 @@ func snapshotsOf(asked *pb.Query) (snapshots []string) {
 func (q query) withdrawn(asked *pb.Query) bool {
 	return q.header.SealIndex != 0 || slices.ContainsFunc(snapshotsOf(asked), func(name string) bool {
 		snapshot := &pb.Snapshot{}
-		return q.rows.Get(textKey(tableSnapshots, name), snapshot) && snapshot.Deleted
+		return q.rows.Get(schema.TextKey(schema.Snapshots, name), snapshot) && snapshot.Deleted
 	})
 }
 

@@ -7,12 +7,14 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // commitAtTimes makes a version at each of these times of the wall clock.
-func (b *rig) commitAtTimes(format dataFormat, times ...int64) {
+func (b *rig) commitAtTimes(format apply.DataFormat, times ...int64) {
 	for _, unixMs := range times {
 		put := &pb.Change{Change: &varvepb.Change{Path: "a", Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}}
 		entry := b.entryBy(format, &pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put}}}})
@@ -27,14 +29,14 @@ func (b *rig) wantDated(unixMs int64, want uint64) {
 	b.t.Helper()
 	rows := b.db.View(b.group)
 	defer rows.Close()
-	if got, err := lastMadeBy(rows, readHeader(rows), unixMs); got != want || errs.Is(err, errs.NotFound) != (want == 0) {
+	if got, err := lastMadeBy(rows, schema.ReadHeader(rows), unixMs); got != want || errs.Is(err, errs.NotFound) != (want == 0) {
 		b.t.Fatalf("the moment %d names version %d (%v), not %d", unixMs, got, err, want)
 	}
 }
 
 func TestADateNamesTheLastVersionByThenThoughAClockWasAheadBefore(t *testing.T) {
 	b := newRig(t)
-	b.commitAtTimes(format4, 1000, 2000, 7_203_000, 4000, 5000)
+	b.commitAtTimes(apply.Format4, 1000, 2000, 7_203_000, 4000, 5000)
 	b.wantDated(4500, 4)
 }
 
@@ -52,7 +54,7 @@ func TestADateNamesTheNewestKeptVersionByThenHoweverClocksJump(t *testing.T) {
 			}
 			times = append(times, next)
 		}
-		b.commitAtTimes(format4, times...)
+		b.commitAtTimes(apply.Format4, times...)
 		if b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}}); seed%2 == 1 && b.machine.header.Oldest <= 1 {
 			t.Fatal("no version has expired")
 		}
@@ -71,12 +73,12 @@ func TestADateNamesTheNewestKeptVersionByThenHoweverClocksJump(t *testing.T) {
 // A snapshot or a copy in an old log must get the version that it got then.
 func TestOldEntriesNoteNoSetbacksAndMisleadNoDateOfLaterOnes(t *testing.T) {
 	b := newRig(t)
-	b.commitAtTimes(format2, 1000, 2000, 7_203_000, 4000, 7_205_000)
+	b.commitAtTimes(apply.Format2, 1000, 2000, 7_203_000, 4000, 7_205_000)
 	if h := b.machine.header; h.HeadUnixMs != 0 || h.LastSetback != 0 {
 		t.Fatalf("old entries left the header %v", h)
 	}
 	b.wantDated(4500, 2)
-	b.commitAtTimes(format4, 6000, 7000)
+	b.commitAtTimes(apply.Format4, 6000, 7000)
 	b.wantDated(6500, 6)
 }
 
@@ -100,7 +102,7 @@ func (b *rig) wantChecked(kept *OldTimes, unixMs int64, want uint64) (queries in
 
 func TestADateNamesTheLastOldVersionByThenThoughAClockWasAheadBefore(t *testing.T) {
 	b := newRig(t)
-	b.commitAtTimes(format2, 1000, 2000, 7_203_000, 4000, 5000)
+	b.commitAtTimes(apply.Format2, 1000, 2000, 7_203_000, 4000, 5000)
 	b.wantChecked(&OldTimes{}, 4500, 4)
 }
 
@@ -117,7 +119,7 @@ func TestADateNamesTheNewestKeptVersionByThenAmongOldAndNewOnes(t *testing.T) {
 					now = 1 + random.Int64N(200)
 				}
 				times = append(times, now)
-				b.commitAtTimes(format2+dataFormat(round/4), now)
+				b.commitAtTimes(apply.Format2+apply.DataFormat(round/4), now)
 			}
 			b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
 			for moment := range int64(300) {
@@ -140,8 +142,8 @@ func TestTheTimesOfOldVersionsAreReadInPiecesAndOnce(t *testing.T) {
 		times[i] = int64(1000 + i)
 	}
 	times[2*stretchVersions+5] = 1007
-	b.commitAtTimes(format2, times...)
-	b.commitAtTimes(format4, 1_000_000)
+	b.commitAtTimes(apply.Format2, times...)
+	b.commitAtTimes(apply.Format4, 1_000_000)
 	for _, c := range []struct {
 		unixMs  int64
 		want    uint64

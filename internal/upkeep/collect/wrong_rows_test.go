@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -39,7 +39,7 @@ func TestAFallbackDoesNotEndOnTheWordOfRowsThatLackItsBlock(t *testing.T) {
 	}
 	r.eventually("the replica has the fallback", hasFallback)
 	r.stopServer(odd)
-	db, err := tables.Open(tables.Options{FS: r.disks[odd], Dir: "meta/tables", Parts: namespace.Parts()})
+	db, err := tables.Open(tables.Options{FS: r.disks[odd], Dir: "meta/tables", Parts: schema.Parts()})
 	must(t, err)
 	batch := db.Batch(ns.Id)
 	batch.Delete(append([]byte("b"), cited.Sha256...))

@@ -1,4 +1,4 @@
-package namespace
+package schema
 
 import (
 	"slices"
@@ -14,8 +14,8 @@ import (
 // A recovery leaves a gap in the versions (era.go), and so does the end of a mirror (mirror.go).
 // Whatever counts versions, or goes from one to the next, steps over it by these.
 
-// ordinalOf numbers the versions without gaps. A number within a gap counts as the version before it.
-func ordinalOf(h *pb.Header, version uint64) uint64 {
+// OrdinalOf numbers the versions without gaps. A number within a gap counts as the version before it.
+func OrdinalOf(h *pb.Header, version uint64) uint64 {
 	ordinal := version
 	for _, gap := range h.Gaps {
 		if r := gap.Recovery; version > r.LastVersion {
@@ -25,8 +25,8 @@ func ordinalOf(h *pb.Header, version uint64) uint64 {
 	return ordinal
 }
 
-// versionAt is the inverse of ordinalOf.
-func versionAt(h *pb.Header, ordinal uint64) uint64 {
+// VersionAt is the inverse of OrdinalOf.
+func VersionAt(h *pb.Header, ordinal uint64) uint64 {
 	version := ordinal
 	for _, gap := range h.Gaps {
 		if r := gap.Recovery; version > r.LastVersion {
@@ -36,16 +36,16 @@ func versionAt(h *pb.Header, ordinal uint64) uint64 {
 	return version
 }
 
-func versionAfter(h *pb.Header, version uint64) uint64 { return versionAt(h, ordinalOf(h, version)+1) }
+func VersionAfter(h *pb.Header, version uint64) uint64 { return VersionAt(h, OrdinalOf(h, version)+1) }
 
-// versionsBack stops at version 0.
-func versionsBack(h *pb.Header, version, count uint64) uint64 {
-	ordinal := ordinalOf(h, version)
-	return versionAt(h, ordinal-min(ordinal, count))
+// VersionsBack stops at version 0.
+func VersionsBack(h *pb.Header, version, count uint64) uint64 {
+	ordinal := OrdinalOf(h, version)
+	return VersionAt(h, ordinal-min(ordinal, count))
 }
 
-// checkNotLost refuses a number within a gap. "Not found" would let a reader take a version that it has seen for one that never was.
-func checkNotLost(h *pb.Header, version uint64) error {
+// CheckNotLost refuses a number within a gap. "Not found" would let a reader take a version that it has seen for one that never was.
+func CheckNotLost(h *pb.Header, version uint64) error {
 	for _, gap := range h.Gaps {
 		if r := gap.Recovery; r.LastVersion < version && version < r.ResumedVersion {
 			if r.Mirrored {
@@ -61,8 +61,8 @@ func checkNotLost(h *pb.Header, version uint64) error {
 	return nil
 }
 
-// checkMomentNotLost refuses a moment that names the last version before a loss. A lost one may have taken its place by then.
-func checkMomentNotLost(h *pb.Header, named uint64, unixMs int64) error {
+// CheckMomentNotLost refuses a moment that names the last version before a loss. A lost one may have taken its place by then.
+func CheckMomentNotLost(h *pb.Header, named uint64, unixMs int64) error {
 	for _, gap := range h.Gaps {
 		r := gap.Recovery
 		if r.LastVersion == named && unixMs >= r.LastVersionUnixMs && !r.Complete && !r.Mirrored && r.ResumedVersion > named+1 {
@@ -75,8 +75,8 @@ func checkMomentNotLost(h *pb.Header, named uint64, unixMs int64) error {
 	return nil
 }
 
-// gapOfTransaction returns the gap that a transaction's number lies in, or nil.
-func gapOfTransaction(h *pb.Header, number uint64) *pb.Gap {
+// GapOfTransaction returns the gap that a transaction's number lies in, or nil.
+func GapOfTransaction(h *pb.Header, number uint64) *pb.Gap {
 	for _, gap := range h.Gaps {
 		if gap.LastTransaction < number && number <= gap.ResumedTransaction {
 			return gap
@@ -85,18 +85,18 @@ func gapOfTransaction(h *pb.Header, number uint64) *pb.Gap {
 	return nil
 }
 
-// quarantined reports whether a lease's shards may hold the files of lost commits, and are kept for now. Those may have named any
+// Quarantined reports whether a lease's shards may hold the files of lost commits, and are kept for now. Those may have named any
 // block that the survivor's rows have: a transaction's, or an old version's. Before level 2 only the leases that were open count.
-func quarantined(h *pb.Header, lease uint64) bool {
+func Quarantined(h *pb.Header, lease uint64) bool {
 	return slices.ContainsFunc(h.Gaps, func(gap *pb.Gap) bool {
 		return h.LoggedMs < gap.QuarantinedUntilMs && (h.Level >= level.Two || gap.FirstLease <= lease) &&
 			era.Of(lease) < era.Of(gap.Recovery.ResumedVersion)
 	})
 }
 
-// quarantineEndsMs returns when the next one does. Logged time needs an entry to get there.
-func quarantineEndsMs(h *pb.Header) uint64 {
-	endsMs := uint64(never)
+// QuarantineEndsMs returns when the next one does. Logged time needs an entry to get there.
+func QuarantineEndsMs(h *pb.Header) uint64 {
+	endsMs := uint64(Never)
 	for _, gap := range h.Gaps {
 		if h.LoggedMs < gap.QuarantinedUntilMs {
 			endsMs = min(endsMs, gap.QuarantinedUntilMs)
@@ -105,7 +105,7 @@ func quarantineEndsMs(h *pb.Header) uint64 {
 	return endsMs
 }
 
-func recoveriesOf(h *pb.Header) (recoveries []*varvepb.Recovery) {
+func RecoveriesOf(h *pb.Header) (recoveries []*varvepb.Recovery) {
 	for _, gap := range h.Gaps {
 		if !gap.Recovery.Mirrored {
 			recoveries = append(recoveries, gap.Recovery)
@@ -114,8 +114,8 @@ func recoveriesOf(h *pb.Header) (recoveries []*varvepb.Recovery) {
 	return recoveries
 }
 
-// passedGaps leaves out that of a mirror's end, until a commit has stepped over it.
-func passedGaps(h *pb.Header) []*pb.Gap {
+// PassedGaps leaves out that of a mirror's end, until a commit has stepped over it.
+func PassedGaps(h *pb.Header) []*pb.Gap {
 	if n := len(h.Gaps); n > 0 && h.Gaps[n-1].Recovery.Mirrored && h.Head < h.Gaps[n-1].Recovery.ResumedVersion {
 		return h.Gaps[:n-1]
 	}
