@@ -58,7 +58,7 @@ func TestATextFileMeansTheSameHoweverItWasSaved(t *testing.T) {
 
 	must(t, os.WriteFile(dir+"/node.yaml", []byte("zone: a\nname: b\n"), 0o600))
 	asEditorsSave(t, dir+"/node.yaml", func(form string) {
-		if settings, err := readSettings(dir + "/node.yaml"); err != nil || settings["zone"] != "a" || settings["name"] != "b" {
+		if settings, err := readSettings(new(app).serveCommand().Flags(), dir+"/node.yaml"); err != nil || settings["zone"] != "a" || settings["name"] != "b" {
 			t.Errorf("%s settings are %q, %v", form, settings, err)
 		}
 	})
