@@ -30,7 +30,7 @@ New fields: `unconfirmed` in two commands, the query `ListReferences`, and `soun
 **How it showed.** The stores' word grew old during an election, behind a large commit, or during a large commit's own turn and check. A loss in that time, which can be minutes, was acknowledged.
 
 **Fix.** No copy of a command is sent on a word that is over 0.1 s old (`meta/evidence.go`). The gateway first finds a leader that lacks the command, and then asks the stores again, so an election costs them one question.
-New packs need then only be readable, since the leader that died often had one of their shards.
+New packs need then only be readable, since the leader that died often had one of their shards. (That was [a bug](bug-upload-is-published-on-silent-stores.md): they now need all their stores.)
 
 A commit that waits in the log is published only by a `Vouch` entry, for which the leader asks the stores after the check has ended (`namespace/vouch.go`). The answer lapses if the leader changes, or
 the check begins again, before the last entry. The stores also read everything again, unless [the first reading](bug-05-copies-of-lost-bytes.md#rot-all-of-it) ended no longer ago than it took.

@@ -32,7 +32,7 @@ const readBackUploadBytes = 1 << 30
 
 // confirmUploads returns a refusal like the gate's of the packs whose receipts no longer hold, or nil. It goes round
 // a store that is late, unless it is patient: else a publish among many slow stores would write its packs again and again.
-func (p *Publish) confirmUploads(uploaded []*blockpb.Pack, patient bool) (refused *pb.Result) {
+func (p *Publish) confirmUploads(uploaded []*blockpb.Pack, patient bool) *pb.Result {
 	if p.fresh || len(uploaded) == 0 {
 		p.fresh = false
 		return nil
@@ -42,19 +42,29 @@ func (p *Publish) confirmUploads(uploaded []*blockpb.Pack, patient bool) (refuse
 		confirm = p.pl.packs.ConfirmReceipts
 	}
 	var word packs.Word
+	var unconfirmed []int
 	for i, standing := range confirm(p.ctx, p.ns.Id, uploaded) {
 		if standing.Whole() && !rotten[i] {
-			word.Add(standing, "")
-			continue
+			word.AddWhole(standing)
+		} else {
+			unconfirmed = append(unconfirmed, i)
 		}
-		if refused == nil {
-			refused = &pb.Result{Error: errs.New(errs.Unavailable, "the bytes were not safely stored: their stores do not confirm them; nothing was applied")}
-		}
-		refused.Refusals = append(refused.Refusals, &pb.Refusal{Pack: uint32(i), Scheme: uploaded[i].Scheme})
 	}
-	if refused == nil && p.spill == nil && !p.staging() {
+	if len(unconfirmed) > 0 {
+		return refusalOf(uploaded, unconfirmed)
+	}
+	if p.spill == nil && !p.staging() {
 		p.pl.packs.Renew(p.ctx, &word) // If that fails the word stays old, and the proposal asks for itself.
 		p.heard = word.Heard()
+	}
+	return nil
+}
+
+// refusalOf has the packs at some places in a list written again.
+func refusalOf(uploaded []*blockpb.Pack, places []int) *pb.Result {
+	refused := &pb.Result{Error: errs.New(errs.Unavailable, "the bytes were not safely stored: their stores do not confirm them; nothing was applied")}
+	for _, i := range places {
+		refused.Refusals = append(refused.Refusals, &pb.Refusal{Pack: uint32(i), Scheme: uploaded[i].Scheme})
 	}
 	return refused
 }
@@ -212,13 +222,18 @@ func (on *grounds) join(other grounds) {
 	on.references, on.heard = append(on.references, other.references...), packs.Older(on.heard, other.heard)
 }
 
+// uploads are the packs that a commit brings.
+type uploads struct {
+	// entering go through the gate with it. Those ahead have, and so have rows.
+	entering, ahead []*blockpb.Pack
+	// unconfirmed are the places in entering of those for which its evidence has failed.
+	unconfirmed []int
+}
+
 // evidence is what a piece with an entry of its own rests on. One that only sends packs ahead promises nothing.
-func (p *Publish) evidence(piece *pb.Commit, r *request) *route.Evidence {
-	written := piece.Packs
+func (p *Publish) evidence(piece *pb.Commit, written *uploads, r *request) *route.Evidence {
 	if len(piece.Changes) == 0 {
 		return nil
-	} else if len(p.ahead) > 0 {
-		written = slices.Concat(p.ahead, written)
 	}
 	on := grounds{p.grounds.references, packs.Older(p.grounds.heard, p.heard)}
 	return p.pl.evidenceBy(p.ns, written, on, func(ctx context.Context, ns *clusterpb.Namespace, asked *pb.ListReferences, word *packs.Word) (*errs.Error, error) {
@@ -234,16 +249,16 @@ func (pl *Pipeline) askAboutMany(ctx context.Context, ns *clusterpb.Namespace, a
 	return pl.asker.Into(word).Awaiting().ForAtMost(pl.longestSilence).Present(ctx, ns, asked)
 }
 
-// evidence lets a commit that has to wait ask again, also about new packs whose stores have just answered. Those need then only be
-// readable, as they would have to be a moment after the commit: the leader that it waits for has often died with one of their shards.
-func (pl *Pipeline) evidence(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds) *route.Evidence {
-	return pl.evidenceBy(ns, written, on, pl.askAboutMany)
+// evidence lets a commit that has to wait ask again. A new pack then needs all its stores, as it did at first: the commit may have waited
+// for just those that have lost their power, and would be acknowledged with none of its protection left.
+func (pl *Pipeline) evidence(ns *clusterpb.Namespace, entering []*blockpb.Pack, on grounds) *route.Evidence {
+	return pl.evidenceBy(ns, &uploads{entering: entering}, on, pl.askAboutMany)
 }
 
 type manyAsker func(context.Context, *clusterpb.Namespace, *pb.ListReferences, *packs.Word) (unconfirmed *errs.Error, _ error)
 
-func (pl *Pipeline) evidenceBy(ns *clusterpb.Namespace, written []*blockpb.Pack, on grounds, askAboutMany manyAsker) *route.Evidence {
-	if len(on.references) == 0 && len(written) == 0 {
+func (pl *Pipeline) evidenceBy(ns *clusterpb.Namespace, written *uploads, on grounds, askAboutMany manyAsker) *route.Evidence {
+	if len(on.references)+len(written.entering)+len(written.ahead) == 0 {
 		return nil
 	}
 	// References that had no bytes may have come to have some.
@@ -260,7 +275,10 @@ func (pl *Pipeline) evidenceBy(ns *clusterpb.Namespace, written []*blockpb.Pack,
 				return time.Time{}, false
 			}
 		}
-		holds := asker.Readable(ctx, ns, written)
-		return packs.Older(word.Heard(), time.Now()), holds
+		if !asker.Readable(ctx, ns, written.ahead) {
+			return time.Time{}, false
+		}
+		written.unconfirmed = asker.Whole(ctx, ns, written.entering)
+		return packs.Older(word.Heard(), time.Now()), len(written.unconfirmed) == 0
 	}}
 }

@@ -31,7 +31,8 @@
 //   - Only the log decides. Nothing of a publish is visible until the log has committed it, and then all of it is.
 //   - No command names a new pack before every shard of that pack has its receipt (rule 2).
 //   - A commit rests on what the stores have said since it was asked for. Each answer has its own time, and if the oldest has
-//     aged, behind another store or for want of a leader, they are asked again (rule 3). If they do not confirm the bytes that it
+//     aged, behind another store or for want of a leader, they are asked again (rule 3). A new pack that any of
+//     its stores then fails to confirm is written again. If they do not confirm the bytes that it
 //     reuses, it is still proposed, marked as unconfirmed, so that the log can give a repeated request its first answer.
 //   - Every attempt has the request's ID, so the log applies it at most once. After an attempt that may have reached the
 //     log, only an error that the log has recorded may say that nothing was applied (rule 9).
@@ -422,12 +423,17 @@ func (p *Publish) attempt(piece *pb.Commit, r *request, rewrites int) (*pb.Resul
 	if refused := p.confirmUploads(piece.Packs, rewrites > 0); refused != nil {
 		return refused, nil
 	}
-	if r.evidence = nil; p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
-		r.evidence = p.evidence(piece, r)
+	written := &uploads{entering: piece.Packs, ahead: p.ahead}
+	r.evidence = nil
+	if p.spill == nil && !p.staging() && piece.Unconfirmed == nil {
+		r.evidence = p.evidence(piece, written, r)
 	}
 	began := time.Now()
 	result, err := r.propose(p.ctx, &pb.Command{Op: &pb.Command_Commit{Commit: piece}})
 	p.pl.noteSince(stages.WriteLog, began, 1)
+	if len(written.unconfirmed) > 0 {
+		return refusalOf(piece.Packs, written.unconfirmed), nil
+	}
 	if r.evidence.Failed() && p.stillAsking != nil {
 		err = p.errStillReading(r, p.stillAsking)
 	}

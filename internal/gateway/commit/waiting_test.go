@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
+	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -146,5 +147,49 @@ func TestALargeCommitAsksItsStoresAgainAfterItsCheck(t *testing.T) {
 	// The report of the loss begins the check again, which waits for repair in vain.
 	if !errs.Is(err, errs.Unavailable) && !errs.Is(err, errs.Damaged) || r.describe().Head != 0 {
 		t.Fatalf("got %v and version %d, for bytes that were gone before its check", err, r.describe().Head)
+	}
+}
+
+// A store falls silent just after its receipt, as a machine that loses power does. The pack can still be read.
+func TestAnUploadThatHasHadToWaitIsNotPublishedOnASilentStore(t *testing.T) {
+	t.Parallel()
+	r, data := newCopiesRig(t), random(wholeBlock)
+	p := r.begin("a", data)
+	request, err := r.newRequest(t.Context(), p.ns, nil)
+	must(t, err)
+	piece, err := p.takePiece()
+	must(t, err)
+	silent := piece.Packs[0].Shards[0].Node
+	r.mesh.Cut(silent)
+	p.fresh, p.heard = true, time.Now().Add(-2*route.EvidenceLife)
+	result, err := p.send(piece, request)
+	_, err = request.conclude(t.Context(), result, err)
+	must(t, err)
+	r.wantFile("a", data)
+	stat, err := r.Stat(t.Context(), &varvepb.StatRequest{Namespace: tiles, Path: "a"})
+	must(t, err)
+	if nodes := stat.Blocks[0].Nodes; len(nodes) != 3 || slices.Contains(nodes, fmt.Sprint(silent)) {
+		t.Errorf("the block lies on %v, and node %d is silent", nodes, silent)
+	}
+}
+
+// The test is the batcher, which is held up between the stores and the log.
+func TestABatchThatHasHadToWaitIsNotProposedOnASilentStore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, nil, 0)
+	s := r.beginSmall(t.Context(), putOf("a"), 1000)
+	request, err := r.newRequest(t.Context(), s.ns, nil)
+	must(t, err)
+	m := &member{ns: s.ns, piece: s.describePiece(&pb.Commit{}), upload: s.upload}
+	m.command.Request, m.command.Op = request.id, &pb.Command_Commit{Commit: m.piece}
+	e := entriesOf([]*member{m})[0]
+	must(t, r.packs.WriteAll(t.Context(), e.pack(nil)))
+	r.mesh.Cut(e.packs[0].Pack.Shards[0].Node)
+	e.packs[0].Heard = time.Now().Add(-2 * route.EvidenceLife)
+	m.done.Add(1)
+	e.propose(r.Pipeline, func() {})
+	m.done.Wait()
+	if m.result != nil || m.err != nil || r.describe().Head != 0 {
+		t.Fatalf("got %v and %v, and the member should go on by itself", m.result, m.err)
 	}
 }

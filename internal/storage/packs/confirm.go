@@ -78,6 +78,16 @@ func (p *Packs) ConfirmPromptReceipts(ctx context.Context, namespace uint64, pac
 	return in.run(ctx, receiptPatience, (*Standing).Readable)
 }
 
+// ConfirmAgain is ConfirmReceipts for packs whose commit has had to wait, and has the stores read the first of them as ConfirmReadable does.
+// It does not wait for a store that seems dead. But one that is only far away or slow has its full time: its receipts are
+// always old by the time that the others' are in, and every pack that needs it would be written twice.
+func (p *Packs) ConfirmAgain(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
+	spans, bytes := wholeShards(packs, readBytes)
+	in := p.newInquiry(allIn(namespace), packs, spans)
+	in.forStragglers = func() time.Duration { return receiptPatience + transferTime(bytes, fairBytesPerSecond) }
+	return in.run(ctx, readingPatience(bytes), (*Standing).Readable)
+}
+
 // ConfirmReadable asks the stores about some packs, and waits for no more of them than it takes to read each. They also read
 // all their shards of the first packs, until those add up to readBytes.
 func (p *Packs) ConfirmReadable(ctx context.Context, namespace uint64, packs []*blockpb.Pack, readBytes int) []Standing {
@@ -102,16 +112,25 @@ type owners func(pack int) (namespace uint64)
 func allIn(namespace uint64) owners { return func(int) uint64 { return namespace } }
 
 func (p *Packs) confirmReadable(ctx context.Context, ownerOf owners, packs []*blockpb.Pack, readBytes int, forLiving time.Duration) []Standing {
-	spans, room, bytes := make([]*storepb.Span, len(packs)), make([]storepb.Span, len(packs)), 0
+	spans, bytes := wholeShards(packs, readBytes)
+	in := p.newInquiry(ownerOf, packs, spans)
+	in.forLiving, in.hurried = forLiving, !p.unhurried
+	return in.run(ctx, readingPatience(bytes), (*Standing).Readable)
+}
+
+// wholeShards returns a span for each pack, and the size of the packs whose spans are not empty. Those are the first, until they add up to readBytes.
+func wholeShards(packs []*blockpb.Pack, readBytes int) (spans []*storepb.Span, bytes int) {
+	spans, room := make([]*storepb.Span, len(packs)), make([]storepb.Span, len(packs))
 	for i, pack := range packs {
-		if spans[i] = &room[i]; bytes < readBytes {
+		spans[i] = &room[i]
+		if bytes < readBytes {
 			spans[i].Length, bytes = uint32(block.ShardBytes(pack.Scheme, int(pack.Size))), bytes+int(pack.Size)
 		}
 	}
-	in := p.newInquiry(ownerOf, packs, spans)
-	in.forLiving, in.hurried = forLiving, !p.unhurried
-	return in.run(ctx, min(patienceFor(bytes), 2*basePatience), (*Standing).Readable)
+	return spans, bytes
 }
+
+func readingPatience(bytes int) time.Duration { return min(patienceFor(bytes), 2*basePatience) }
 
 // Verify has the stores read their parts of some blocks, and reports for each whether all of them are sound. Those that
 // it has had no time for are not.

@@ -38,7 +38,7 @@ type glance struct {
 	readers   quorum
 }
 
-// quorum is the stores that have confirmed a pack, and how many of them it takes to read that.
+// quorum is the stores that have confirmed a pack, and how many of them must answer for that: enough to read it, or all if it is new.
 type quorum struct {
 	stores []transport.Peer
 	needed int
@@ -57,11 +57,16 @@ func Older(a, b time.Time) time.Time {
 }
 
 // Add takes a pack that is Readable, and the path of a file that needs it. A nil Word keeps nothing.
-func (w *Word) Add(s Standing, path string) {
+func (w *Word) Add(s Standing, path string) { w.add(s, int(s.pack.Scheme.Data), path) }
+
+// AddWhole takes a new pack that is Whole. Its word is as old as that of any one of its stores.
+func (w *Word) AddWhole(s Standing) { w.add(s, len(s.pack.Shards), "") }
+
+func (w *Word) add(s Standing, needed int, path string) {
 	if w == nil {
 		return
 	}
-	q := quorum{stores: make([]transport.Peer, 0, s.sound.count()), needed: int(s.pack.Scheme.Data), path: path}
+	q := quorum{stores: make([]transport.Peer, 0, s.sound.count()), needed: needed, path: path}
 	for i, shard := range s.pack.Shards {
 		if s.sound.has(i) {
 			q.stores = append(q.stores, holder(shard))

@@ -117,10 +117,27 @@ func (a Asker) soundBeyond(ctx context.Context, ns *clusterpb.Namespace, asked *
 	return w.all(ctx, asked.CloneVT())
 }
 
-// Readable reports whether some packs that have no rows yet can be read, and has the stores read the first few.
-func (a Asker) Readable(ctx context.Context, ns *clusterpb.Namespace, written []*blockpb.Pack) bool {
+// Whole returns the places in a list of the new packs that some store of theirs no longer confirms, and has the stores read the first few.
+// The word may stay old, if a store falls silent after its answer. The next question then finds that store.
+func (a Asker) Whole(ctx context.Context, ns *clusterpb.Namespace, written []*blockpb.Pack) (unconfirmed []int) {
 	_, bytes := firstFew(written)
-	for _, standing := range a.Packs.ConfirmReadable(ctx, ns.Id, written, bytes) {
+	for i, standing := range a.Packs.ConfirmAgain(ctx, ns.Id, written, bytes) {
+		if standing.Whole() {
+			a.word.AddWhole(standing)
+		} else {
+			unconfirmed = append(unconfirmed, i)
+		}
+	}
+	if len(unconfirmed) == 0 {
+		_ = a.renew(ctx)
+	}
+	return unconfirmed
+}
+
+// Readable reports whether some packs that no file names yet can be read, and has the stores read the first few.
+func (a Asker) Readable(ctx context.Context, ns *clusterpb.Namespace, held []*blockpb.Pack) bool {
+	_, bytes := firstFew(held)
+	for _, standing := range a.Packs.ConfirmReadable(ctx, ns.Id, held, bytes) {
 		if !standing.Readable() {
 			return false
 		}
