@@ -63,8 +63,11 @@ func (r report) addRepair(reports nodeReports, counts []finding[*pb.Counted]) {
 	for _, c := range counts {
 		missingShards += float64(c.answer.MissingShards)
 	}
-	if shardsPerPack := max(1, missingShards/float64(max(1, r.PacksDegraded))); shardsPerSecond > 0 {
-		r.Repair.SecondsLeft = uint64(math.Ceil(float64(r.Repair.Packs) * shardsPerPack / shardsPerSecond))
+	if shardsPerSecond > 0 {
+		// A repair that has all but stalled must still be a time.Duration to those who print it.
+		const mostSeconds = 100 * 365 * 24 * 3600
+		shardsPerPack := max(1, missingShards/float64(max(1, r.PacksDegraded)))
+		r.Repair.SecondsLeft = uint64(min(math.Ceil(float64(r.Repair.Packs)*shardsPerPack/shardsPerSecond), mostSeconds))
 	}
 }
 

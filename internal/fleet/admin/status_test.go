@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -116,5 +117,13 @@ func TestAGroupIsNotFullAlreadyBecauseAVoterWithRoomLags(t *testing.T) {
 	}
 	if said.low[1] = true; !said.keepsRoom(group, lagging) {
 		t.Error("a group that is full already is held against a stop")
+	}
+}
+
+func TestTheTimeLeftOfARepairThatHasAllButStalledIsADuration(t *testing.T) {
+	r := report{StatusResponse: &varvepb.StatusResponse{Backlog: &varvepb.Backlog{}}}
+	r.addRepair(nodeReports{{Report: &fleetpb.Report{RepairNeeds: 1e9, RepairedShardsPerSecond: 0.1}}}, nil)
+	if left := time.Duration(r.Repair.SecondsLeft) * time.Second; left < 24*time.Hour {
+		t.Errorf("%v are left", left)
 	}
 }

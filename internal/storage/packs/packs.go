@@ -71,8 +71,10 @@ func patienceFor(bytes int) time.Duration {
 	return basePatience + transferTime(bytes, slowestBytesPerSecond)
 }
 
+// transferTime divides first. An upload may have terabytes, and bytes times nanoseconds overflow at 8.6 GiB.
 func transferTime(bytes, bytesPerSecond int) time.Duration {
-	return time.Duration(bytes) * time.Second / time.Duration(bytesPerSecond)
+	seconds := float64(bytes) / float64(bytesPerSecond)
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // Rewrite reads a pack whose Blocks are set, checks every block's hash, and writes it as a new pack.

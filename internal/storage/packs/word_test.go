@@ -1,12 +1,14 @@
 package packs
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 )
@@ -49,6 +51,57 @@ func TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas(t *testin
 			began := time.Now()
 			if path, renewed := r.Renew(t.Context(), &word); renewed != othersHaveIt || !renewed && path != "copied" || renewed && time.Since(began) > time.Second/2 {
 				t.Fatalf("the others have it: %t; after %v it is renewed: %t, and fails for %q", othersHaveIt, time.Since(began), renewed, path)
+			}
+		})
+	}
+}
+
+func TestTheWordForANewPackIsRenewedOnlyByAllItsStores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOn(t, transporttest.InMemory(t, 11), 9)
+		pack := r.write(stripe(), small).Pack
+		var word Word
+		word.AddWhole(r.ConfirmReceipts(t.Context(), namespace, []*blockpb.Pack{pack})[0])
+		for _, silent := range []bool{false, true} {
+			if silent {
+				r.mesh.Cut(pack.Shards[0].Node)
+			}
+			time.Sleep(time.Second)
+			if _, renewed := r.Renew(t.Context(), &word); renewed == silent {
+				t.Errorf("a store is silent: %t; the word is renewed: %t", silent, renewed)
+			}
+		}
+	})
+}
+
+// lateStore has a pack's first store answer nothing for some time.
+func (r *rig) lateStore(pack *blockpb.Pack, by time.Duration) {
+	r.mesh.Cut(pack.Shards[0].Node)
+	time.AfterFunc(by, func() { r.mesh.Heal(pack.Shards[0].Node) })
+}
+
+func TestACommitThatHasWaitedStillWaitsForAStoreThatIsOnlySlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRigOn(t, transporttest.InMemory(t, 11), 9)
+		pack := r.write(stripe(), small).Pack
+		r.lateStore(pack, 5*stragglerPatience)
+		if !r.ConfirmAgain(t.Context(), namespace, []*blockpb.Pack{pack}, small)[0].Whole() {
+			t.Error("the pack would be written again")
+		}
+	})
+}
+
+// The stores are asked only whether they have the shards, so one small pack can stand for all of a large upload's.
+func TestTheLastStoreOfALargeUploadHasTimeToAnswer(t *testing.T) {
+	for _, gibibytes := range []int{4, 5, 8, 500} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRigOn(t, transporttest.InMemory(t, 11), 9)
+			pack := r.write(stripe(), small).Pack
+			pack.Size = block.MaxBytes
+			upload := slices.Repeat([]*blockpb.Pack{pack}, gibibytes<<30/block.MaxBytes)
+			r.lateStore(pack, 5*stragglerPatience)
+			if !r.ConfirmPromptReceipts(t.Context(), namespace, upload)[0].Whole() {
+				t.Errorf("an upload of %d GiB would be written again", gibibytes)
 			}
 		})
 	}

@@ -53,8 +53,10 @@ func (p *pacing) write(ctx context.Context, ticket uint64, bytes int, work func(
 
 // restAfter takes up to twice the best time for chance, and the rest for a queue.
 func (p *pacing) restAfter(bytes int, took time.Duration) time.Duration {
+	took = min(took, time.Hour) // The process may have been paused for so long that the next line would overflow.
 	perMiB := took * (1 << 20) / time.Duration(bytes)
-	if p.bestPerMiB += p.bestPerMiB / forgetParts; p.bestPerMiB == 0 || perMiB < p.bestPerMiB {
+	p.bestPerMiB += p.bestPerMiB / forgetParts
+	if p.bestPerMiB == 0 || perMiB < p.bestPerMiB {
 		p.bestPerMiB = perMiB
 	}
 	queued := max(0, took-2*p.bestPerMiB*time.Duration(bytes)/(1<<20))

@@ -46,6 +46,16 @@ func TestLargeWritesRestOnlyAfterAQueueAndLongerBesideSmallShards(t *testing.T) 
 	want(1<<20, 20*ms, 0)
 }
 
+func TestAWriteThatWasPausedForHoursSlowsNoLaterOnes(t *testing.T) {
+	t.Parallel()
+	var p pacing
+	p.restAfter(1<<20, time.Millisecond)
+	p.restAfter(1<<20, 3*time.Hour)
+	if rest := p.restAfter(1<<20, time.Millisecond); rest != 0 {
+		t.Errorf("a write at the best speed is followed by a rest of %v", rest)
+	}
+}
+
 func TestNoZerosAreWrittenAheadOfBulkyWrites(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, newFaultFS())
