@@ -101,7 +101,7 @@ func oneShardShort() mutant {
 func noLeaseCheck() mutant {
 	return mutant{"skip-the-lease-check", slices.Concat(lostBytes(), lostShard()), []edit{
 		{"internal/metadata/namespace/gate.go", "\tcase lease == nil || lease.Transaction != nil:\n", "\tcase lease == nil:\n\t\treturn nil\n§"},
-		{"internal/metadata/namespace/blocks.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
+		{"internal/metadata/namespace/leases/leases.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
 	}}
 }
 
@@ -204,7 +204,7 @@ func redoForgetsDeletions() mutant {
 func batchIgnoresGate() mutant {
 	return mutant{"batch-ignores-the-gate", slices.Concat(lostBytes(), lostShard(), []sign{{"heals", "PACKS_DEGRADED"}}), []edit{
 		{"internal/metadata/namespace/batch.go", "s.gateShared(shared) != nil:", "s.gateShared(shared) != nil && false:"},
-		{"internal/metadata/namespace/blocks.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
+		{"internal/metadata/namespace/leases/leases.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
 	}}
 }
 

@@ -3,15 +3,15 @@ package mutants
 // spareBeyondQuota checks what a lease needs, but gives it all the spare that it asks for.
 func spareBeyondQuota() mutant {
 	return mutant{"spare-beyond-the-quota", []sign{{"within-quota", ""}}, []edit{
-		{"internal/metadata/namespace/quota.go", "(room - extra) / quotaSpareShare", "math.MaxUint64"},
+		{"internal/metadata/namespace/leases/quota.go", "(room - extra) / quotaSpareShare", "math.MaxUint64"},
 	}}
 }
 
 // roomClauses bound what one job, key or namespace may take (rule 10).
 func roomClauses() []clause {
-	const quota, uncapped = "metadata/namespace/quota.go", "metadata/namespace/staging_uncapped.go"
+	const quota, uncapped = "metadata/namespace/leases/quota.go", "metadata/namespace/leases/uncapped.go"
 	return []clause{
-		inFile("keep-spare-under-a-lower-quota", "TestAQuotaCountsEachStoredAndStagedByteOnce", quota, "isShared(lease) && ", "false && "),
+		inFile("keep-spare-under-a-lower-quota", "TestAQuotaCountsEachStoredAndStagedByteOnce", "metadata/namespace/leases.go", "leases.IsShared(lease) && ", "false && "),
 		inFile("leave-large-jobs-out-of-the-quota", "TestAJobThatIsBeingWrittenIsBoundedOnlyByTheQuota", quota, "+s.leases.uncapped.unstored()", ""),
 		inFile("uncap-whatever-is-abandoned", "TestJobsThatVanishFillTheCapAndNoMore", uncapped, "idle <= s.mostIdleBytes()", "true"),
 		without("go-on-after-discarding-the-floor", "TestAReplicaRecoversAgainIfItsRecoveryMayHaveEndedOnWhatWasDiscarded",

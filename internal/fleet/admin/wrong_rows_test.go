@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -234,12 +234,12 @@ func (r *oddRig) endLeases() {
 	r.eventually("no lease is open", func() bool {
 		rows, err := r.server.Host().View(r.ns.Id)
 		must(r.t, err)
-		leases := namespace.OpenLeases(rows)
+		open := leases.ReadOpen(rows)
 		rows.Close()
-		for _, lease := range leases {
+		for _, lease := range open {
 			_, _ = r.meta.Propose(r.t.Context(), r.ns, &pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: lease.Id}}}, new(route.Doubt))
 		}
-		return len(leases) == 0
+		return len(open) == 0
 	})
 }
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -50,7 +50,7 @@ func (n *Namespaces) KeepAlive(ctx context.Context, ns *clusterpb.Namespace, ref
 				pause = time.Duration(lease.LifeMs/4) * time.Millisecond
 			}
 			if lease.GetUncapped() {
-				pause = min(pause, namespace.IdleAfterMs/3*time.Millisecond) // Or it would count as idle while the stores read it back.
+				pause = min(pause, leases.IdleAfterMs/3*time.Millisecond) // Or it would count as idle while the stores read it back.
 			}
 			select {
 			case <-ctx.Done():

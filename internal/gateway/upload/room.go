@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	staging "github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 )
 
@@ -104,7 +104,7 @@ func (u *Upload) takeBudget() error {
 // small publishes, so others may use it only while it lies outside of that. Small writes to transactions get half of that room.
 func (u *Upload) mayShareLease() bool {
 	limit, free, bytes := u.lease.Settings.GetMaxStagedBytes(), u.lease.FreeBytes(), uint64(u.leftBytes)
-	kept := limit / namespace.KeptShare
+	kept := limit / staging.KeptShare
 	switch {
 	case u.small && u.to.Transaction == "" || bytes == 0:
 		return true
@@ -113,13 +113,13 @@ func (u *Upload) mayShareLease() bool {
 	case u.small:
 		return free >= kept/2+bytes
 	}
-	return bytes <= limit/namespace.SmallShare && free >= kept+bytes
+	return bytes <= limit/staging.SmallShare && free >= kept+bytes
 }
 
 // nearKeysShare reports whether a write to a transaction might take its key beyond its share, which only a lease of its own is told.
 func (u *Upload) nearKeysShare() bool {
 	limit := u.lease.Settings.GetMaxStagedBytes()
-	return u.flow.Key != "" && u.to.Transaction != "" && u.lease.FreeBytes() < limit/namespace.KeptShare+limit/namespace.KeyShare+uint64(u.leftBytes)
+	return u.flow.Key != "" && u.to.Transaction != "" && u.lease.FreeBytes() < limit/staging.KeptShare+limit/staging.KeyShare+uint64(u.leftBytes)
 }
 
 // take comes before each pack.

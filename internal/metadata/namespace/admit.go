@@ -4,7 +4,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -17,16 +16,13 @@ const (
 
 // Admit returns the refusal that the log would now give an encoded command, for want of a place for its transaction. So a leader
 // spares the log that entry, and the record of its outcome. Any goroutine may call it, at any time.
-// So it cannot read the header's level. Places go by the same rule at every level that a leader can ask for.
 func (m *Machine) Admit(encoded []byte) error {
 	var command pb.Command
 	if !hasField(encoded, beginField) || command.UnmarshalVT(encoded) != nil {
 		return nil //nolint:nilerr // The log says what is wrong with it.
 	}
 	begin := command.GetBegin()
-	m.leases.mu.Lock()
-	defer m.leases.mu.Unlock()
-	if err := m.leases.mayBegin(begin.GetHolder(), begin.GetKind() == pb.Transaction_KIND_READ_ONLY, level.One); err != nil {
+	if err := m.leases.HasPlace(begin.GetHolder(), begin.GetKind() == pb.Transaction_KIND_READ_ONLY); err != nil {
 		refusal := errs.From(err, errs.Overloaded)
 		refusal.RetryAfterMs = beginRetryMs
 		return refusal

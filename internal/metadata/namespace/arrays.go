@@ -133,7 +133,7 @@ func (s step) guardArray(lease *pb.Lease, metadata string, shallow bool) {
 		s.review.guard(metadata, shallow)
 	default:
 		s.Batch.Put(key, &pb.Claim{Shallow: shallow})
-		s.leases.renew(lease, s.Header.LoggedMs)
+		s.leases.Renew(lease, s.Header.LoggedMs)
 	}
 }
 
@@ -180,7 +180,7 @@ func (s step) judgeGuardsMet() {
 		return
 	}
 	l := s.Header.StagedCommit
-	arrays := s.arraysOf(s.leases.open[l.Lease])
+	arrays := s.arraysOf(s.leases.Open[l.Lease])
 	for _, met := range s.guardsMet {
 		if !arrays.liesBeneath(met.metadata, met.path) {
 			s.checkGuard(l, arrays.lease, met.metadata, met.path, math.MaxUint64)
@@ -192,7 +192,7 @@ func (s step) judgeGuardsMet() {
 // meetArray comes before another commit's change to a metadata file. The staged commit's check begins again if it has passed an intent
 // that rests on that file, and will then list it. Those in the arrays beneath do not, so a busy group holds up no commit to its arrays.
 func (s step) meetArray(l *pb.StagedCommit, metadata string) {
-	lease := s.leases.open[l.Lease]
+	lease := s.leases.Open[l.Lease]
 	if !s.heedsArrays(lease.Transaction) {
 		return
 	}

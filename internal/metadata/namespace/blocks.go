@@ -36,7 +36,7 @@ func (s step) releaseBlock(hash []byte) { s.blocks.unread(hash).released++ }
 // enter takes in a pack that has passed the gate. take is called for each of its blocks, and says whether it has made the
 // block lie there. The pack gets a row only if some block does. If it is copies, it is re-coded later if any of those is recodable.
 func (s step) enter(pack *blockpb.Pack, take func(i int, offset uint32) (moved, recodable bool)) {
-	s.spend(pack.Id.Lease, uint64(pack.Size))
+	s.leases.Spend(pack.Id.Lease, uint64(pack.Size), s.Header.LoggedMs)
 	s.garbage.Early = appendShards(s.garbage.Early, pack.Id, pack.PassedOver)
 	var offset, liveBytes uint32
 	queued := false
@@ -66,14 +66,6 @@ func (s step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
 	if len(b.SliceHashes) > 0 {
 		entry.row.SliceHashes = b.SliceHashes
 	}
-}
-
-// spend counts bytes that have passed the gate against their lease.
-func (s step) spend(id, bytes uint64) {
-	lease := s.leases.open[id]
-	lease.PublishedBytes += bytes
-	s.lastSpent = lease
-	s.leases.renew(lease, s.Header.LoggedMs)
 }
 
 func comparePacks(a, b *blockpb.PackId) int {

@@ -196,7 +196,7 @@ func errOtherBranch(key string, version uint64, name string) error {
 
 // isRerun reports whether a branch is open and holds just what the key has published, as when a whole job runs again. Its merge ends it.
 func (s step) isRerun(fate *pb.Fate, used *pb.Key) bool {
-	t := s.leases.open[fate.Lease].GetTransaction()
+	t := s.leases.Open[fate.Lease].GetTransaction()
 	return t != nil && t.Commit == nil && len(t.Jobs) == 0 && s.contentsOf(t).match(used)
 }
 

@@ -33,8 +33,8 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		return apply.Failed(errs.New(errs.Conflict, "there is already a branch %q", name))
 	case s.Header.Level >= level.Two && schema.Marked(s.Rows, formerFateKey(name, s.Index)):
 		return apply.Failed(errIDTaken())
-	case s.leases.branches >= maxBranches:
-		return apply.Failed(s.neverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
+	case s.leases.Branches >= maxBranches:
+		return apply.Failed(s.leasing().NeverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
 	}
 	base, err := resolve(s.Rows, s.Header, begin.Ref)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author})); err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -16,7 +17,7 @@ func (b *rig) census(q *pb.Census) *pb.Counted {
 func TestUploadsAndUpkeepCannotTakeEachOthersRoom(t *testing.T) {
 	b := newRig(t)
 	limit := b.machine.header.Settings.GetMaxStagedBytes()
-	if full := b.reserve(&pb.Reserve{LifeMs: 1000, NeedBytes: limit - limit/KeptShare - 2<<20}); full.Error != nil {
+	if full := b.reserve(&pb.Reserve{LifeMs: 1000, NeedBytes: limit - limit/leases.KeptShare - 2<<20}); full.Error != nil {
 		t.Fatal(full.Error)
 	}
 	staged, lease := b.describe().StagedBytes, b.reserve(&pb.Reserve{LifeMs: 1000, Upkeep: true}).Lease.Id

@@ -45,7 +45,7 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 		if s.noteLate(l, intent); intent.File != nil {
 			noteOvertaken(l)
 		}
-		s.leases.renew(lease, s.Header.LoggedMs)
+		s.leases.Renew(lease, s.Header.LoggedMs)
 	}
 	return intent
 }

@@ -57,8 +57,8 @@ func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 // endAllButBranches ends the leases, whose shards the lost log may have had erased, and the transactions, which may lack writes
 // that their clients were told of and so would commit in part. A branch stays, but no longer waits to merge: the lost log may have refused that.
 func (s step) endAllButBranches(gap *pb.Gap) {
-	for _, id := range slices.Sorted(maps.Keys(s.leases.open)) {
-		switch lease := s.leases.open[id]; {
+	for _, id := range s.leases.IDs() {
+		switch lease := s.leases.Open[id]; {
 		case lease == nil:
 		case lease.Transaction.GetBranch():
 			if lease.Transaction.Commit != nil && s.Header.Level >= level.Two {

@@ -15,10 +15,7 @@ func (m *Machine) expectHeader(entry []byte) {
 	prefetch.Object(m)
 	prefetch.Bytes(entry[:min(len(entry), mostBytes)])
 	prefetch.Object(m.header)
-	prefetch.Object(m.leases.totals)
-	prefetch.Object(m.lastSpent)
-	prefetch.Map(m.leases.open)
-	prefetch.Map(m.leases.changed)
+	m.leases.Expect()
 	prefetch.Slice(m.outcomes.spans[max(0, len(m.outcomes.spans)-2):])
 }
 
@@ -27,8 +24,7 @@ func (m *Machine) expectSettings() {
 	h := m.header
 	prefetch.Object(h.Settings)
 	prefetch.Object(h.Open)
-	m.leases.byDue.ExpectRuns()
-	prefetch.Map(m.leases.counted)
+	m.leases.ExpectTotals()
 	for _, key := range [...][]byte{h.DisposedTo, h.ForgottenTo, h.UntracedTo} {
 		prefetch.Bytes(key)
 	}
@@ -45,7 +41,7 @@ func (s step) expectRows(batch *pb.Batch) {
 		s.eachKeyRead(command.GetCommit(), s.Rows.Expect)
 		s.outcomes.expect(command.Request)
 	}
-	s.leases.byDue.ExpectFirst()
+	s.leases.ExpectRenewal()
 	if settings := s.Header.Settings; settings != nil {
 		prefetch.Object(settings.BlockSize)
 		prefetch.Object(settings.Protection)

@@ -62,7 +62,7 @@ func (s step) addGarbage(shards []flatShard) {
 	for i := range shards {
 		shard := Shard{shards[i].name(), shards[i].node, shards[i].incarnation}
 		if i == 0 || shard.Name.Lease != shards[i-1].namedBy.lease {
-			open = s.leases.open[shard.Name.Lease] != nil
+			open = s.leases.Open[shard.Name.Lease] != nil
 		}
 		switch {
 		case fallbacks.keeps(shard.Name):

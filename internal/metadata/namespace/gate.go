@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -153,11 +154,11 @@ func (s step) checkStrength(pack *blockpb.Pack, protection string, shared bool) 
 
 // checkLease goes by the lease in the shards' own names, since that is the one that rule 5 erases by.
 func (s step) checkLease(id *blockpb.PackId, spentBytes uint64) error {
-	lease := s.leases.open[id.Lease]
+	lease := s.leases.Open[id.Lease]
 	switch {
 	case lease == nil || lease.Transaction != nil:
 		return errors.New("their lease has ended")
-	case spentBytes > stagedBytes(lease):
+	case spentBytes > leases.StagedBytes(lease):
 		return errors.New("they exceed their lease's budget")
 	case schema.Marked(s.Rows, s.blocks.packKey(nameOf(id))):
 		return errors.New("a pack's name has been used before")

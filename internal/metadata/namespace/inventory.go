@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -29,7 +30,7 @@ const (
 // receipt from before it can enter for as long as a lease from before it is open.
 func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 	stores, oldestLease := loadStores(rows), uint64(schema.Never)
-	for _, lease := range OpenLeases(rows) {
+	for _, lease := range leases.ReadOpen(rows) {
 		if lease.Transaction == nil {
 			oldestLease = min(oldestLease, lease.Id)
 		}

@@ -59,7 +59,7 @@ func (b *rig) concerns(news ...*pb.Store) bool {
 
 func TestANodeThatHoldsNothingOfANamespaceIsNoTroubleToIt(t *testing.T) {
 	b := spreadRig(t, 1)
-	for lease := range b.machine.leases.open {
+	for lease := range b.machine.leases.Open {
 		b.endLease(lease, nil)
 	}
 	for _, change := range []func(*pb.Store){

@@ -2,126 +2,15 @@ package namespace
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
-
-// walkParts sums up the multipart uploads into each transaction.
-func walkParts(open map[uint64]*pb.Lease) map[uint64]uint64 {
-	parts := map[uint64]uint64{}
-	for _, lease := range open {
-		if lease.Transaction != nil && lease.ForTransaction != 0 {
-			parts[lease.ForTransaction] += stagedBytes(lease)
-		}
-	}
-	return parts
-}
-
-// walkStaging goes through the leases of jobs, as entries did before there were totals, which must give just the same.
-func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64) {
-	unused = map[uint64]uint64{}
-	parts := walkParts(open)
-	for _, id := range slices.Sorted(maps.Keys(open)) {
-		lease := open[id]
-		staged := stagedBytes(lease)
-		if lease.Upkeep {
-			continue
-		}
-		if !lease.Uncapped {
-			s.bytes += staged
-		}
-		switch t := lease.Transaction; {
-		case lease.ForTransaction != 0:
-			unused[lease.ForTransaction] = schema.Less(unused[lease.ForTransaction], staged)
-			if t != nil && !lease.Uncapped {
-				s.transactionBytes += staged
-				s.storedBytes += staged
-			}
-		case lease.Uncapped:
-			unused[id] = schema.Less(t.GetReservedBytes(), staged)
-		case t != nil:
-			s.transactionBytes += max(staged, schema.Less(t.ReservedBytes, parts[id]))
-			s.storedBytes += stagedBytes(lease)
-			if unused[id] = schema.Less(t.ReservedBytes, staged); max(staged, parts[id], t.ReservedBytes) > 0 {
-				s.youngestHolder = id
-			}
-			if staged+parts[id] > 0 {
-				s.youngest = id
-			}
-		case !lease.Own:
-			s.sharedBytes += staged
-		}
-	}
-	for id, bytes := range unused {
-		if !open[id].GetUncapped() {
-			s.bytes += bytes
-		}
-	}
-	return s, unused
-}
-
-func walkHoldings(open map[uint64]*pb.Lease, unused map[uint64]uint64, asking *pb.Lease) (all, inTransactions holding, youngest bool) {
-	var last uint64
-	parts := walkParts(open)
-	for _, lease := range open {
-		t := lease.Transaction
-		if holderOf(lease) != asking.Holder || lease.Uncapped {
-			continue
-		}
-		bytes, other := stagedBytes(lease)+unused[lease.Id], uint64(0)
-		if jobOf(lease) != jobOf(asking) && t.GetKind() != pb.Transaction_KIND_SPILL {
-			other = bytes
-		}
-		all = holding{all.bytes + bytes, all.otherJobsBytes + other}
-		if t != nil {
-			inTransactions = holding{inTransactions.bytes + max(stagedBytes(lease), schema.Less(t.ReservedBytes, parts[lease.Id])), inTransactions.otherJobsBytes + other}
-			if lease.ForTransaction == 0 && stagedBytes(lease)+parts[lease.Id] > 0 {
-				last = max(last, lease.Id)
-			}
-		}
-	}
-	return all, inTransactions, last != 0 && last == asking.ForTransaction
-}
-
-// checkTotals holds them against the leases themselves.
-func (l leases) checkTotals() error {
-	want, unused := walkStaging(l.open)
-	if got := l.staging(false); got != want {
-		return fmt.Errorf("staging is %+v, want %+v", got, want)
-	}
-	dueMs := uint64(schema.Never)
-	for id, lease := range l.open {
-		dueMs = min(dueMs, schema.Later(lease.RenewedMs, lease.LifeMs))
-		if got := l.counted[id].unused; got != unused[id] {
-			return fmt.Errorf("lease %d has %d bytes unused, want %d", id, got, unused[id])
-		}
-		if lease.Holder == "" || l.open[jobOf(lease)].GetUncapped() {
-			continue
-		}
-		if got, want := fmt.Sprint(l.holdings(lease)), fmt.Sprint(walkHoldings(l.open, unused, lease)); got != want {
-			return fmt.Errorf("the holdings for %v are %s, want %s", lease, got, want)
-		}
-	}
-	anew := totalsOf(slices.Collect(maps.Values(l.open)))
-	sums := func(t *totals) string {
-		active := map[string]string{}
-		for holder, a := range t.activity {
-			active[holder] = fmt.Sprint(a.bytes, slices.Collect(a.latestFirst.All()))
-		}
-		return fmt.Sprint(len(t.counted), t.holds, t.writers, t.branches, t.upkeep, t.uncapped, active, t.uploading, len(t.byHolder), slices.Collect(t.byDue.All()))
-	}
-	if l.dueMs() != dueMs || sums(l.totals) != sums(anew) {
-		return fmt.Errorf("the totals are %s and due at %d, want %s and %d", sums(l.totals), l.dueMs(), sums(anew), dueMs)
-	}
-	return nil
-}
 
 func TestTheTotalsAreWhatGoingThroughTheLeasesGives(t *testing.T) {
 	t.Parallel()
@@ -134,7 +23,7 @@ func compareTotals(t *testing.T, mostBytes uint64) {
 	b.lease = b.reserve(&pb.Reserve{LifeMs: schema.Never, NeedBytes: 1 << 20}).Lease.Id
 	for i := range 3000 {
 		holder, ref, bytes := []string{"", "a", "b"}[dice.IntN(3)], refs[len(refs)-1-dice.IntN(min(len(refs), 20))], dice.Uint64N(3)*dice.Uint64N(mostBytes)
-		ids := slices.Sorted(maps.Keys(b.machine.leases.open))
+		ids := b.machine.leases.IDs()
 		switch other := ids[dice.IntN(len(ids))]; dice.IntN(9) {
 		case 0:
 			begin := &pb.Begin{Kind: pb.Transaction_Kind(dice.IntN(3)), Holder: holder, LifeMs: 1000 + dice.Uint64N(9000), ReserveBytes: bytes}
@@ -155,9 +44,9 @@ func compareTotals(t *testing.T, mostBytes uint64) {
 			}
 		}
 		b.nowMs += dice.Uint64N(50)
-		b.must(b.machine.leases.checkTotals())
+		b.must(b.machine.leases.CheckTotals())
 		rows := b.db.View(b.group)
-		want := totalsOf(OpenLeases(rows)).counts()
+		want := leases.Load(rows).Counts()
 		rows.Close()
 		if got := b.describe(); got.StagedBytes != want.StagedBytes || got.UncappedBytes != want.UncappedBytes || got.Transactions != want.Transactions {
 			t.Fatalf("it is described as %v, want %v", got, want)
@@ -181,9 +70,9 @@ func workBeside(t *testing.T, abandoned int) map[string]int {
 		}
 	}
 	b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
-	for id, lease := range b.machine.leases.open {
+	for id, lease := range b.machine.leases.Open {
 		if lease.Transaction != nil {
-			b.machine.leases.open[id] = nil
+			b.machine.leases.Open[id] = nil
 		}
 	}
 	count := func(name string, result *pb.Result) *pb.Result {
@@ -230,7 +119,7 @@ func TestALeaderRefusesJustTheBeginningsThatItsLogWould(t *testing.T) {
 		begin := b.beginning("greedy", 0)
 		early := b.machine.Admit(fuzztest.Encode(begin))
 		if refused = b.apply(begin).Error != nil; refused != errs.Is(early, errs.Overloaded) {
-			t.Fatalf("with %d open the leader says %v", len(b.machine.leases.open), early)
+			t.Fatalf("with %d open the leader says %v", len(b.machine.leases.Open), early)
 		}
 	}
 	b.must(b.machine.Admit(fuzztest.Encode(b.beginning("modest", 0))))

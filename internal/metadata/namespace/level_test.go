@@ -88,7 +88,7 @@ func TestReplicasAgreeWhereverTheLevelRises(t *testing.T) {
 				data = fuzztest.Encode(entry)
 			}
 			first, second := steady.machine.Apply(steady.batch, uint64(i+1), data), restless.machine.Apply(restless.batch, uint64(i+1), data)
-			if err := errors.Join(steady.batch.Err(), steady.machine.leases.checkTotals()); err != nil || !alike(first, second) {
+			if err := errors.Join(steady.batch.Err(), steady.machine.leases.CheckTotals()); err != nil || !alike(first, second) {
 				t.Fatalf("seed %d, entry %d, raised at %d: one replica says %v, and the other %v: %v", seed, i+1, raisedAt+1, first, second, err)
 			}
 			restless.flush()

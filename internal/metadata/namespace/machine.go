@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -30,12 +31,10 @@ const MaxHalvings = 4
 // Machine applies a namespace's log. It keeps in memory the few rows that every commit consults.
 type Machine struct {
 	header   *pb.Header
-	leases   leases
+	leases   leases.Table
 	stores   stores
 	pins     pins
 	outcomes outcomes
-	// lastSpent is the lease that the next pack is likeliest to have. It is only fetched ahead.
-	lastSpent *pb.Lease
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
 	// maxTombstones is so too.
@@ -67,7 +66,7 @@ func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin, mirrorOf ui
 
 // Open resumes from a namespace's rows.
 func Open(rows *tables.Reader) (*Machine, error) {
-	m := &Machine{header: schema.ReadHeader(rows), leases: loadLeases(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
+	m := &Machine{header: schema.ReadHeader(rows), leases: leases.Load(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
@@ -138,7 +137,7 @@ func (m *Machine) Progress() Progress {
 		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
 	}
 	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
-		p.LeasesDueMs = m.leases.dueMs()
+		p.LeasesDueMs = m.leases.DueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)
 		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
@@ -221,7 +220,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 		s.payDebt(s.WorkDone() - started)
 	}
 	s.saveBlocks()
-	s.countOpen()
+	s.leasing().CountOpen()
 	s.answered.save(batch, index)
 	if result.Outcome != nil {
 		result.Outcome.LoggedMs = s.Header.LoggedMs
@@ -235,7 +234,7 @@ func (m *Machine) AppliedPiece() bool { return m.wasPiece }
 // Finish writes the rows that are kept in memory. Call it before each batch commits.
 func (m *Machine) Finish(batch *tables.Batch) {
 	batch.Put(schema.TableKey(schema.Header), m.header)
-	m.leases.save(batch)
+	m.leases.Save(batch)
 	m.leftWeak = leftWeak(&batch.Reader, m.header)
 }
 
@@ -339,7 +338,7 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 		if seal.GetIfMirror() && s.Header.Mirror == nil {
 			return apply.Failed(errNoMirror())
 		}
-		transactions := s.leases.writers
+		transactions := s.leases.Writers
 		if !seal.GetIfMirror() && (s.Header.Snapshots > 0 || transactions > 0) {
 			return apply.Failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
 				s.Header.Snapshots, transactions))

@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"encoding/binary"
-	"maps"
 	"slices"
 	"strings"
 
@@ -164,7 +163,7 @@ func snapshotOfDay(rows *tables.Reader, ref string) string {
 // finishMirror makes no version, so that the log stays the source's. It leaves a gap for the next commit to step over.
 func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result {
 	h := s.Header
-	noBranch := func(id uint64) bool { return !s.leases.open[id].GetTransaction().GetBranch() }
+	noBranch := func(id uint64) bool { return !s.leases.Open[id].GetTransaction().GetBranch() }
 	switch {
 	case s.commitsInPieces():
 		return apply.Failed(errBusy("the mirror"))
@@ -178,13 +177,13 @@ func (s step) finishMirror(finish *varvepb.ImportFinish, next uint64) *pb.Result
 			return result
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.leases.open)) {
-		if t := s.leases.open[id].GetTransaction(); t != nil && t.Kind != pb.Transaction_KIND_READ_ONLY && !slices.Contains(finish.GetBranchIds(), id) {
+	for _, id := range s.leases.IDs() {
+		if t := s.leases.Open[id].GetTransaction(); t != nil && t.Kind != pb.Transaction_KIND_READ_ONLY && !slices.Contains(finish.GetBranchIds(), id) {
 			var reason *errs.Error
 			if t.Branch && h.Level >= level.Two {
 				reason = errNotBrought() // Its name rests, as at the source.
 			}
-			s.discard(s.leases.open[id], reason)
+			s.discard(s.leases.Open[id], reason)
 		}
 	}
 	h.Gaps = append(h.Gaps, &pb.Gap{Recovery: &varvepb.Recovery{LastVersion: h.Head, ResumedVersion: next, UnixMs: s.UnixMs, Complete: true, Mirrored: true}})

@@ -70,7 +70,7 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 	if keepsID && branch.GetBranchId() == s.Index || s.Header.Level >= level.Two && schema.Marked(s.Rows, formerFateKey(branch.Ref, s.Index)) {
 		return apply.Failed(errIDTaken())
 	}
-	if old := s.leases.open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
+	if old := s.leases.Open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
 		s.pin(base, true)
 		defer s.unpin(base, true)
 		s.discard(old, nil)

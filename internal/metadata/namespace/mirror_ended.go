@@ -81,7 +81,7 @@ func (s step) importFate(ended *varvepb.EndedBranch) {
 		if ended.Version == 0 || ended.Version > s.Header.Head {
 			return // It has ended since it was brought, and the finish says whether it stays.
 		}
-		s.discard(s.leases.open[open], nil)
+		s.discard(s.leases.Open[open], nil)
 		open = 0
 	}
 	fate := &pb.Fate{BranchId: ended.BranchId, Version: ended.Version, RestsUntilMs: max(1, s.Header.LoggedMs+min(ended.RestMs, branchRestMs))}

@@ -86,7 +86,7 @@ func TestALargeMoveOnABranchGoesOnIfAFileIsLostHalfWay(t *testing.T) {
 	move := cp("d/", "e/", true)
 	move.Change.Recursive, b.machine.pieceWork = true, 16
 	b.wantVersion(b.writeToBranch(move), 0)
-	for branch := b.machine.leases.open[b.machine.header.Working[0]].Transaction; branch.Intents == 51; {
+	for branch := b.machine.leases.Open[b.machine.header.Working[0]].Transaction; branch.Intents == 51; {
 		b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
 	}
 	for _, node := range three() {

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -57,7 +58,7 @@ func TestOneKeyLeavesHoldsAndTransactionsToOthers(t *testing.T) {
 		}
 		taken := 0
 		for ; begin(c.kind, c.holder) == nil; taken++ {
-			if len(b.machine.leases.open) > maxOpenLeases {
+			if len(b.machine.leases.Open) > leases.MaxOpenLeases {
 				t.Fatal("transactions have no bound")
 			}
 		}

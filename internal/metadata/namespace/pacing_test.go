@@ -25,7 +25,7 @@ func TestOneLeaseEndsAndTheNextOpensBesideACommitThatFails(t *testing.T) {
 	command := b.request(three(), ifVersion(9, put("a", "a")))
 	command.AlsoReserve = &pb.Reserve{LifeMs: 1000}
 	command.AlsoEnd = []*pb.EndLease{{Lease: old}, {Lease: renewed, RenewalsSeen: new(uint64(0))}}
-	result, open := b.apply(command), b.machine.leases.open
+	result, open := b.apply(command), b.machine.leases.Open
 	if result.Error == nil || result.Reserved.GetLease().GetId() != b.index || open[b.index] == nil || open[old] != nil || open[renewed] == nil {
 		t.Fatalf("got %v, and the leases are %v", result, open)
 	}

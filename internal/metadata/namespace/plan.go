@@ -241,7 +241,7 @@ func (p *plan) noteAbsent(change *varvepb.Change) {
 	}
 	p.checkCondition(change.Path, judged.file(change.Path), change.IfVersion)
 	if p.absent == nil {
-		p.absent = errAbsentFor(p.leases.open[p.lease].GetTransaction(), sourcePath(change))
+		p.absent = errAbsentFor(p.leases.Open[p.lease].GetTransaction(), sourcePath(change))
 	}
 }
 

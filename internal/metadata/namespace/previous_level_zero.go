@@ -23,7 +23,7 @@ func (s step) addFallback(row *pb.Fallback) {
 	for i, shard := range pack.Shards {
 		id := cmp.Or(shard.Replacement, pack.Id)
 		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return samePack(cmp.Or(other.Replacement, pack.Id), id) }) {
-			s.Batch.Put(binary.BigEndian.AppendUint64(schema.IdKey(schema.Fallbacks, id), s.Index), row)
+			s.Batch.Put(binary.BigEndian.AppendUint64(schema.IDKey(schema.Fallbacks, id), s.Index), row)
 			s.Header.Fallbacks++
 		}
 	}

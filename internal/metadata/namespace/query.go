@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -331,7 +332,7 @@ func (q query) find(find *pb.Find) (found []bool, err error) {
 func (q query) describe() *varvepb.Namespace {
 	h, open := q.header, q.header.Open
 	if open == nil {
-		open = totalsOf(OpenLeases(q.rows)).counts()
+		open = leases.Load(q.rows).Counts()
 	}
 	return &varvepb.Namespace{
 		Head: h.Head, Oldest: h.Oldest, Settings: h.Settings, LoggedMs: q.loggedMs, Files: h.Files, Bytes: h.Bytes,
@@ -349,7 +350,7 @@ func (q query) listTransactions(asked *pb.ListTransactions) *varvepb.ListTransac
 }
 
 func (q query) transactions(branches bool) (list []*varvepb.Transaction) {
-	for _, lease := range OpenLeases(q.rows) {
+	for _, lease := range leases.ReadOpen(q.rows) {
 		if t := lease.Transaction; t != nil && t.Branch == branches {
 			list = append(list, DescribeTransaction(lease, q.loggedMs))
 		}

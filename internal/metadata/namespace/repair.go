@@ -54,7 +54,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 	if err := s.checkLease(id, bytes); err != nil {
 		return err
 	}
-	if s.Rows.Get(schema.IdKey(schema.Replacements, id), &blockpb.PackId{}) {
+	if s.Rows.Get(schema.IDKey(schema.Replacements, id), &blockpb.PackId{}) {
 		return errors.New("a replacement's name has been used before")
 	}
 	others := slices.DeleteFunc(slices.Clone(after), func(shard *blockpb.Shard) bool { return slices.Contains(replacement.New, shard) })
@@ -65,7 +65,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 		others = append(others, shard)
 	}
 
-	s.spend(id.Lease, bytes)
+	s.leases.Spend(id.Lease, bytes, s.Header.LoggedMs)
 	if slices.ContainsFunc(before, faulty) && !slices.ContainsFunc(after, faulty) {
 		s.Header.FaultyPacks--
 	}
@@ -73,7 +73,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 	pack.Shards = after
 	s.addToLayout(pack)
 	s.Batch.Put(schema.PackKey(pack.Id), row)
-	s.Batch.Put(schema.IdKey(schema.Replacements, id), pack.Id)
+	s.Batch.Put(schema.IDKey(schema.Replacements, id), pack.Id)
 	dropped := slices.DeleteFunc(before, func(shard *blockpb.Shard) bool { return slices.Contains(after, shard) })
 	s.unname(flatten(nil, pack.Id, dropped), flatten(nil, pack.Id, after))
 	s.resumeStagedCommit(pack.Id)

@@ -18,7 +18,7 @@ import (
 
 // excuses reports whether a path may have failed a condition, or be absent, only because of the first run or what came after it.
 func (p *plan) excuses(path string) bool {
-	t := p.leases.open[p.lease].GetTransaction()
+	t := p.leases.Open[p.lease].GetTransaction()
 	if !seesFirstRun(t) {
 		return false
 	} else if intent := intentAt(p.Rows, p.lease, path); intent != nil {
@@ -36,7 +36,7 @@ func (p *plan) excuses(path string) bool {
 // excusesCondition leaves one that is in doubt to fail if the write takes other files, since the key could not be compared without those.
 // None is in doubt if the first run's refusals are known.
 func (p *plan) excusesCondition(path string) bool {
-	t := p.leases.open[p.lease].GetTransaction()
+	t := p.leases.Open[p.lease].GetTransaction()
 	if !seesFirstRun(t) || t.Repeat.Awaited == nil && slices.ContainsFunc(p.whole, takesFiles) && p.base.file(path).GetBirth() != t.Repeat.Version {
 		return false
 	}
@@ -51,7 +51,7 @@ func seesFirstRun(t *pb.Transaction) bool { return t.GetRepeat() != nil && t.Bas
 
 // excuseSource follows a change that has found nothing to take. It reports whether the first run may have taken that.
 func (p *plan) excuseSource(change *varvepb.Change) (excused bool, _ error) {
-	t := p.leases.open[p.lease].GetTransaction()
+	t := p.leases.Open[p.lease].GetTransaction()
 	if !seesFirstRun(t) || sourceRef(change) != "" {
 		return false, nil
 	}
@@ -63,7 +63,7 @@ func (p *plan) excuseSource(change *varvepb.Change) (excused bool, _ error) {
 	if !change.Recursive && (made.GetBirth() == t.Repeat.Version || intentAt(p.Rows, p.lease, change.Path).GetRetaken()) && p.excuses(sourcePath(change)) {
 		return true, p.reuse(change.Path, change.Path, made, nil)
 	}
-	if p.excusesFolder(p.leases.open[p.lease], change) {
+	if p.excusesFolder(p.leases.Open[p.lease], change) {
 		return true, p.retake(change, "")
 	}
 	return false, nil
@@ -82,13 +82,13 @@ func (s step) excusesFolder(lease *pb.Lease, change *varvepb.Change) bool {
 
 // isRetaking reports whether a job goes on in the folder that it writes, which only retake's does.
 func (p *plan) isRetaking(change *varvepb.Change, from string) bool {
-	t := p.leases.open[p.lease].GetTransaction()
+	t := p.leases.Open[p.lease].GetTransaction()
 	return seesFirstRun(t) && from != "" && change.GetCopy() != nil && sourceRef(change) == "" && strings.HasPrefix(from, change.Path)
 }
 
 // retake stands in for the copy or move of a folder that is gone. It writes again what the first run has left in the other.
 func (p *plan) retake(change *varvepb.Change, from string) error {
-	made, w := p.leases.open[p.lease].Transaction.Repeat.Version, p.base.walk(change.Path, from)
+	made, w := p.leases.Open[p.lease].Transaction.Repeat.Version, p.base.walk(change.Path, from)
 	defer w.close()
 	p.retakes = true
 	for next := w.peek(); next != ""; next = w.peek() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -40,12 +41,12 @@ func (b *rig) beginAgain() *pb.Result {
 
 func (b *rig) wantAlreadyCommitted(version uint64) {
 	b.t.Helper()
-	leases := len(b.machine.leases.open)
+	leases := len(b.machine.leases.Open)
 	err := b.beginAgain().Error
 	if err.GetCode() != errs.Invalid || err.CommittedVersion != version || !strings.Contains(err.Message, fmt.Sprint("has made version ", version)) {
 		b.t.Fatalf("the beginning of a late repeat gets %v", err)
 	}
-	if len(b.machine.leases.open) > leases {
+	if len(b.machine.leases.Open) > leases {
 		b.t.Fatalf("the refusal has left a transaction open")
 	}
 }
@@ -202,10 +203,10 @@ func TestAnUploadExpiresWithItsTransaction(t *testing.T) {
 	aborted, open := b.beginWith(&pb.Begin{LifeMs: maxTransactionLifeMs}), b.beginWith(&pb.Begin{LifeMs: maxTransactionLifeMs})
 	idle := map[string]bool{b.openUpload("", aborted, 1<<20): true, b.openUpload("", open, 1<<20): false}
 	b.wantCode(b.endWithAbort(aborted), "")
-	b.must(b.machine.leases.checkTotals())
+	b.must(b.machine.leases.CheckTotals())
 	b.restart()
-	for _, lease := range b.machine.leases.open {
-		if Idle(lease, lease.RenewedMs+1) != idle[lease.Transaction.GetRef()] {
+	for _, lease := range b.machine.leases.Open {
+		if leases.Idle(lease, lease.RenewedMs+1) != idle[lease.Transaction.GetRef()] {
 			t.Errorf("a millisecond later there is %v", lease)
 		}
 	}

@@ -25,7 +25,7 @@ func repeats(t, first *pb.Transaction) bool {
 
 // follows reports whether a commit repeats one that waits ahead of it.
 func (m *Machine) follows(lease uint64) bool {
-	t := m.leases.open[lease].GetTransaction()
+	t := m.leases.Open[lease].GetTransaction()
 	if !repeatable(t) {
 		return false
 	}
@@ -33,7 +33,7 @@ func (m *Machine) follows(lease uint64) bool {
 		if ahead == lease {
 			break
 		}
-		if repeats(t, m.leases.open[ahead].Transaction) {
+		if repeats(t, m.leases.Open[ahead].Transaction) {
 			return true
 		}
 	}

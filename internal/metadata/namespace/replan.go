@@ -95,7 +95,7 @@ func (s step) replan(lease *pb.Lease, l *pb.StagedCommit) {
 	b, before := s.Budget(), len(l.Stale)
 	b.Extend(1)
 	for len(l.Stale) > 0 && lease.Transaction.Failure == nil {
-		s.leases.renew(lease, s.Header.LoggedMs)
+		s.leases.Renew(lease, s.Header.LoggedMs)
 		if !s.replanPath(lease, l, b) {
 			break
 		}

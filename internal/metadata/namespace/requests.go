@@ -107,13 +107,13 @@ func (s step) recordLate(id *varvepb.RequestId, result *pb.Result) {
 
 func (s step) waitsToCommit(id *varvepb.RequestId) bool {
 	return slices.ContainsFunc(s.Header.Committing, func(lease uint64) bool {
-		return sameRequest(s.leases.open[lease].Transaction.Commit.RequestId, id)
+		return sameRequest(s.leases.Open[lease].Transaction.Commit.RequestId, id)
 	})
 }
 
 func (s step) waitsForJob(id *varvepb.RequestId) bool {
 	return slices.ContainsFunc(s.Header.Working, func(lease uint64) bool {
-		waiter := waiterOf(s.leases.open[lease].Transaction)
+		waiter := waiterOf(s.leases.Open[lease].Transaction)
 		return waiter != nil && sameRequest(waiter.Request, id)
 	})
 }

@@ -25,7 +25,7 @@ func (m *Machine) paused(lease uint64) bool {
 	if !m.shortOfRoom {
 		return false
 	}
-	t := m.leases.open[lease].Transaction
+	t := m.leases.Open[lease].Transaction
 	return t.Kind == pb.Transaction_KIND_LONG && len(t.Jobs) > 0 && !t.Jobs[0].OnTrial && m.lacksRoom(t.Jobs[0])
 }
 
@@ -76,7 +76,7 @@ func foldBytes(path string, intent *pb.Intent, before *pb.File) uint64 {
 func (m *Machine) OwedBytes() uint64 {
 	bytes := m.owedToCommit()
 	for _, lease := range m.header.Working {
-		if jobs := m.leases.open[lease].GetTransaction().GetJobs(); len(jobs) > 0 && m.header.SealIndex == 0 {
+		if jobs := m.leases.Open[lease].GetTransaction().GetJobs(); len(jobs) > 0 && m.header.SealIndex == 0 {
 			bytes += jobs[0].OwedBytes
 		}
 	}

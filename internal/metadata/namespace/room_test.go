@@ -52,7 +52,7 @@ func TestAJobThatRunsShortOfRoomIsAnsweredAndHoldsUpNoDeletion(t *testing.T) {
 	overLargeFolder(t, lastFile, func(b *rig, ref string) {
 		copying := b.awaitedWrite(ref, folderCopy("e/", false))
 		b.apply(copying)
-		txn := b.machine.leases.open[b.machine.header.Working[0]].Transaction
+		txn := b.machine.leases.Open[b.machine.header.Working[0]].Transaction
 		for txn.Intents == 0 {
 			b.apply(advancing())
 		}
@@ -78,7 +78,7 @@ func TestAJobThatLevelOneHasTriedPausesUnharmedAndHoldsUpNoDeletion(t *testing.T
 		overLargeFolderAt(t, level.One, lastFile, func(b *rig, ref string) {
 			copying := b.awaitedWrite(ref, folderCopy("e/", false))
 			b.apply(copying)
-			intents := func() uint64 { return uint64(b.machine.leases.open[b.machine.header.Working[0]].Transaction.Intents) }
+			intents := func() uint64 { return uint64(b.machine.leases.Open[b.machine.header.Working[0]].Transaction.Intents) }
 			for intents() == 0 {
 				b.apply(advancing())
 			}

@@ -384,7 +384,7 @@ func (s *sim) passSomeTime() {
 }
 
 func (s *sim) endSomeLease() {
-	if open := s.machine.leases.open; len(open) > 0 {
+	if open := s.machine.leases.Open; len(open) > 0 {
 		id := oneOf(s, keysOf(open)...)
 		s.send(&pb.Command{Op: &pb.Command_EndLease{EndLease: &pb.EndLease{Lease: id, RenewalsSeen: oneOf(s, nil, new(open[id].Renewals))}}})
 	}

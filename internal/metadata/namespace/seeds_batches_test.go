@@ -100,7 +100,7 @@ func (s *sim) liesOutside(packs []*blockpb.Pack, b *blockpb.Block) (came bool) {
 }
 
 func (s *sim) publishedBytes() (bytes uint64) {
-	for _, lease := range s.machine.leases.open {
+	for _, lease := range s.machine.leases.Open {
 		bytes += lease.PublishedBytes
 	}
 	return bytes

@@ -150,7 +150,7 @@ func (s *sim) contestSome() {
 			s.touch(oneOf(s, append(keysOf(t.edits), s.drawPath(s.seenBy(t)))...))
 		}
 		// A query comes between batches, when the transaction's row is up to date.
-		if _, unsaved := s.machine.leases.changed[t.lease]; s.open[t.ref] == t && !t.busy && !unsaved {
+		if s.open[t.ref] == t && !t.busy && !s.machine.leases.IsUnsaved(t.lease) {
 			got, want := reviewed(&s.batch.Reader, s.machine.header, t.ref, 1+i*40), s.resolve(t, "").lost
 			if !slices.Equal(got, want) {
 				breakf("the review of %s marks %q, want %q", t.ref, got, want)

@@ -192,7 +192,7 @@ func (s *sim) relieving(mostBytes uint64) *pb.Command {
 			// At level 0 a pack that has been repaired has a row for each ID in its shards' names, and the others may have ended.
 			own := place.CloneVT()
 			own.Pack.Shards = slices.DeleteFunc(own.Pack.Shards, func(shard *blockpb.Shard) bool {
-				return len(found.Key) == fallbackKeyBytes && !bytes.HasPrefix(found.Key, schema.IdKey(schema.Fallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
+				return len(found.Key) == fallbackKeyBytes && !bytes.HasPrefix(found.Key, schema.IDKey(schema.Fallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
 			})
 			s.checkOnDisks(own)
 			s.reachIf(slices.ContainsFunc(place.Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil }), "fallback was repaired")

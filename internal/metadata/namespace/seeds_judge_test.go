@@ -172,7 +172,7 @@ func (s *sim) changeSnapshots(command *pb.Command) ending {
 }
 
 func (s *sim) noteEndLease(end *pb.EndLease) {
-	if end.RenewalsSeen != nil && *end.RenewalsSeen != s.machine.leases.open[end.Lease].GetRenewals() {
+	if end.RenewalsSeen != nil && *end.RenewalsSeen != s.machine.leases.Open[end.Lease].GetRenewals() {
 		return
 	}
 	delete(s.gatewayLeases, end.Lease)
@@ -350,12 +350,12 @@ func (s *sim) observeExpiry(command *pb.Command) {
 }
 
 func (s *sim) checkHeader() {
-	mustHold(s.machine.leases.checkTotals())
+	mustHold(s.machine.leases.CheckTotals())
 	h, head, bytes := s.machine.header, s.history[s.newest()].files, uint64(0)
 	for _, file := range head {
 		bytes += file.size()
 	}
-	got := [...]uint64{h.Head, h.Files, h.Bytes, h.Snapshots, h.LoggedMs, uint64(len(s.machine.leases.open))}
+	got := [...]uint64{h.Head, h.Files, h.Bytes, h.Snapshots, h.LoggedMs, uint64(len(s.machine.leases.Open))}
 	want := [...]uint64{s.newest(), uint64(len(head)), bytes, uint64(len(s.snapshots)), s.nowMs, uint64(len(s.open) + len(s.gatewayLeases))}
 	if got != want {
 		breakf("head, files, bytes, snapshots, time and leases are %v, want %v", got, want)

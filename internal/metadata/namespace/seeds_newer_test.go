@@ -174,7 +174,7 @@ func (s *sim) askStores(command *pb.Command) {
 		commit.AskedHead = new(s.newest())
 	}
 	if putsBack && t != nil {
-		p.tree, commit.AskedStamp = s.seenBy(t), Stamp(s.machine.leases.open[t.lease])
+		p.tree, commit.AskedStamp = s.seenBy(t), Stamp(s.machine.leases.Open[t.lease])
 	}
 	for _, change := range commit.Changes {
 		p.add(change)
@@ -231,7 +231,7 @@ func (s *sim) turnedBack(commit *pb.Commit, result *pb.Result) bool {
 		return false
 	}
 	t := s.open[commit.Transaction]
-	written := len(commit.AskedStamp) > 0 && !slices.Equal(commit.AskedStamp, Stamp(s.machine.leases.open[t.lease]))
+	written := len(commit.AskedStamp) > 0 && !slices.Equal(commit.AskedStamp, Stamp(s.machine.leases.Open[t.lease]))
 	if result.Error.GetCode() != errs.Unavailable || result.Error.Settled || !written && (commit.AskedHead == nil || *commit.AskedHead == s.newest()) {
 		breakf("got %v, and nothing has overtaken it", result)
 	}
@@ -418,7 +418,7 @@ func (s *sim) observeNewer(t *modelTxn) {
 	if s.newer == nil {
 		return
 	}
-	inside, l := s.machine.leases.open[t.lease].GetTransaction(), s.machine.header.StagedCommit
+	inside, l := s.machine.leases.Open[t.lease].GetTransaction(), s.machine.header.StagedCommit
 	t.metFold = t.metFold || l.GetVersion() > 0
 	if t.writing != nil && len(inside.GetJobs()) == 0 && s.newer.short && s.outcomeOf(t.writing.Request).Error.GetCode() == errs.Full {
 		was := s.newer.undo[t]

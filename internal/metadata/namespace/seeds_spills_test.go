@@ -109,7 +109,7 @@ func (s *sim) mayHoldUp(all edits) bool {
 
 // overfillsJobs reports whether a spill has no room for the jobs of a write.
 func (s *sim) overfillsJobs(t *modelTxn, commit *pb.Commit) bool {
-	jobs := len(s.machine.leases.open[t.lease].Transaction.Jobs)
+	jobs := len(s.machine.leases.Open[t.lease].Transaction.Jobs)
 	for _, c := range commit.Changes {
 		if c.Change.Recursive {
 			jobs++
@@ -150,7 +150,7 @@ func (r reader) checkSpills() {
 	for _, in := range r.spillSights() {
 		list := &pb.List{Recursive: true}
 		r.ask(&pb.Query{Ref: in.ref, Op: &pb.Query_List{List: list}}, errs.Invalid)
-		inside := treeOf(r.rows, r.machine.header, r.machine.leases.open[r.open[in.ref].lease])
+		inside := treeOf(r.rows, r.machine.header, r.machine.leases.Open[r.open[in.ref].lease])
 		page, err := inside.list(list)
 		if mustHold(err); !slices.EqualFunc(page.Files, keysOf(in.files), func(f *varvepb.File, path string) bool { return f.Path == path }) {
 			breakf("%s holds %v, want %v", in.ref, page.Files, keysOf(in.files))
@@ -245,7 +245,7 @@ func (s *sim) fillJobs() {
 	nothing.Change.Recursive, nothing.Change.GetDelete().MissingOk = true, true
 	s.write(t.ref, slices.Repeat([]*pb.Change{nothing}, MaxPieceChanges)...)
 	s.write(t.ref, nothing, s.putting(s.drawPath(nil)))
-	jobs := func() int { return len(s.machine.leases.open[t.lease].GetTransaction().GetJobs()) }
+	jobs := func() int { return len(s.machine.leases.Open[t.lease].GetTransaction().GetJobs()) }
 	before := jobs()
 	s.advanceOnce()
 	s.reachIf(jobs() < before-1, "jobs share an entry")

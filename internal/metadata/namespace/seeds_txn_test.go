@@ -107,7 +107,7 @@ func (s *sim) judgeWrite(command *pb.Command) *pb.Result {
 	if s.turnedBack(commit, result) {
 		return result
 	}
-	inside := s.machine.leases.open[t.lease].GetTransaction()
+	inside := s.machine.leases.Open[t.lease].GetTransaction()
 	if full && inside.GetFailure() == nil {
 		s.reached["jobs full"] = true
 		return wantInProgress(result, errs.Overloaded)
@@ -294,7 +294,7 @@ func (s *sim) uploadsAreWhole(t *modelTxn) bool {
 
 // observe judges what the last entry did to a transaction without being asked: its jobs, and its staged commit.
 func (s *sim) observe(t *modelTxn) {
-	inside := s.machine.leases.open[t.lease].GetTransaction()
+	inside := s.machine.leases.Open[t.lease].GetTransaction()
 	s.observeArrays(t)
 	if t.writing != nil && len(inside.GetJobs()) == 0 {
 		wantEnding(s.outcomeOf(t.writing.Request), ending{})

@@ -7,14 +7,14 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const (
-	minBlockBytes      = 4 << 10
-	minStagedBytes     = 1 << 20
-	defaultStagedBytes = 16 << 30
+	minBlockBytes  = 4 << 10
+	minStagedBytes = 1 << 20
 	// longestComparedMs is about 292 years. The Go client cannot tell longer times apart, so it could never name one.
 	longestComparedMs = (1<<63 - 1) / 1_000_000
 )
@@ -36,7 +36,7 @@ func FirstSettings(asked *varvepb.Settings, stores int) (*varvepb.Settings, erro
 		Copies:         usualCopies(),
 		Stripe:         usualStripe(),
 		BlockSize:      new(uint32(block.MaxBytes)),
-		MaxStagedBytes: new(uint64(defaultStagedBytes)),
+		MaxStagedBytes: new(uint64(leases.DefaultStagedBytes)),
 	}, asked)
 	return settings, checkSettings(settings, asked, stores)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -16,7 +17,7 @@ func TestSeveralKeysLeaveAHoldToAnother(t *testing.T) {
 	}
 	for key := range 5 {
 		for hold(fmt.Sprint("greedy", key)) == nil {
-			if len(b.machine.leases.open) > maxOpenLeases {
+			if len(b.machine.leases.Open) > leases.MaxOpenLeases {
 				t.Fatal("holds have no bound")
 			}
 		}
@@ -31,18 +32,18 @@ func TestThePlacesThatAreKeptForKeysHaveABoundAndLeavePublishesTheirs(t *testing
 	for key := 0; ; key++ {
 		taken := 0
 		for ; b.apply(b.sizedBegin(fmt.Sprint(key), 0)).Error == nil; taken++ {
-			if len(b.machine.leases.open) > 2*maxOpenLeases {
+			if len(b.machine.leases.Open) > 2*leases.MaxOpenLeases {
 				t.Fatal("transactions have no bound")
 			}
 		}
-		if taken < keptForEachKey {
+		if taken < leases.KeptForEachKey {
 			if key < 4000 {
 				t.Errorf("key %d got %d transactions", key, taken)
 			}
 			break
 		}
 	}
-	for range leasesKept {
+	for range leases.LeasesKept {
 		b.wantCode(b.apply(sharedReserve(0, 0)).Error, "")
 	}
 	b.wantCode(b.apply(sharedReserve(0, 0)).Error, errs.Overloaded)

@@ -90,7 +90,7 @@ func (s step) watchSources(lease *pb.Lease) (behind uint64) {
 	if t.Sources == nil {
 		return 0
 	}
-	s.leases.renew(lease, s.Header.LoggedMs)
+	s.leases.Renew(lease, s.Header.LoggedMs)
 	for _, source := range t.Sources.Listed {
 		if ref, _ := names.ParseRef(source.Ref); ref.Snapshot != "" {
 			_, err := readSnapshot(s.Rows, ref.Snapshot)

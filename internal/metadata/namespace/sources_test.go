@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -316,7 +317,7 @@ func TestRepeatsWithoutAKeyDoNotSlowTheFirstAndAreEachCarriedOut(t *testing.T) {
 		}
 		b.nowMs += 10_000 // Those in line must outlast their leases.
 		for _, lease := range b.machine.header.Committing {
-			if Idle(b.machine.leases.open[lease], b.nowMs) {
+			if leases.Idle(b.machine.leases.Open[lease], b.nowMs) {
 				t.Fatal("a commit that waits is idle")
 			}
 		}

@@ -287,8 +287,8 @@ func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
 		if !lease.Transaction.Branch {
 			lease.BudgetBytes += uint64(pack.Size)
 			// An implicit transaction learns only here that its upload has gone beyond the cap.
-			lease.Uncapped = lease.Uncapped || s.leases.open[pack.Id.Lease].GetUncapped()
-			s.leases.update(lease.Id, s.leases.open[lease.Id])
+			lease.Uncapped = lease.Uncapped || s.leases.Open[pack.Id.Lease].GetUncapped()
+			s.leases.Retotal(lease.Id)
 		}
 		for _, b := range pack.Blocks {
 			if key := schema.NumberTextKey(schema.Holds, lease.Id, b.Sha256); len(commit.Changes) == 0 && !schema.Marked(s.Rows, key) {
@@ -407,9 +407,9 @@ func (s step) work() {
 }
 
 func (s step) workOnce() {
-	lease := s.leases.open[s.Header.Working[0]]
+	lease := s.leases.Open[s.Header.Working[0]]
 	t := lease.Transaction
-	s.leases.renew(lease, s.Header.LoggedMs)
+	s.leases.Renew(lease, s.Header.LoggedMs)
 	p, job := s.planFor(lease, 1), t.Jobs[0]
 	trial := job.OnTrial
 	p.takesLost = job.Passed

@@ -100,7 +100,7 @@ func (s step) dropUnusedSpill(commit *pb.CommitTransaction) {
 		return
 	}
 	fate, _ := readFate(s.Rows, s.Header, commit.Transaction)
-	if lease := s.leases.open[fate.GetLease()]; lease != nil && lease.Transaction.Commit == nil {
+	if lease := s.leases.Open[fate.GetLease()]; lease != nil && lease.Transaction.Commit == nil {
 		s.discard(lease, nil)
 	}
 }
@@ -205,7 +205,7 @@ func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
 	s.recordLate(lease.Transaction.Commit.RequestId, result)
 	lease.Transaction.Commit, s.Header.Committing = nil, without(s.Header.Committing, lease.Id)
 	lease.Transaction.AskAgain, lease.Transaction.UnreadIndex = false, 0
-	s.leases.renew(lease, s.Header.LoggedMs)
+	s.leases.Renew(lease, s.Header.LoggedMs)
 	if l := s.Header.StagedCommit; l.GetLease() == lease.Id && l.Version == 0 {
 		s.Header.StagedCommit = nil
 	}
@@ -245,7 +245,7 @@ func (s step) advanceStagedCommit() {
 		s.foldSome(l, s.Budget())
 		return
 	}
-	lease := s.leases.open[l.Lease]
+	lease := s.leases.Open[l.Lease]
 	t := lease.Transaction
 	caughtUp := s.gainOnSources(lease)
 	if s.replan(lease, l); s.prejudgeTransaction(lease, t.Commit) != nil || len(l.Stale) > 0 || !caughtUp {

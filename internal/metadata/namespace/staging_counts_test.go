@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -39,7 +40,7 @@ func TestThePartsOfAnUploadDrawOnWhatItsTransactionHasReservedAndOnNoMore(t *tes
 		if b.wantCode(b.writeInto(into, completion()).Error, ""); b.describe().StagedBytes != 90*mib {
 			t.Fatalf("%d bytes are staged", b.describe().StagedBytes)
 		}
-		b.must(b.machine.leases.checkTotals())
+		b.must(b.machine.leases.CheckTotals())
 	}
 }
 
@@ -50,7 +51,7 @@ func TestWhatIsOnlyAnnouncedStaysUnderTheDefaultCap(t *testing.T) {
 		last = b.reserveFor("", "", 300<<20)
 		b.wantCode(last.Error, "")
 	}
-	if staged := b.describe().StagedBytes; staged > defaultStagedBytes {
+	if staged := b.describe().StagedBytes; staged > leases.DefaultStagedBytes {
 		t.Fatalf("%d bytes are staged", staged)
 	}
 	b.wantCode(b.reserve(&pb.Reserve{Lease: last.Lease.Id, NeedBytes: 300 << 20}).Error, "")

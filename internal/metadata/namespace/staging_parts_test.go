@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -12,21 +13,21 @@ func (b *rig) openUpload(holder, into string, bytes uint64) string {
 	ref := b.beginWith(&pb.Begin{LifeMs: 60_000, Holder: holder, Upload: &pb.Upload{Path: "big", Transaction: into}})
 	if bytes > 0 {
 		b.wantVersion(b.writeInto(ref, asObject(put("00001", ref))), 0)
-		for _, lease := range b.machine.leases.open {
+		for _, lease := range b.machine.leases.Open {
 			if lease.Transaction.GetRef() == ref {
 				lease.BudgetBytes = bytes
-				b.machine.leases.renew(lease, lease.RenewedMs)
+				b.machine.leases.Renew(lease, lease.RenewedMs)
 			}
 		}
 	}
-	b.must(b.machine.leases.checkTotals())
+	b.must(b.machine.leases.CheckTotals())
 	return ref
 }
 
 func TestAJobThatDiesWithAnOpenUploadFallsIdle(t *testing.T) {
 	b := newRig(t)
 	b.openUpload("lab", b.apply(b.sizedBegin("lab", checkpointBytes)).Outcome.Transaction, 1<<20)
-	b.nowMs += IdleAfterMs + 1
+	b.nowMs += leases.IdleAfterMs + 1
 	b.wantCode(b.apply(b.sizedBegin("lab", checkpointBytes)).Error, errs.Overloaded)
 	b.restart()
 	b.wantCode(b.apply(b.sizedBegin("lab", checkpointBytes)).Error, errs.Overloaded)
@@ -38,7 +39,7 @@ func TestASlowPartKeepsItsWholeJobActive(t *testing.T) {
 		into := b.apply(b.sizedBegin("lab", size)).Outcome.Transaction
 		part := b.reserveFor("lab", b.openUpload("lab", into, 0), 5<<30)
 		b.openUpload("lab", into, checkpointBytes)
-		b.nowMs += IdleAfterMs + 1
+		b.nowMs += leases.IdleAfterMs + 1
 		b.wantCode(b.reserveFor("lab", "", checkpointBytes).Error, "")
 		b.endLease(part.Lease.Id, nil)
 		b.wantCode(b.reserveFor("lab", "", checkpointBytes).Error, errs.Overloaded)
@@ -70,6 +71,6 @@ func TestAPartAtTheCapIsAsOldAsItsTransaction(t *testing.T) {
 		}
 		b.wantCode(b.reserveFor(key, ofOlder, need).Error, "")
 		b.wantCode(b.endWithAbort(older), "")
-		b.must(b.machine.leases.checkTotals())
+		b.must(b.machine.leases.CheckTotals())
 	}
 }

@@ -6,11 +6,12 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // largeRoom is what the default cap has for large uploads.
-const largeRoom = defaultStagedBytes - defaultStagedBytes/KeptShare
+const largeRoom = leases.DefaultStagedBytes - leases.DefaultStagedBytes/leases.KeptShare
 
 func (b *rig) sizedBegin(holder string, bytes uint64) *pb.Command {
 	return &pb.Command{Request: b.newID(), Op: &pb.Command_Begin{Begin: &pb.Begin{Holder: holder, LifeMs: 3600_000, ReserveBytes: bytes}}}
@@ -24,15 +25,15 @@ func TestALoneJobLeavesRoomToOthers(t *testing.T) {
 	b := newRig(t)
 	b.wantCode(b.apply(b.sizedBegin("greedy", largeRoom)).Error, "")
 	b.wantVersion(b.commit(put("a", "x")), 1)
-	b.nowMs += 2 * IdleAfterMs
+	b.nowMs += 2 * leases.IdleAfterMs
 	b.wantCode(b.apply(b.sizedBegin("greedy", largeRoom/64)).Error, "")
 	b.wantCode(b.apply(b.sizedBegin("modest", largeRoom/64)).Error, "")
 }
 
 func TestSpareIsGivenBackForALargeUploadAndReturnsLater(t *testing.T) {
-	const spare = defaultStagedBytes / 64
+	const spare = leases.DefaultStagedBytes / 64
 	b := newRig(t)
-	b.setCap(defaultStagedBytes, new(true))
+	b.setCap(leases.DefaultStagedBytes, new(true))
 	var shared []uint64
 	for range 8 {
 		shared = append(shared, b.apply(sharedReserve(0, spare)).Lease.Id)
@@ -55,7 +56,7 @@ func TestSpareIsGivenBackForALargeUploadAndReturnsLater(t *testing.T) {
 	large := b.apply(b.sizedBegin("large", largeRoom))
 	b.wantCode(large.Error, "")
 	b.wantCode(b.apply(&pb.Command{Op: &pb.Command_Abort{Abort: &pb.Abort{Transaction: large.Outcome.Transaction}}}).Error, "")
-	b.nowMs += littleSpareForMs
+	b.nowMs += leases.LittleSpareForMs
 	if got := b.apply(sharedReserve(0, spare)).Lease.BudgetBytes; got != spare {
 		t.Errorf("a shared lease gets %d bytes long afterwards", got)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -36,7 +37,7 @@ func TestAJobThatIsBeingWrittenIsBoundedOnlyByTheQuota(t *testing.T) {
 	b.restart()
 	b.wantCode(b.reserveFor("lab", growing, 1).Error, errs.Full)
 	b.wantCode(b.reserveFor("lab", sized.Outcome.Transaction, checkpointBytes).Error, "")
-	if got := b.describe(); got.StagedBytes != 3*checkpointBytes || got.StagedBytes-got.UncappedBytes > defaultStagedBytes/largeJobShare {
+	if got := b.describe(); got.StagedBytes != 3*checkpointBytes || got.StagedBytes-got.UncappedBytes > leases.DefaultStagedBytes/leases.LargeJobShare {
 		t.Errorf("it is described as %v", got)
 	}
 }
@@ -45,7 +46,7 @@ func TestAKeyThatHasAbandonedMuchStaysUnderTheCap(t *testing.T) {
 	for _, key := range []string{"lab", ""} {
 		b := newRig(t)
 		left := b.apply(b.sizedBegin(key, checkpointBytes)).Outcome.Transaction
-		b.nowMs += IdleAfterMs + 1
+		b.nowMs += leases.IdleAfterMs + 1
 		refusal := b.apply(b.sizedBegin(key, checkpointBytes)).Error
 		if b.wantCode(refusal, errs.Overloaded); !strings.Contains(refusal.Message, "txn ls") {
 			t.Errorf("it says %v", refusal)
@@ -57,7 +58,7 @@ func TestAKeyThatHasAbandonedMuchStaysUnderTheCap(t *testing.T) {
 
 		t.Log("It had only paused, and one long upload now keeps it active.")
 		b.wantCode(b.reserveFor(key, left, 2*checkpointBytes).Error, "")
-		b.nowMs += 10 * IdleAfterMs
+		b.nowMs += 10 * leases.IdleAfterMs
 		b.wantCode(b.apply(b.sizedBegin(key, checkpointBytes)).Error, "")
 	}
 }
@@ -69,7 +70,7 @@ func TestJobsThatVanishFillTheCapAndNoMore(t *testing.T) {
 			b.apply(b.sizedBegin(fmt.Sprint("crasher", i%keys), 64<<20))
 			b.nowMs += 700
 		}
-		if staged := b.describe().StagedBytes; staged > defaultStagedBytes || staged < largeRoom*7/8 {
+		if staged := b.describe().StagedBytes; staged > leases.DefaultStagedBytes || staged < largeRoom*7/8 {
 			t.Errorf("%d keys have left %d bytes", keys, staged)
 		}
 		for i := range 100 {
@@ -98,7 +99,7 @@ func TestACapThatIsHardStopsEveryJob(t *testing.T) {
 	b.wantCode(b.apply(b.sizedBegin("lab", 1<<30)).Error, errs.Full)
 	b.setCap(1<<30, new(false))
 	b.wantCode(b.apply(b.sizedBegin("lab", 1<<30)).Error, "")
-	b.setCap(defaultStagedBytes, new(true))
+	b.setCap(leases.DefaultStagedBytes, new(true))
 	b.wantCode(b.apply(b.sizedBegin("lab", checkpointBytes)).Error, errs.Full)
 
 	b = newRigAt(t, level.Zero)

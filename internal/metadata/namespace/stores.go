@@ -159,7 +159,7 @@ func (s step) learn(old, store *pb.Store) {
 		store.JoinedIndex, store.CrashIndex, store.JoinedAmong = old.JoinedIndex, old.CrashIndex, old.JoinedAmong
 	}
 	crashed := store.Crashes > 0 && (store.JoinedIndex == s.Index || store.Crashes > old.Crashes)
-	if crashed && !store.Absent && (old.GetLayouts() > 0 || len(s.leases.open) > 0) {
+	if crashed && !store.Absent && (old.GetLayouts() > 0 || len(s.leases.Open) > 0) {
 		store.CrashIndex = s.Index
 	}
 	store.Layouts, store.Used = old.GetLayouts(), old.GetUsed()

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -58,7 +59,7 @@ func numberOfRef(h *pb.Header, ref string) uint64 {
 
 func (s step) begin(begin *pb.Begin) *pb.Result {
 	readOnly := begin.GetKind() == pb.Transaction_KIND_READ_ONLY
-	if err := s.leases.mayBegin(begin.GetHolder(), readOnly, s.Header.Level); err != nil {
+	if err := s.leases.MayBegin(begin.GetHolder(), readOnly, s.Header.Level); err != nil {
 		return apply.Failed(err)
 	}
 	switch {
@@ -78,7 +79,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		begin.ReserveBytes = 0 // That may have taken the room.
 	}
 	base, err := s.baseOf(begin, firstRun)
-	uncapped, noRoom := s.mayReserve(begin.Holder, begin.ReserveBytes)
+	uncapped, noRoom := s.leasing().MayReserve(begin.Holder, begin.ReserveBytes)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom); err != nil {
 		return apply.Failed(err)
 	}
@@ -165,7 +166,7 @@ func (s step) open(lease *pb.Lease, base uint64) *pb.Result {
 	if t.CountsAbsences && !t.Branch && s.Header.Level < level.Three {
 		t.Refusals = &pb.Refusals{}
 	}
-	s.leases.renew(lease, s.Header.LoggedMs)
+	s.leases.Renew(lease, s.Header.LoggedMs)
 	s.Batch.Put(schema.TextKey(schema.Fates, t.Ref), &pb.Fate{Lease: s.Index})
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: base, Transaction: t.Ref}}
 }
@@ -201,11 +202,11 @@ func errExpired(ref string) error {
 // has not yet seen to that.
 func (s step) use(ref string) (*pb.Lease, error) {
 	fate, err := readFate(s.Rows, s.Header, ref)
-	lease := s.leases.open[fate.GetLease()]
+	lease := s.leases.Open[fate.GetLease()]
 	if err != nil || lease == nil {
 		return nil, cmp.Or(err, errExpired(ref))
 	}
-	if Idle(lease, s.Header.LoggedMs) {
+	if leases.Idle(lease, s.Header.LoggedMs) {
 		s.discard(lease, nil)
 		return nil, errExpired(ref)
 	}
@@ -216,7 +217,7 @@ func (s step) use(ref string) (*pb.Lease, error) {
 			return nil, err
 		}
 	}
-	s.leases.renew(lease, s.Header.LoggedMs)
+	s.leases.Renew(lease, s.Header.LoggedMs)
 	return lease, nil
 }
 
@@ -235,7 +236,7 @@ func (s step) abort(abort *pb.Abort) *pb.Result {
 	if err := s.checkMeant(ref, abort.GetBranchId(), fate, false); err != nil {
 		return apply.Failed(err)
 	}
-	switch lease := s.leases.open[fate.GetLease()]; {
+	switch lease := s.leases.Open[fate.GetLease()]; {
 	case lease != nil && abort.ByClient && lease.Transaction.Commit == nil && len(lease.Transaction.Jobs) == 0:
 		return apply.Failed(errs.New(errs.Conflict, "%s is a commit that is still being sent, and ends if its sender stops", ref))
 	case lease != nil && abort.ByClient:
@@ -292,7 +293,7 @@ func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 	s.addCleanup(schema.NumberKey(schema.Claims, lease.Id))
 	s.addCleanup(schema.NumberKey(schema.Changes, lease.Id))
 	s.Header.Working = without(s.Header.Working, lease.Id)
-	s.leases.end(lease.Id)
+	s.leases.End(lease.Id)
 }
 
 func without(leases []uint64, lease uint64) []uint64 {
@@ -351,7 +352,7 @@ func DescribeTransaction(lease *pb.Lease, loggedMs uint64) *varvepb.Transaction 
 		lifeMs, branchID = 0, new(lease.Id)
 	}
 	return &varvepb.Transaction{
-		Ref: t.GetRef(), Base: t.GetBase(), State: state, Changes: t.GetIntents() - t.GetVoidIntents(), StagedBytes: max(stagedBytes(lease), t.GetReservedBytes()),
+		Ref: t.GetRef(), Base: t.GetBase(), State: state, Changes: t.GetIntents() - t.GetVoidIntents(), StagedBytes: max(leases.StagedBytes(lease), t.GetReservedBytes()),
 		TtlMs: lifeMs, IdleMs: loggedMs - min(loggedMs, lease.RenewedMs), BeganUnixMs: t.GetBeganUnixMs(), Author: t.GetAuthor(),
 		BranchId: branchID,
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -53,7 +54,7 @@ func (s step) complete(o *pb.Object, version uint64) {
 		return
 	}
 	fate, _ := readFate(s.Rows, s.Header, o.Upload)
-	lease := s.leases.open[fate.GetLease()]
+	lease := s.leases.Open[fate.GetLease()]
 	u := lease.Transaction.Upload
 	s.addCleanup(schema.NumberKey(schema.Intents, lease.Id))
 	s.end(lease, &pb.Fate{
@@ -65,13 +66,13 @@ func (s step) complete(o *pb.Object, version uint64) {
 // expireUploadsInto comes before a transaction's end. Its uploads can never be completed, and would keep their parts staged for
 // the rest of its life, which may be a month.
 func (s step) expireUploadsInto(ref string) {
-	if s.Header.Level < level.Two || len(s.leases.uploadsInto[ref]) == 0 {
+	if s.Header.Level < level.Two || len(s.leases.UploadsInto[ref]) == 0 {
 		return
 	}
-	for _, id := range slices.Sorted(maps.Keys(s.leases.uploadsInto[ref])) {
-		upload := s.leases.open[id]
+	for _, id := range slices.Sorted(maps.Keys(s.leases.UploadsInto[ref])) {
+		upload := s.leases.Open[id]
 		upload.LifeMs = 1
-		s.leases.renew(upload, upload.RenewedMs)
+		s.leases.Renew(upload, upload.RenewedMs)
 	}
 }
 
@@ -80,7 +81,7 @@ func (s step) jobFor(u *pb.Upload) uint64 {
 	if s.Header.Level < level.Two {
 		return 0
 	}
-	if into := s.leases.open[s.leaseOf(u.GetTransaction())]; into != nil && !into.Transaction.Branch {
+	if into := s.leases.Open[s.leaseOf(u.GetTransaction())]; into != nil && !into.Transaction.Branch {
 		return into.Id
 	}
 	return 0
@@ -89,7 +90,7 @@ func (s step) jobFor(u *pb.Upload) uint64 {
 // payerFor returns the lease of the job that a write to a transaction or a multipart upload counts for, or 0.
 func (s step) payerFor(ref string) uint64 {
 	id := s.leaseOf(ref)
-	return cmp.Or(s.leases.open[id].GetForTransaction(), id)
+	return cmp.Or(s.leases.Open[id].GetForTransaction(), id)
 }
 
 // inheritParts comes before an upload is completed in a transaction. Its bytes are staged still, and are now that one's.
@@ -97,9 +98,9 @@ func (s step) inheritParts(into *pb.Lease, o *pb.Object) {
 	if o == nil || into.Transaction.Branch || s.Header.Level < level.Two {
 		return
 	}
-	upload := s.leases.open[s.leaseOf(o.Upload)]
-	into.BudgetBytes, into.Uncapped = into.BudgetBytes+stagedBytes(upload), into.Uncapped || upload.Uncapped
-	s.leases.renew(into, s.Header.LoggedMs)
+	upload := s.leases.Open[s.leaseOf(o.Upload)]
+	into.BudgetBytes, into.Uncapped = into.BudgetBytes+leases.StagedBytes(upload), into.Uncapped || upload.Uncapped
+	s.leases.Renew(into, s.Header.LoggedMs)
 }
 
 // lifeOf returns how long a new transaction may idle. An upload into another has that one's life, so that whoever renews
@@ -166,7 +167,7 @@ func (q query) locatePart(ref string, asked *pb.Locate) error {
 
 func listUploads(rows *tables.Reader, into string, asked *pb.ListUploads) *pb.Listing {
 	page := &pb.Listing{}
-	for _, lease := range OpenLeases(rows) {
+	for _, lease := range leases.ReadOpen(rows) {
 		t := lease.Transaction
 		u := t.GetUpload()
 		if u == nil || u.Transaction != into || !strings.HasPrefix(u.Path, asked.GetPrefix()) {

@@ -212,7 +212,7 @@ func (s step) meetStagedCommit(path string, before, after *pb.File) {
 		s.meetArray(l, path)
 		l = s.Header.StagedCommit
 	}
-	lease, passed, read := s.leases.open[l.Lease], checked(l, path), claimed(s.Rows, l.Lease, path)
+	lease, passed, read := s.leases.Open[l.Lease], checked(l, path), claimed(s.Rows, l.Lease, path)
 	if l.IntentsChecked && s.heedsArrays(lease.Transaction) {
 		s.meetGuards(l, lease, path)
 	}

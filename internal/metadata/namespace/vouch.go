@@ -55,11 +55,11 @@ func Questions(rows *tables.Reader) (open []Question) {
 func awaitsVouch(l *pb.StagedCommit) bool { return l.GetAskedIndex() != 0 && l.VouchedIndex == 0 }
 
 func (m *Machine) unread(lease uint64) bool {
-	return m.leases.open[lease].GetTransaction().GetUnreadIndex() != 0
+	return m.leases.Open[lease].GetTransaction().GetUnreadIndex() != 0
 }
 
 func (m *Machine) readyForCheck(lease uint64) bool {
-	return len(m.leases.open[lease].GetTransaction().GetJobs()) == 0 && !m.unread(lease) && !m.follows(lease)
+	return len(m.leases.Open[lease].GetTransaction().GetJobs()) == 0 && !m.unread(lease) && !m.follows(lease)
 }
 
 // commitCanAdvance reports whether some waiting commit needs more than the stores' word.
@@ -74,7 +74,7 @@ func (m *Machine) commitCanAdvance() bool {
 // It spares a spill its jobs too, since they add nothing to its fingerprint.
 func (s step) prejudgeUnread() {
 	for _, id := range slices.Clone(s.Header.Committing) {
-		lease := s.leases.open[id]
+		lease := s.leases.Open[id]
 		if t := lease.Transaction; s.unread(id) && len(t.Jobs) == 0 || repeatable(t) && len(t.Jobs) > 0 {
 			s.prejudgeTransaction(lease, t.Commit)
 		}
@@ -114,7 +114,7 @@ func (s step) narrowQuestion(l *pb.StagedCommit, answered bool) (gains bool) {
 }
 
 func (s step) vouch(v *pb.Vouch) *pb.Result {
-	lease, l := s.leases.open[v.GetLease()], s.Header.StagedCommit
+	lease, l := s.leases.Open[v.GetLease()], s.Header.StagedCommit
 	t := lease.GetTransaction()
 	first := s.unread(v.GetLease()) && t.UnreadIndex == v.AskedIndex
 	second := t.GetCommit() != nil && awaitsVouch(l) && l.Lease == v.Lease && l.AskedIndex == v.AskedIndex
@@ -125,7 +125,7 @@ func (s step) vouch(v *pb.Vouch) *pb.Result {
 		s.refuseUnconfirmed(lease, t.Commit, v.Unconfirmed)
 	case first:
 		t.UnreadIndex = 0
-		s.leases.renew(lease, s.Header.LoggedMs)
+		s.leases.Renew(lease, s.Header.LoggedMs)
 	default:
 		l.VouchedIndex = s.Index
 	}

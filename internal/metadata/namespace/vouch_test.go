@@ -23,7 +23,7 @@ func (s spilled) question(unread bool) *pb.Vouch {
 	for s.advance(); s.machine.Progress().Urgent; {
 		s.advance()
 	}
-	lease := s.machine.leases.open[s.machine.header.Committing[0]]
+	lease := s.machine.leases.Open[s.machine.header.Committing[0]]
 	asked := lease.Transaction.UnreadIndex
 	if !unread {
 		asked = s.machine.header.StagedCommit.GetAskedIndex()

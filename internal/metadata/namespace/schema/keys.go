@@ -120,11 +120,11 @@ func DeathOf(deadFileKey []byte) uint64 {
 // AfterDeadFiles is the least key beyond a path's history.
 func AfterDeadFiles(path string) []byte { return append(TextKey(DeadFiles, path), 1) }
 
-func IdKey(table byte, id *blockpb.PackId) []byte {
+func IDKey(table byte, id *blockpb.PackId) []byte {
 	return NumberKey(table, id.GetLease(), id.GetWriter(), id.GetNumber())
 }
 
-func PackKey(id *blockpb.PackId) []byte { return IdKey(Packs, id) }
+func PackKey(id *blockpb.PackId) []byte { return IDKey(Packs, id) }
 
 func SlowOutcomeKey(id *varvepb.RequestId) []byte {
 	return NumberTextKey(SlowOutcomes, id.GetBirthMs(), id.GetNonce())

@@ -1,4 +1,4 @@
-package namespace
+package leases
 
 import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -23,11 +23,11 @@ const (
 	// Room comes free only as leases end, and each try costs an entry.
 	stagingRetryMs = 1000
 	// An idle gateway's spare comes free only with its lease's end. By then the upload's client may have given up, and be started again by hand.
-	littleSpareForMs = 600_000
+	LittleSpareForMs = 600_000
 )
 
-// stagedBytes is the most that may lie on stores under a lease without having been published.
-func stagedBytes(lease *pb.Lease) uint64 { return lease.BudgetBytes - lease.PublishedBytes }
+// StagedBytes is the most that may lie on stores under a lease without having been published.
+func StagedBytes(lease *pb.Lease) uint64 { return lease.BudgetBytes - lease.PublishedBytes }
 
 // staging sums up the leases of jobs, or those of upkeep.
 type staging struct {
@@ -44,7 +44,7 @@ type staging struct {
 func (s staging) unstored() uint64 { return s.bytes - s.storedBytes }
 
 // grant returns the lease's new budget, and how much of the cap that leaves free. It may take the lease's job out from under the cap.
-func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint64, err error) {
+func (s Step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint64, err error) {
 	extra := s.unreserved(lease, r)
 	mostSpare, err := s.checkQuota(lease, extra)
 	if err != nil {
@@ -67,13 +67,13 @@ func (s step) grant(lease *pb.Lease, r *pb.Reserve) (budgetBytes, freeBytes uint
 }
 
 // unreserved is what a lease needs beyond its budget, and beyond what its transaction has set aside.
-func (s step) unreserved(lease *pb.Lease, r *pb.Reserve) uint64 {
+func (s Step) unreserved(lease *pb.Lease, r *pb.Reserve) uint64 {
 	return schema.Less(schema.Less(r.GetNeedBytes(), lease.BudgetBytes), s.leases.counted[lease.ForTransaction].unused)
 }
 
 // checkCap returns how much spare the lease may have beside what it needs. Upkeep's leases are counted apart,
 // since a transaction may hold the cap for hours, and itself be waiting for a repair.
-func (s step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err error) {
+func (s Step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err error) {
 	whole, now := s.Header.Settings.GetMaxStagedBytes(), s.leases.staging(lease.Upkeep)
 	limit, extra := whole, schema.Less(r.GetNeedBytes(), lease.BudgetBytes)
 	switch {
@@ -94,20 +94,20 @@ func (s step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err e
 	extra = s.unreserved(lease, r)
 	// An upload of unknown size would need again what it has so far, but for what its transaction has reserved.
 	again := extra
-	if t := s.leases.open[lease.ForTransaction]; t != nil {
-		again += schema.Less(stagedBytes(lease), schema.Less(t.Transaction.GetReservedBytes(), stagedBytes(t)))
+	if t := s.leases.Open[lease.ForTransaction]; t != nil {
+		again += schema.Less(StagedBytes(lease), schema.Less(t.Transaction.GetReservedBytes(), StagedBytes(t)))
 	}
 	if extra > room {
 		// All that an own lease has published is in its upload's spill, and so is staged still.
 		if need := r.GetNeedBytes(); lease.Own && !lease.Upkeep && lease.BudgetBytes > 0 && now.outgrown(need, limit) {
-			return 0, s.neverFits(raiseStaging, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
+			return 0, s.NeverFits(raiseStaging, "the upload has grown to %d bytes; the namespace stages at most %d for large ones, and gateways keep %d "+
 				"of those for small writes; its owner can raise that", need, limit, now.sharedBytes)
 		}
 		if crowded && extra <= schema.Less(limit, now.bytes-now.sharedBytes) {
-			s.Header.LittleSpareUntilMs = schema.Later(s.Header.LoggedMs, littleSpareForMs)
+			s.Header.LittleSpareUntilMs = schema.Later(s.Header.LoggedMs, LittleSpareForMs)
 		}
 		if again > limit {
-			return 0, s.neverFits(raiseStaging, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", again, limit)
+			return 0, s.NeverFits(raiseStaging, "the upload needs %d bytes, and the namespace stages at most %d for large ones; its owner can raise that", again, limit)
 		}
 		return 0, now.refuse(again, limit, lease.ForTransaction)
 	}
@@ -123,8 +123,8 @@ func (s step) checkCap(lease *pb.Lease, r *pb.Reserve) (spareBytes uint64, err e
 
 const raiseStaging = " with `varve ns set --max-staged SIZE`, which must be a fifteenth more than the upload"
 
-// neverFits refuses what no waiting lets in. Level 0 gave a time to retry, and no remedy.
-func (s step) neverFits(remedy, format string, args ...any) *errs.Error {
+// NeverFits refuses what no waiting lets in. Level 0 gave a time to retry, and no remedy.
+func (s Step) NeverFits(remedy, format string, args ...any) *errs.Error {
 	if s.Header.Level < level.One {
 		return errs.New(errs.Full, format, args...)
 	}
@@ -134,12 +134,12 @@ func (s step) neverFits(remedy, format string, args ...any) *errs.Error {
 func halfKept(whole uint64) uint64 { return whole / KeptShare / 2 }
 
 // getsLittleSpare reports whether a lease is a shared one, and those have lately kept an upload out.
-func (s step) getsLittleSpare(lease *pb.Lease) bool {
+func (s Step) getsLittleSpare(lease *pb.Lease) bool {
 	return !s.LoggedBefore(apply.Format4) && !lease.Own && !lease.Upkeep && s.Header.LoggedMs < s.Header.LittleSpareUntilMs
 }
 
 // spareIsWanted reports whether they still would.
-func (s step) spareIsWanted(lease *pb.Lease) bool {
+func (s Step) spareIsWanted(lease *pb.Lease) bool {
 	return s.getsLittleSpare(lease) && s.leases.staging(false).sharedBytes > halfKept(s.Header.Settings.GetMaxStagedBytes())
 }
 
@@ -163,8 +163,8 @@ func (s staging) isYoungest(transaction uint64) bool {
 	return transaction != 0 && (transaction == s.youngest || transaction == s.youngestHolder)
 }
 
-// mayReserve checks that a transaction of that size can begin, and says whether it does so beyond the cap.
-func (s step) mayReserve(holder string, bytes uint64) (uncapped bool, err error) {
+// MayReserve checks that a transaction of that size can begin, and says whether it does so beyond the cap.
+func (s Step) MayReserve(holder string, bytes uint64) (uncapped bool, err error) {
 	if bytes == 0 {
 		return false, nil
 	}
@@ -173,11 +173,5 @@ func (s step) mayReserve(holder string, bytes uint64) (uncapped bool, err error)
 	return trial.Uncapped, err
 }
 
-// leaseOf returns that of an open transaction, or 0.
-func (s step) leaseOf(ref string) uint64 {
-	if ref == "" {
-		return 0
-	}
-	fate, _ := readFate(s.Rows, s.Header, ref) // The write itself will be told why there is none.
-	return fate.GetLease()
-}
+// DefaultStagedBytes is the cap of a namespace whose owner has set none.
+const DefaultStagedBytes = 16 << 30

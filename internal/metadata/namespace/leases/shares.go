@@ -1,4 +1,4 @@
-package namespace
+package leases
 
 import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -22,7 +22,7 @@ func (h holding) outgrows(bytes, room, whole uint64) bool {
 }
 
 // checkShare is for an upload's own lease that has room for `extra` more bytes. Were it refused, its next try would need `again`.
-func (s step) checkShare(now staging, lease *pb.Lease, extra, again uint64) error {
+func (s Step) checkShare(now staging, lease *pb.Lease, extra, again uint64) error {
 	if s.LoggedBefore(apply.Format4) || lease.Holder == "" || extra == 0 {
 		return nil
 	}

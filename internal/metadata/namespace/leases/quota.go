@@ -1,15 +1,11 @@
-package namespace
+package leases
 
 import (
-	"maps"
 	"math"
-	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // This file keeps the quota (docs/operating.md, journal 183). No byte passes the gate but out of a lease's budget, so it is
@@ -22,7 +18,7 @@ const raiseQuota = "the cluster's admin can raise it with `varve ns set NAME --q
 
 // checkQuota is for a lease that asks for `extra` more bytes. It returns how much spare it may have beside them.
 // Upkeep is never refused: it adds no block, and a namespace that is full must still be repaired.
-func (s step) checkQuota(lease *pb.Lease, extra uint64) (spareBytes uint64, err error) {
+func (s Step) checkQuota(lease *pb.Lease, extra uint64) (spareBytes uint64, err error) {
 	quota := s.Header.Settings.GetQuotaBytes()
 	if quota == 0 || lease.Upkeep {
 		return math.MaxUint64, nil
@@ -38,22 +34,4 @@ func (s step) checkQuota(lease *pb.Lease, extra uint64) (spareBytes uint64, err 
 			extra, quota, room, stored, staged)
 	}
 	return (room - extra) / quotaSpareShare, nil
-}
-
-// noteQuota comes before the settings change. A tighter quota ends the shared leases, or gateways would go on writing out of
-// the spare that they got before it. Their publishes that are under way ask for another.
-func (s step) noteQuota(after *varvepb.Settings) {
-	if s.Header.Level == level.Zero {
-		after.QuotaBytes, after.HardCap = nil, nil // It did not know the fields.
-		return
-	}
-	was, now := s.Header.Settings.GetQuotaBytes(), after.GetQuotaBytes()
-	if now == 0 || was != 0 && was <= now {
-		return
-	}
-	for _, id := range slices.Sorted(maps.Keys(s.leases.open)) {
-		if lease := s.leases.open[id]; isShared(lease) && !lease.Upkeep {
-			s.endLease(&pb.EndLease{Lease: id})
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package namespace
+package leases
 
 import (
 	"cmp"
@@ -17,7 +17,7 @@ import (
 
 const (
 	// A job is large once it has this part of the cap.
-	largeJobShare = 16
+	LargeJobShare = 16
 	// IdleAfterMs is how long a transaction counts as being written, after its last use.
 	IdleAfterMs = 15_000
 	// Only so many of a key's transactions count as being written, which bounds an entry's work.
@@ -31,11 +31,11 @@ func hasHardCap(settings *varvepb.Settings) bool {
 	if settings.HardCap != nil {
 		return *settings.HardCap
 	}
-	return settings.GetMaxStagedBytes() < defaultStagedBytes
+	return settings.GetMaxStagedBytes() < DefaultStagedBytes
 }
 
 // findRoom decides whether `extra` more bytes go under the cap or beyond it, and how much spare may go with them.
-func (s step) findRoom(lease *pb.Lease, r *pb.Reserve, extra uint64) (uncapped bool, spareBytes uint64, err error) {
+func (s Step) findRoom(lease *pb.Lease, r *pb.Reserve, extra uint64) (uncapped bool, spareBytes uint64, err error) {
 	into := s.leases.counted[lease.ForTransaction]
 	if lease.Uncapped || into.uncapped {
 		return beyondCap(r)
@@ -46,7 +46,7 @@ func (s step) findRoom(lease *pb.Lease, r *pb.Reserve, extra uint64) (uncapped b
 	}
 	whole := s.Header.Settings.GetMaxStagedBytes()
 	jobBytes := max(r.GetNeedBytes(), into.staged+into.unused+s.leases.uploading[lease.ForTransaction]+extra)
-	if jobBytes <= whole/largeJobShare {
+	if jobBytes <= whole/LargeJobShare {
 		if spareBytes, err = s.checkCap(lease, r); err == nil {
 			return false, spareBytes, nil
 		}
@@ -69,10 +69,10 @@ func beyondCap(r *pb.Reserve) (uncapped bool, spareBytes uint64, err error) {
 }
 
 // uncap leaves it to its caller to save the lease itself.
-func (s step) uncap(lease *pb.Lease) {
+func (s Step) uncap(lease *pb.Lease) {
 	lease.Uncapped = true
 	// A branch stages nothing, and so each of its uploads is a job.
-	if into := s.leases.open[lease.ForTransaction]; into != nil && !into.Uncapped && !into.Transaction.GetBranch() {
+	if into := s.leases.Open[lease.ForTransaction]; into != nil && !into.Uncapped && !into.Transaction.GetBranch() {
 		into.Uncapped, s.leases.changed[into.Id] = true, struct{}{}
 		s.leases.update(into.Id, into)
 	}
@@ -80,14 +80,14 @@ func (s step) uncap(lease *pb.Lease) {
 
 // mostIdleBytes is what a key may have left idle, and still take a job beyond the cap: as much as would fit under the cap now.
 // When that is full, the keys share half of it, so that one paused transaction does not stop a job of many.
-func (s step) mostIdleBytes() uint64 {
+func (s Step) mostIdleBytes() uint64 {
 	whole := s.Header.Settings.GetMaxStagedBytes()
 	limit := whole - whole/KeptShare
 	return max(schema.Less(limit, s.leases.jobs.bytes), limit/2/uint64(max(1, len(s.leases.activity))))
 }
 
 // idleBytes sums what a key's transactions hold, but for the one that asks, and those that are being written or committed.
-func (s step) idleBytes(holder string, asking uint64) uint64 {
+func (s Step) idleBytes(holder string, asking uint64) uint64 {
 	a := s.leases.activity[holder]
 	if a == nil {
 		return 0

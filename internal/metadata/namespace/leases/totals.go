@@ -1,4 +1,4 @@
-package namespace
+package leases
 
 import (
 	"cmp"
@@ -19,13 +19,13 @@ type totals struct {
 	// byDue has the leases in the order in which they fall idle.
 	byDue sets.Ordered
 	// Writers are the transactions that are neither holds nor multipart uploads, with the branches.
-	holds, writers, branches uint64
+	holds, Writers, Branches uint64
 	jobs, upkeep, uncapped   staging
 	// uploading is what uploads have staged for each transaction. It may outlast that.
 	// parts is what of it has arrived, and lies in multipart uploads.
 	uploading, parts map[uint64]uint64
-	// uploadsInto has the multipart uploads by the ref that they are to end in.
-	uploadsInto map[string]map[uint64]bool
+	// UploadsInto has the multipart uploads by the ref that they are to end in.
+	UploadsInto map[string]map[uint64]bool
 	// These have the transactions that have written bytes, and those that have written or reserved any.
 	written, writtenOrReserved sets.Ordered
 	byHolder                   map[string]*holderTotals
@@ -59,7 +59,7 @@ type holderTotals struct {
 func totalsOf(open []*pb.Lease) *totals {
 	t := &totals{
 		counted: map[uint64]counted{}, uploading: map[uint64]uint64{}, parts: map[uint64]uint64{},
-		byHolder: map[string]*holderTotals{}, activity: activities{}, uploadsInto: map[string]map[uint64]bool{},
+		byHolder: map[string]*holderTotals{}, activity: activities{}, UploadsInto: map[string]map[uint64]bool{},
 	}
 	for _, lease := range open {
 		t.recount(lease.Id, lease)
@@ -69,7 +69,8 @@ func totalsOf(open []*pb.Lease) *totals {
 
 func holderOf(lease *pb.Lease) string { return cmp.Or(lease.Transaction.GetHolder(), lease.Holder) }
 
-func isShared(lease *pb.Lease) bool {
+// IsShared reports whether a lease is one that a gateway keeps for many small writes.
+func IsShared(lease *pb.Lease) bool {
 	return lease.Transaction == nil && lease.ForTransaction == 0 && !lease.Own
 }
 
@@ -87,7 +88,7 @@ func (t *totals) recount(id uint64, lease *pb.Lease) {
 	if lease == nil {
 		delete(t.counted, id)
 	} else {
-		now = counted{lease: lease, dueMs: schema.Later(lease.RenewedMs, lease.LifeMs), staged: stagedBytes(lease), uncapped: lease.Uncapped, usedMs: lease.RenewedMs}
+		now = counted{lease: lease, dueMs: schema.Later(lease.RenewedMs, lease.LifeMs), staged: StagedBytes(lease), uncapped: lease.Uncapped, usedMs: lease.RenewedMs}
 		if now.parts = t.parts[id]; lease.Transaction != nil && t.uploading[id] > now.parts {
 			now.usedMs = schema.Never
 		}
@@ -127,7 +128,7 @@ func (t *totals) add(c counted, in bool) {
 		room = &t.uncapped
 	}
 	room.bytes += one * (c.staged + c.unused)
-	if isShared(lease) {
+	if IsShared(lease) {
 		room.sharedBytes += one * c.staged
 	}
 	if txn != nil {
@@ -138,10 +139,10 @@ func (t *totals) add(c counted, in bool) {
 		if txn.Kind == pb.Transaction_KIND_READ_ONLY {
 			t.holds += one
 		} else if txn.Upload == nil {
-			t.writers += one
+			t.Writers += one
 		}
 		if txn.Branch {
-			t.branches += one
+			t.Branches += one
 		}
 		t.noteUpload(txn.Upload.GetTransaction(), lease.Id, in)
 	}
@@ -158,14 +159,14 @@ func (t *totals) add(c counted, in bool) {
 }
 
 func (t *totals) noteUpload(into string, id uint64, in bool) {
-	switch uploads := t.uploadsInto[into]; {
+	switch uploads := t.UploadsInto[into]; {
 	case into == "":
 	case !in:
 		if delete(uploads, id); len(uploads) == 0 {
-			delete(t.uploadsInto, into)
+			delete(t.UploadsInto, into)
 		}
 	case uploads == nil:
-		t.uploadsInto[into] = map[uint64]bool{id: true}
+		t.UploadsInto[into] = map[uint64]bool{id: true}
 	default:
 		uploads[id] = true
 	}
@@ -237,19 +238,20 @@ func (t *totals) ofHolder(name string) holderTotals {
 	return holderTotals{}
 }
 
-func (t *totals) counts() *pb.OpenCounts { return t.countInto(&pb.OpenCounts{}) }
+// Counts returns what the header says of the open transactions and the staged bytes.
+func (t *totals) Counts() *pb.OpenCounts { return t.countInto(&pb.OpenCounts{}) }
 
 func (t *totals) countInto(open *pb.OpenCounts) *pb.OpenCounts {
-	open.Transactions, open.Branches = t.holds+t.writers-t.branches, t.branches
+	open.Transactions, open.Branches = t.holds+t.Writers-t.Branches, t.Branches
 	open.StagedBytes, open.UncappedBytes = t.jobs.bytes+t.uncapped.bytes, t.uncapped.bytes
 	return open
 }
 
-// countOpen ends every entry, so that the header does not depend on how entries are batched.
-func (s step) countOpen() {
+// CountOpen ends every entry, so that the header does not depend on how entries are batched.
+func (s Step) CountOpen() {
 	if s.Header.Open != nil {
 		s.leases.countInto(s.Header.Open)
 	} else if s.Header.Level >= level.One {
-		s.Header.Open = s.leases.counts()
+		s.Header.Open = s.leases.Counts()
 	}
 }
