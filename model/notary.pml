@@ -21,6 +21,8 @@
  * level 1, and notes nothing that every voter has. But every disk has recorded the new level by then, so no voter is passed over on its word.
  * With UNNAMED there is no former set, and two are presumed: a restart asks both, since it cannot know which its group went by.
  * Both hold with the flags of their checks below, less the last. Those searches take minutes too.
+ * With ROOT the group presumes no set, so until it holds its first naming it decides as a cluster of three does, and the promises are
+ * about what it decides from then on. A restart that knows of no set asks every node in its map, and so meets the one that was named.
  * The search starts with voter 1 leading term 1, and its first entry on no other disk.
  *
  * check: holds -DLOSER=0
@@ -41,6 +43,8 @@
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED_NOTARY -DTERMS=2
  * check: holds -DSILENT=1 -DLOSER=0 -DEMPTIED=1 -DTERMS=2
  * check: holds -DSILENT=0 -DLOSER=0 -DEMPTIED=2 -DTERMS=2
+ * check: holds -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT
+ * check: nothingLost -DALWAYS_NOTED -DLOSER=0 -DSECOND_LOSER=1 -DTERMS=2 -DNO_SILENCE -DRENAME -DUPGRADE -DROOT -DNO_EVERY_NODE
  * check: neverGoesOn -DSILENT=1 -DLOSER=0 -DTERMS=2 -DSHOW_PROGRESS
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DSECOND_LOSER=2 -DTERMS=2 -DALL_VOTERS_WILL_DO
  * check: nothingLost -DSILENT=1 -DLOSER=0 -DOLD_NOTARY -DTERMS=2 -DFAULTY=1
@@ -159,7 +163,7 @@ hidden byte i, t;
 #define inForce (me.applied -> 2 : (holdsNaming(self) -> 2 | FORMER : FORMER))
 #endif
 #define knowsApplied (me.applied || me.toldApplied)
-#if defined(ONLY_PRESUMED)
+#if defined(ONLY_PRESUMED) || defined(ROOT) && !defined(NO_EVERY_NODE)
 #define toAsk 2
 #elif defined(SILENT) || defined(UNNAMED)
 #define toAsk 3
@@ -176,6 +180,12 @@ hidden byte i, t;
 #define hasNotaries knowsApplied
 #else
 #define hasNotaries (FORMER || knowsApplied)
+#endif
+
+#ifdef ROOT
+#define unnamed(log) (((log) & naming) == 0)
+#else
+#define unnamed(log) false
 #endif
 
 #ifdef REMOVE
@@ -368,7 +378,7 @@ proctype voter(byte self) {
 	:: d_step { me.term < TERMS && self < 3 && has(voters, self) && !me.recovering && me.floor == 0 ->
 		follow(me.term + 1); me.role = CANDIDATE; me.voted = true; me.backers[0] = 1 << self }
 	:: d_step { me.role == CANDIDATE && wins ->
-		promise(oneLeader, elected[me.term] == 0);
+		promise(oneLeader, elected[me.term] == 0 || unnamed(me.log) || unnamed(elected[me.term]));
 		follow(0); me.role = LEADER; me.log = me.log | first(me.term); me.backers[0] = 1 << self;
 		elected[me.term] = me.log; checkLeaders() }
 	/* The last term has one entry only, as no later leader could lack a second. */
@@ -392,7 +402,7 @@ proctype voter(byte self) {
 	:: d_step { self == 0 && !ended -> for (self : 0 .. 2) { restart() }; self = 0; ended = true; w[0].mark = 255 }
 #endif
 #ifdef SECOND_LOSER
-	:: d_step { self == SECOND_LOSER && start[self] == 0 -> for (i : 0 .. 2) { me.starts[i] = 0 }; restart(); me.term = 1; me.voted = true; me.log = 0 }
+	:: d_step { self == SECOND_LOSER && start[self] == 0 -> for (i : 0 .. 2) { me.starts[i] = 0 }; restart(); me.term = 1; me.voted = true; me.log = 0; me.applied = false }
 #endif
 	:: d_step { crashes < CRASHES -> crashes++; restart() }
 #ifdef OLD_NOTARY

@@ -1,33 +1,63 @@
 package node_test
 
 import (
-	"fmt"
-	"strings"
+	"context"
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/client"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
+	"github.com/tidewater-imaging/varve/internal/node"
 )
 
-// An image from before a group had notaries would not know whom to ask. Slow syncs would draw that time out.
-func TestNoReplicaOfANewNamespaceIsEverWithoutNotaries(t *testing.T) {
-	o := newOutage(t, "abcab")
-	for _, p := range o.nodes {
-		disk := p.FS.(*disktest.FS)
-		defer disk.SetHook(nil)
-		disk.SetHook(func(op disktest.Op, path string) error {
-			if op == disktest.Sync && strings.Contains(path, "/log/") {
-				time.Sleep(100 * time.Millisecond)
-			}
-			return nil
-		})
-	}
-	for i := range 5 {
-		o.create(fmt.Sprint("more", i), "n1")
-		for _, p := range o.nodes {
-			if _, metrics := o.request("GET", p, "/metrics"); !strings.Contains(metrics, "\nvarve_replicas_without_notaries 0\n") {
-				t.Fatalf("a replica on %s has no notaries", p.Name)
-			}
+// admit returns once both running voters have the new machine in their maps.
+func (o *outage) admit(name string) {
+	config := blank(name, "a", "n1:1", "n2:1")
+	config.FS, config.ReplaceAfter, config.DownAfter = disktest.New(), time.Hour, downAfter
+	o.run(config)
+	o.await(name+" is a member", func() bool {
+		return o.greet(o.nodes[name], "").GetClusterId() != "" &&
+			o.mapAt(o.nodes["n1"]).NodeNamed(name) != nil && o.mapAt(o.nodes["n2"]).NodeNamed(name) != nil
+	})
+}
+
+// grownToFourWithoutASet has n4 join while n3 is away, so that the root has too few machines to name a set. It returns n3's disk.
+func grownToFourWithoutASet(t *testing.T) (*outage, node.Config) {
+	o := newOutage(t, "abc")
+	away := o.end(false, "n3")[0]
+	o.admit("n4")
+	return o, away
+}
+
+func (o *outage) rootIsStrict() bool {
+	return o.greet(o.nodes["n1"], o.id).GetRootIsStrict() && o.greet(o.nodes["n2"], o.id).GetRootIsStrict()
+}
+
+func TestRootDisksFromBeforeItsFirstSetWaitForTheFourthMachineThatTheyKnowOf(t *testing.T) {
+	o, away := grownToFourWithoutASet(t)
+	first, second := o.image("n1"), o.image("n2")
+	o.admit("n5")
+	o.await("the root has named a set", o.rootIsStrict)
+	o.create("more", "n1")
+	o.end(true, "n1", "n2", "n4", "n5")
+
+	o.run(first, second, away)
+	c := o.client(o.nodes["n3"])
+	o.await("status names the wait", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.GetNamespace(ctx, "more"); client.Code(err) == client.NotFound {
+			t.Fatal("the root has gone on without a namespace whose creation it had acknowledged")
 		}
-	}
+		return o.hasProblem(c, "GROUP_WAITING", "(root) for n4")
+	})
+}
+
+// A disk that has missed the answer to its join is as blank as this one, and cannot start without the root.
+func TestARootWithoutASetDoesNotWaitForAFourthMachineThatAsksToJoin(t *testing.T) {
+	o, away := grownToFourWithoutASet(t)
+	disks := o.end(true, "n1", "n2", "n4")
+	disks[2].FS = disktest.New()
+	o.run(append(disks, away)...)
+	o.create("more", "n1")
 }

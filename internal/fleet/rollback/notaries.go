@@ -127,9 +127,15 @@ func (w *Witness) PresumedNotaries(group uint64, voters []consensus.ReplicaID) (
 	return set
 }
 
-// PossibleNotaries is that of consensus.Directory.
-func (w *Witness) PossibleNotaries() (peers []transport.Peer) {
-	w.withPool(func(p *notaryPool) { peers = p.all })
+// PossibleNotaries is that of consensus.Directory, and is the same for the root. A node that the root has admitted may have missed
+// the answer, and need the root in order to start. It then asks to join again, and so is not waited for (findVacated).
+func (w *Witness) PossibleNotaries(voters []consensus.ReplicaID) (peers []transport.Peer) {
+	w.withPool(func(p *notaryPool) {
+		wouldName, _ := p.better(convert(voters, consensus.ReplicaID.Peer), nil)
+		if len(wouldName) > 0 {
+			peers = p.all
+		}
+	})
 	return peers
 }
 

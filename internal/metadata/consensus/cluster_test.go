@@ -74,6 +74,7 @@ type testNode struct {
 // directory is what a test lets a node know from outside its groups.
 type directory struct {
 	presumed   atomic.Pointer[Notaries]
+	grown      atomic.Bool // it has machines enough for a set, be one presumed or not
 	nodes      int
 	unsure     atomic.Bool
 	unchecked  atomic.Bool
@@ -93,9 +94,15 @@ func (d *directory) PresumedNotaries(uint64, []ReplicaID) Notaries {
 	return nil
 }
 
-func (d *directory) PossibleNotaries() []transport.Peer { return peersOf(upTo(d.nodes)) }
-func (d *directory) DoneWithout(transport.Peer)         {}
-func (d *directory) Leads(uint64)                       {}
+func (d *directory) PossibleNotaries([]ReplicaID) []transport.Peer {
+	if len(d.PresumedNotaries(0, nil)) == 0 && !d.grown.Load() {
+		return nil
+	}
+	return peersOf(upTo(d.nodes))
+}
+
+func (d *directory) DoneWithout(transport.Peer) {}
+func (d *directory) Leads(uint64)               {}
 
 func (d *directory) Voters(uint64) []ReplicaID {
 	if voters := d.voters.Load(); voters != nil {

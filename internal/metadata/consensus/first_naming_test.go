@@ -4,7 +4,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 )
 
@@ -80,12 +79,45 @@ func TestAGroupWithoutASetGoesOnOnceTheNodeThatItWaitsForIsRemoved(t *testing.T)
 	})
 }
 
-// All three voters have maps of three machines, and so presume no set.
-func TestImagesFromBeforeTheFourthMachineThatHearNothingOfItLoseNoCommit(t *testing.T) {
+// goBackToBeforeTheFourthMachine is for a group that presumes no set, as the root does. It names one while node 3 is away,
+// and commits five commands. Nodes 1 and 2 then go back to before all that, and 3 returns while 4 and 5 are silent.
+func (s strictStage) goBackToBeforeTheFourthMachine() {
+	s.letNode1Lead(3)
+	s.passTicks(1, 2)
+	s.stop(3)
+	goBack := s.imageWhole(1, 2)
+	must(s.t, s.host(1).NameNotaries(s.t.Context(), 1, StrictNotaries(peersOf([]int{1, 2, 4, 5}), Silence{}, oneZone)))
+	s.commit(1, 5, 0)
+	for _, n := range []int{4, 5} {
+		s.stop(n)
+		s.offices[n].stop()
+	}
+	goBack()
+	s.bringBack(3)
+}
+
+func TestAGroupThatPresumesNoSetOutlastsImagesFromBeforeItsFirstOnceItHasHeardOfAFourthMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStageOfOffices(t, 3, 5)
+		for _, node := range s.nodes[1:] {
+			node.knows.grown.Store(true)
+		}
+		s.goBackToBeforeTheFourthMachine()
+		s.staysInRecovery(1)
+		s.bringBack(4)
+		s.bringBack(5)
+		s.expectLackOfCommits(1, 2, 3)
+	})
+}
+
+// They hold and hear just what a cluster of three does after a power cut, which must go on with all that its disks have.
+func TestThreeDisksThatHaveHeardOfNoFourthMachineGoOnAsAClusterOfThree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStageOfOffices(t, 3, 4)
 		imaged := s.goBackToBeforeANaming()
 		s.eventually("the leader has applied its log", func() bool { return s.fresh(s.leader(1), 1) == nil })
-		knownbug.Expect(t, "commit-before-the-first-naming", s.applied(s.leader(1)) == imaged, "the group goes on without five acknowledged commands")
+		if applied := s.applied(s.leader(1)); applied != imaged {
+			t.Fatalf("the group goes on with %d commands, and its disks have %d", applied, imaged)
+		}
 	})
 }

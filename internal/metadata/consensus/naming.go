@@ -18,6 +18,7 @@ import (
 // is applied, so the former set holds the change too. An old image that asks that one then finds that it is behind.
 // A namespace is founded with a set. A group that has none, as one from a smaller cluster, goes by the one that it would name.
 // Another replica, or this one before its disk went back, may have presumed another. So it passes over no voter, and asks every node.
+// The root presumes none, but its disks may be from before its first naming all the same, so it asks every node too.
 
 const (
 	// entryNaming holds a Naming. Like entryCheckpoint, it is no type of Raft's.

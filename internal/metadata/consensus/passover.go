@@ -64,10 +64,12 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 		return true, nil
 	}
 	if len(sets) == 0 {
-		if len(r.presumedFor(r.members().Voters)) == 0 {
+		// The disks may be from before the group named its first set, which could then be any.
+		everyNode := r.host.config.Directory.PossibleNotaries(replicaIDs(r.members().Voters))
+		if len(everyNode) == 0 {
 			return true, nil
 		}
-		sets = append(sets, StrictNotaries(r.host.config.Directory.PossibleNotaries(), Silence{}, oneZone).ToWire())
+		sets = append(sets, StrictNotaries(everyNode, Silence{}, oneZone).ToWire())
 	}
 	hasNoMoreToTell := func(notary transport.Peer) bool {
 		return q.errand.hasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))

@@ -43,26 +43,27 @@ type Directory interface {
 	DoneWithout(peer transport.Peer)
 	// Leads hears that a replica has begun to lead, or leads other members or notaries than before.
 	Leads(group uint64)
-	// PresumedNotaries returns the strict set that a group with these voters would name, if any.
+	// PresumedNotaries returns the strict set that a group with these voters goes by until it has named one, if any.
 	PresumedNotaries(group uint64, voters []ReplicaID) Notaries
-	// PossibleNotaries returns every node that a presumed set may ever have had, and that has not been removed.
-	PossibleNotaries() []transport.Peer
+	// PossibleNotaries returns every node that a set of these voters may ever have had, and that has not been removed.
+	// It returns none if the cluster is too small for them to have a set.
+	PossibleNotaries(voters []ReplicaID) []transport.Peer
 }
 
 // noDirectory is that of a host whose owner knows nothing.
 type noDirectory struct{}
 
-func (noDirectory) MayHaveHad(uint64, ReplicaID) bool  { return false }
-func (noDirectory) Voters(uint64) []ReplicaID          { return nil }
-func (noDirectory) Left(uint64, ReplicaID) bool        { return false }
-func (noDirectory) LostDisk(uint64, ReplicaID) bool    { return false }
-func (noDirectory) Checked() bool                      { return true }
-func (noDirectory) Current() (bool, []transport.Peer)  { return true, nil }
-func (noDirectory) DoneWithout(transport.Peer)         {}
-func (noDirectory) Leads(uint64)                       {}
-func (noDirectory) PossibleNotaries() []transport.Peer { return nil }
+func (noDirectory) MayHaveHad(uint64, ReplicaID) bool { return false }
+func (noDirectory) Voters(uint64) []ReplicaID         { return nil }
+func (noDirectory) Left(uint64, ReplicaID) bool       { return false }
+func (noDirectory) LostDisk(uint64, ReplicaID) bool   { return false }
+func (noDirectory) Checked() bool                     { return true }
+func (noDirectory) Current() (bool, []transport.Peer) { return true, nil }
+func (noDirectory) DoneWithout(transport.Peer)        {}
+func (noDirectory) Leads(uint64)                      {}
 
 func (noDirectory) PresumedNotaries(uint64, []ReplicaID) Notaries { return nil }
+func (noDirectory) PossibleNotaries([]ReplicaID) []transport.Peer { return nil }
 
 // GiveUp takes an operator's word that a peer is gone and has stopped, for a group that may be waiting for it.
 // The word serves that one wait, and is void as soon as the peer is heard from. The Directory is told if it is used.
