@@ -1,5 +1,7 @@
 # 172. A node that is cut off trusts itself for an hour
 
+Superseded for replicas, which [trust themselves for no time at all](bug-original-serves-removed.md#the-fix). It stands for access keys.
+
 **Problem.** A removal is pending while a node has not heard of it. But that node went on taking the revoked key, or serving the removed snapshot, for as long as it was cut off.
 A bound had to wait until a lost root could be recovered (journal 171), since it makes a long outage of the root stop the labs.
 

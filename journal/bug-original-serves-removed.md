@@ -1,6 +1,6 @@
 # The cut-off original of a copied node serves a removed snapshot
 
-Found by: a reader (a model) of [bug 21](bug-21-removed-snapshot.md). It is open.
+Found by: a reader (a model) of [bug 21](bug-21-removed-snapshot.md). It is fixed by narrowing P37; [the fix](#the-fix) follows the first attempt.
 
 **How it shows.** A node is cut off, and a copy of its disk is started. The copy confirms a removal. The original serves that snapshot until `--trust-for` ends. So does a node that runs on behind a cut after `node rm`.
 
@@ -22,4 +22,29 @@ If it does, the original serves what was removed (P28). For a removed node, the 
 **Beyond the hour.** A lead said that three removed machines of six confirm each other's snapshots with no limit of time. They do: they see just what three survivors would, who go on serving by P37.
 The test has no token. With one, their gateways open no namespace after the hour, and a gateway that reaches the root knows that they are removed.
 
-**Tests.** `TestTheOriginalOfACopiedNodeServesNoRemovedSnapshot` and `TestThreeRemovedMachinesOfSixConfirmNoRemovedSnapshotToEachOther` are expected to fail.
+## The fix
+
+Of the three promises, P37 gives way, since a wrong answer is worse than a refusal. The replica's hour of trust is deleted (`host/word.go`, [journal 172](172-the-hour.md)), and with it a question from every replica to its leader each five minutes.
+Every read without a majority takes the path that a restarted replica took already: the notaries of enough machines must know of no removal that the replica lacks (`host/alone.go`).
+
+That path kept its answer for five seconds, and counted on the replica's being told of later removals. A copy is told in the original's place, so the round must now begin after the read has come.
+`model/removals.pml` breaks with `TRUST` and with `EARLIER_ROUND`, and holds without them in 450,000 states on seven machines.
+
+| question | taken | not taken |
+| --- | --- | --- |
+| How many rounds? | One at a time for each group, 10 ms apart. All the reads that have gathered share the next. | One for each read: each calls every machine, of which there may be 400. |
+| When does a round end? | As soon as enough have answered. | When all have, as before. In an outage some are silent, so every read would take one to two seconds. |
+| May a majority of replicas vouch where no leader is found? | No. | It would keep more reads, but the old replicas of a forced recovery could vouch for each other behind a cut. |
+| Three machines | No snapshot reads without a majority. | Recording removals on all three, and letting two confirm. It bears one faulty disk, but 120cca21 has recorded none of its removals there. It was not built. |
+| Must a removal still wait for every replica? | Yes. | A replica of 120cca21 may be in the cluster, and trusts itself for an hour. And a follower that is behind could vouch beside the original. |
+
+**What P37 now says.** Snapshots and numbered versions read without a majority while most machines answer the replica: three of four to six, and over half of more. That has no limit of time.
+A node that reaches nobody serves none, and nor does a cluster of three without its majority. `--trust-for` now bounds only the access keys.
+
+**What is left.** So many machines that they could confirm each other, such as three of six, are removed with `--force` while they run on behind a cut. They see what the survivors of the other three would.
+That is the operator's word that they have stopped, as in [`recover-beside-running`](bug-recover-beside-running.md), and is among the cases where the promises end.
+
+**Tests.** `TestTheOriginalOfACopiedNodeServesNoRemovedSnapshot`, `TestTwoRemovedMachinesOfSixConfirmNoRemovedSnapshotToEachOther`, `TestAReplicaServesAloneOnlyWhileMostMachinesAnswer` and
+`TestAReadThatComesAfterARemovalIsNotConfirmedByARoundFromBefore`. The clauses are `serve-alone-unconfirmed`, `serve-alone-behind-a-removal` and `confirm-by-an-earlier-round`.
+
+The tests that demanded the hour now demand the refusal: `TestNoSnapshotReadsAtAReplicaThatReachesNobody` and `TestTheLastReplicaOfANamespaceServesNoVersionOnceMostMachinesHaveStopped`.

@@ -1,8 +1,11 @@
 /*
- * A replica that has restarted, and cannot recover, serves no snapshot whose removal is acknowledged.
+ * A replica that is read without its majority serves no snapshot whose removal was acknowledged before the read came.
  *
  * A removal is recorded on some of MACHINES, the replica is told of it in its memory, and then it is acknowledged. The replica's rows
- * never have it. At any moment the replica restarts, and asks the machines one by one. Two of them may forget.
+ * never have it. It may restart at any moment, and unless NO_COPY a copy of its disk may be told in its place.
+ * For each read it asks the machines one by one. Two of them may forget.
+ * With EARLIER_ROUND a read may go by questions from before it came, and with TRUST a replica that has not restarted asks none.
+ * Build 120cca21 does both, and may be in the cluster. It is right if it has no copy, and the record comes before the telling.
  * With RENEWAL one that knows of its loss is silent until it is renewed, with what the others know. If all of those answer, and the removal
  * had been recorded before, it is then no longer one of the two.
  *
@@ -12,7 +15,10 @@
  * check: holds -DMACHINES=5 -DRENEWAL
  * check: staysRemoved -DMACHINES=5 -DRENEWAL -DNO_RENEWED_REMOVAL
  * check: staysRemoved -DMACHINES=5 -DNO_SPARE
- * check: staysRemoved -DMACHINES=5 -DNO_ORDER
+ * check: staysRemoved -DMACHINES=5 -DTRUST
+ * check: staysRemoved -DMACHINES=5 -DEARLIER_ROUND
+ * check: holds -DMACHINES=5 -DTRUST -DEARLIER_ROUND -DNO_COPY
+ * check: staysRemoved -DMACHINES=5 -DTRUST -DEARLIER_ROUND -DNO_COPY -DNO_ORDER
  */
 #include "promise.h"
 
@@ -27,9 +33,16 @@
 #else
 #define mayTell (recorded >= RECORDERS)
 #endif
+#ifdef TRUST
+#define confirmed (!restarted || answers >= CONFIRMERS && !warned)
+#else
+#define confirmed (answers >= CONFIRMERS && !warned)
+#endif
 
 byte recorded, keeping, forgot, asked, answers;
-bool told, warned;
+bool told, restarted;
+bool remembers, warned; /* the replica knows of the removal by the telling, or by an answer */
+bool due;               /* the removal was acknowledged before the read came */
 
 mtype = { staysRemoved }
 
@@ -50,10 +63,20 @@ active [MACHINES] proctype machine() {
 	od
 }
 
+inline beginRound() { warned = false; asked = 0; answers = 0 }
+
 active proctype replica() {
 	do
-	:: d_step { mayTell && !told -> told = true; warned = true }
-	:: d_step { warned = false; asked = 0; answers = 0 }
-	:: d_step { answers >= CONFIRMERS && !warned -> promise(staysRemoved, !told || recorded < RECORDERS) }
+	:: d_step { mayTell && !told -> told = true; remembers = true }
+#ifndef NO_COPY
+	:: d_step { mayTell && !told -> told = true }
+#endif
+	:: d_step { restarted = true; remembers = false; beginRound() }
+	/* A read comes. */
+	:: d_step { due = told && recorded >= RECORDERS; beginRound() }
+#ifdef EARLIER_ROUND
+	:: d_step { due = told && recorded >= RECORDERS }
+#endif
+	:: d_step { confirmed && !remembers -> promise(staysRemoved, !due) }
 	od
 }

@@ -78,7 +78,7 @@ type Config struct {
 	// shard rests in the trash. 0 means an hour.
 	TransactionLife time.Duration
 	TrashFor        time.Duration
-	// TrustFor is how long a node that is cut off goes by the keys and snapshots that it knows. 0 means an hour.
+	// TrustFor is how long a node that is cut off goes by the access keys that it knows. 0 means an hour.
 	TrustFor time.Duration
 	// NameRest is that of host.Config.
 	NameRest time.Duration

@@ -7,32 +7,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/node"
 )
-
-func TestAReplicaThatIsCutOffServesSnapshotsOnlyForAsLongAsItTrustsThem(t *testing.T) {
-	const trustFor = 20 * time.Second
-	s, ctx := newSite(t), t.Context()
-	s.replaceAfter, s.adjustFounded = time.Hour, func(c *node.Config) { c.TrustFor = trustFor }
-	l := s.foundWithLaggard("paper")
-	time.Sleep(trustFor) // The time of an idle group does not run out.
-
-	l.cut(l.follower, l.rest)
-	end := time.Now().Add(trustFor)
-	if got := l.answer(ctx, "paper"); got != "old" {
-		t.Fatalf("at first the snapshot gave %q", got)
-	}
-	time.Sleep(time.Until(end))
-	for _, ref := range []string{"paper", "v1"} {
-		if got := l.list(ctx, ref); got != client.Unavailable {
-			t.Fatalf("after %v %s gave %q", trustFor, ref, got)
-		}
-	}
-	l.heal()
-	if got := l.answer(ctx, "paper"); got != "old" {
-		t.Fatalf("after the cut the snapshot gave %q", got)
-	}
-}
 
 func TestAGatewayThatIsCutOffTakesAKeyOnlyForAsLongAsItTrustsItsMap(t *testing.T) {
 	l := newLocked(t)

@@ -334,7 +334,7 @@ func (n *node) openParts(identity *membershippb.Identity) (membership.Parts, err
 			MemoryBytes: n.TableMemoryBytes,
 			Tick:        n.Tick, Beat: n.Beat / 2, MaxLogBytes: n.MaxLogBytes, MustExist: identity.HasRun && identity.Node.Meta, CompareEvery: n.CompareEvery, ScrubEvery: n.ScrubEvery,
 			Recovering: !n.newborn && !n.resumed, Directory: n.witness, ReserveBytes: n.ReserveBytes, Withdrawals: n.withdrawals, NameRest: n.NameRest,
-			MayBeOutgrown: n.wasMember && !n.SingleVoter, TrustFor: n.TrustFor, BackupEvery: n.backupEvery(), Suggest: parts.Addresses.Suggest,
+			MayBeOutgrown: n.wasMember && !n.SingleVoter, BackupEvery: n.backupEvery(), Suggest: parts.Addresses.Suggest,
 			// Not through metaFS, where a measure that hung and then failed would keep the replicas from being opened anew.
 			Usage: func() (vfs.DiskUsage, error) { return n.FS.GetDiskUsage(n.FS.PathJoin(n.Dir, metaFolder)) },
 		})

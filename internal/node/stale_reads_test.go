@@ -120,17 +120,21 @@ func TestARemovedSnapshotIsGoneAtAFollowerThatIsCutOffFromItsFellows(t *testing.
 	}
 }
 
-// A node that reaches nobody cannot tell this from an outage, in which snapshots must read. So it is the removal that waits.
-func TestASnapshotReadsAtAReplicaThatReachesNobody(t *testing.T) {
+// A node that reaches nobody cannot tell whether the others have removed a snapshot, or have died.
+func TestNoSnapshotReadsAtAReplicaThatReachesNobody(t *testing.T) {
 	l := newLaggardReplacedAfter(t, "draft", time.Hour)
 	l.cut(l.follower, l.rest)
-	l.await("the snapshot reads", func() bool { return l.list(t.Context(), "draft") == "old" })
-	l.await("its version reads", func() bool { return l.list(t.Context(), "v1") == "old" })
+	for _, ref := range []string{"draft", "v1"} {
+		if got := l.list(t.Context(), ref); got != client.Unavailable {
+			t.Fatalf("%s gave %q", ref, got)
+		}
+	}
 	for range 2 { // The second finds it removed, and must not say so either.
 		l.wantUnheard("draft", func(c *client.Client) error { return c.DeleteSnapshot(t.Context(), "tiles", "draft") })
 	}
 	l.heal()
 	l.await("the snapshot is gone", func() bool { return l.list(t.Context(), "draft") == client.NotFound })
+	l.await("its version reads", func() bool { return l.list(t.Context(), "v1") == "old" })
 }
 
 func TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName(t *testing.T) {
@@ -138,16 +142,15 @@ func TestADeletedNamespacesVersionIsNotServedUnderItsSuccessorsName(t *testing.T
 	begun := client.WithSameNamespaces(ctx)
 	l.await("a read begins", func() bool { return l.list(begun, "v1") == "old" })
 	l.cut(l.follower, l.rest)
-	l.await("a read that has begun goes on without anybody", func() bool { return l.list(begun, "v1") == "old" })
 
-	// The follower cannot tell this from an outage, so the deletion is not acknowledged. Its name can be had all the same.
+	// The follower cannot be told, so the deletion is not acknowledged. Its name can be had all the same.
 	for range 2 {
 		l.wantUnheard("v1", func(c *client.Client) error { return c.DeleteNamespace(ctx, "tiles") })
 	}
 	_, err := l.far.CreateNamespace(ctx, "tiles", reusing(copiesOn(2)))
 	must(t, err)
 	l.put("new")
-	for _, ref := range []string{"", "v2", "v3"} {
+	for _, ref := range []string{"", "v1", "v2", "v3"} {
 		if got := l.list(ctx, ref); got != client.Unavailable {
 			t.Fatalf("version 3 was acknowledged with \"new\", and at %q a node that knows nothing of that gave %q", ref, got)
 		}
@@ -175,12 +178,16 @@ func TestANumberedVersionReadsWithoutItsGroup(t *testing.T) {
 	l.await("the version reads", func() bool { return l.list(t.Context(), "v1") == "old" })
 }
 
-func TestTheLastReplicaOfAClusterServesItsNumberedVersions(t *testing.T) {
+func TestTheLastReplicaOfANamespaceServesNoVersionOnceMostMachinesHaveStopped(t *testing.T) {
 	l := newLaggard(t, "")
-	for _, p := range l.rest {
+	for _, p := range l.fellows {
 		must(t, p.stop())
 	}
-	l.await("the version reads by its name and number alone", func() bool { return l.list(t.Context(), "v1") == "old" })
+	l.await("the version reads on three machines of five", func() bool { return l.list(t.Context(), "v1") == "old" })
+	must(t, without(l.rest, l.fellows...)[0].stop())
+	if got := l.list(t.Context(), "v1"); got != client.Unavailable {
+		t.Fatalf("on two machines of five the version gave %q", got)
+	}
 }
 
 func TestAListingDoesNotGoOnInItsNamespacesSuccessor(t *testing.T) {

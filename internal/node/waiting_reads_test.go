@@ -64,21 +64,13 @@ func TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved(t *testing.T) {
 	}
 }
 
-func TestAGroupThatWaitsReadsItsSnapshotsForAsLongAsTheNotariesConfirmThem(t *testing.T) {
-	const trustFor = 5 * time.Second
+func TestTheOneVoterThatRestartsReadsItsSnapshotsOnTheNotariesWord(t *testing.T) {
 	o := newOutageWith(t, "abcab", 2*patience)
 	o.snapshot("paper", "draft")
 	must(t, o.client(o.nodes[o.voters[0]]).DeleteSnapshot(t.Context(), "tiles", "draft"))
 	o.syncCommits()
-	// Only the voter's trust is short, since the root may stop too, and gateways would then refuse for that.
-	disks := o.end(true, o.voters...)
-	disks[1].TrustFor = trustFor
-	o.run(disks[1])
+	o.run(o.end(true, o.voters...)[1])
 	via := o.nonVoters()[0]
-	if !o.reads(via, "paper", patience) {
-		t.Fatal("the snapshot does not read")
-	}
-	time.Sleep(trustFor)
 	if !o.reads(via, "paper", patience) || !o.reads(via, "v1", patience) || o.reads(via, "draft", time.Second) {
 		t.Error("it reads less than it has, or a snapshot that is removed")
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/node"
 )
@@ -50,6 +49,7 @@ func TestARemovedSnapshotIsGoneAtAReplicaThatIsCutOffOnceTheRemovalIsAcknowledge
 	if got := l.answer(ctx, "draft"); got != client.NotFound {
 		t.Fatalf("the removed snapshot gave %q", got)
 	}
+	l.heal()
 	if got := l.answer(ctx, "v1"); got != "old" {
 		t.Fatalf("its version gave %q", got)
 	}
@@ -200,5 +200,9 @@ func TestTheOriginalOfACopiedNodeServesNoRemovedSnapshot(t *testing.T) {
 	copied.FS, copied.Advertise = l.follower.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), "copy:1"
 	l.start(copied)
 	l.awaitRemoval("draft")
-	knownbug.Expect(t, "original-serves-removed", l.answer(t.Context(), "draft") == "old", "the original serves a snapshot whose removal has succeeded")
+	for range 2 { // The second read finds the outage known, and goes to the replica at once.
+		if got := l.list(t.Context(), "draft"); got != client.Unavailable {
+			t.Fatalf("the original gave %q for a snapshot whose removal has succeeded", got)
+		}
+	}
 }

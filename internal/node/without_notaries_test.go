@@ -100,9 +100,10 @@ func TestLostIsRefusedWhileOnlyTwoVotersAreLeftOfAllNodesAndStatusStillCountsThe
 		_, err := c.Publish(ctx, "tiles", []client.Change{client.Delete("0")}, client.PublishOptions{})
 		return err
 	})
-	if page, err := w.c.List(ctx, client.Address{Namespace: "tiles", Ref: "kept"}, client.ListOptions{}); err != nil || len(page.Files) != 8 {
-		t.Fatalf("the snapshot has %d of 8 files: %v", len(page.Files), err)
-	}
+	w.expectRefusal(w.nodes["g"], "a snapshot, on two machines of seven", func(ctx context.Context, c *client.Client) error {
+		_, err := c.List(ctx, client.Address{Namespace: "tiles", Ref: "kept"}, client.ListOptions{})
+		return err
+	})
 
 	w.restart(metas...)
 	w.await("all 8 files are listed as lost", func() bool {

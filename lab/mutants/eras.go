@@ -62,10 +62,12 @@ func eraClauses() []clause {
 // lapseClauses bound what a node serves while it is cut off.
 func lapseClauses() []clause {
 	const keys = "TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart"
+	const removal = "TestAReadThatComesAfterARemovalIsNotConfirmedByARoundFromBefore"
 	return []clause{
 		inFile("trust-a-map-for-ever", keys, "doors/access/lapse.go", "trust.HasLapsed(*heard, n.trustFor)", "false"),
 		inFile("trust-a-map-after-a-restart", keys, "doors/access/lapse.go", "heard == nil || ", "heard != nil && "),
-		inFile("count-a-word-while-behind", "TestALeadersWordCountsOnlyOnceTheReplicaHasCaughtUpWithIt",
-			"metadata/host/word.go", " && applied >= w.index", ""),
+		inFile("serve-alone-unconfirmed", "TestAReplicaServesAloneOnlyWhileMostMachinesAnswer", "metadata/host/alone.go", "return known && ", "return (known || true) && "),
+		inFile("serve-alone-behind-a-removal", removal, "metadata/host/alone.go", "status.Applied >= lastRemoval", "status.Applied >= 0*lastRemoval"),
+		inFile("confirm-by-an-earlier-round", removal, "metadata/host/alone.go", "for _, c := range reads {", "for _, c := range append(reads, s.unconfirmed.take(group)...) {"),
 	}
 }

@@ -28,7 +28,10 @@ func TestTheWallClockAloneEndsALoneNodesTrust(t *testing.T) {
 	}
 	harness.Eventually(t, "the snapshot to read", func() error { return list(other) })
 	cluster.Pause(cluster.Names(lone)...)
-	harness.Eventually(t, "the snapshot to read in the outage", func() error { return list(other) })
+	harness.Eventually(t, "the key to be taken in the outage", func() error {
+		_, err := other.Status(t.Context())
+		return err
+	})
 
 	cluster.ShiftClock(lone, 2*time.Hour)
 	if err := list(other); client.Code(err) != client.Unavailable || !strings.Contains(err.Error(), "no word from the root") {

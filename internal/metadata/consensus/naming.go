@@ -62,7 +62,7 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) err
 func (h *Host) notariesAnswer(ctx context.Context, set Notaries) bool {
 	answers, answered := make(chan transport.Peer, len(set)), map[transport.Peer]bool{}
 	for _, id := range set {
-		h.config.Net.Go(id.Peer(), transport.Control, kindNotes, nil, answerWait, func(_ []byte, err error) {
+		h.config.Net.Go(id.Peer(), transport.Control, KindNotes, nil, answerWait, func(_ []byte, err error) {
 			if err != nil {
 				id = 0
 			}

@@ -92,7 +92,7 @@ type heldAnswer struct {
 // RunNotary serves until ctx ends.
 func RunNotary(ctx context.Context, config NotaryConfig) {
 	n := openNotary(config)
-	config.Net.Handle(kindNotes, n.handle)
+	config.Net.Handle(KindNotes, n.handle)
 	config.Net.Handle(kindLook, n.handleLook)
 	n.run(ctx)
 }
@@ -105,7 +105,7 @@ func TryNotaries(ctx context.Context, net *transport.Net, peers []transport.Peer
 	var calls sync.WaitGroup
 	for _, id := range slices.Compact(PlainNotaries(peers)) {
 		calls.Go(func() {
-			if _, err := net.Call(ctx, id.Peer(), transport.Control, kindNotes, &consensuspb.Notes{Trial: true}); err != nil {
+			if _, err := net.Call(ctx, id.Peer(), transport.Control, KindNotes, &consensuspb.Notes{Trial: true}); err != nil {
 				mu.Lock()
 				defer mu.Unlock()
 				failures[id.Peer()] = err
@@ -178,7 +178,7 @@ func (n *notary) mayHaveLost(group uint64) bool {
 }
 
 func (n *notary) handle(_ transport.Peer, request []byte, reply transport.Reply) {
-	if notes := n.receive(kindNotes, request, reply); notes != nil {
+	if notes := n.receive(KindNotes, request, reply); notes != nil {
 		if now, err := n.take(notes, reply); now {
 			reply(notes, err)
 		}

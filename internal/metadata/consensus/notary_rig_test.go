@@ -121,7 +121,7 @@ func (o *office) open() {
 	o.mu.Lock()
 	o.notary = n
 	o.mu.Unlock()
-	for kind, handle := range map[transport.Kind]func(*notary, transport.Peer, []byte, transport.Reply){kindNotes: (*notary).handle, kindLook: (*notary).handleLook} {
+	for kind, handle := range map[transport.Kind]func(*notary, transport.Peer, []byte, transport.Reply){KindNotes: (*notary).handle, kindLook: (*notary).handleLook} {
 		net.Handle(kind, func(from transport.Peer, request []byte, reply transport.Reply) {
 			o.mu.Lock()
 			defer o.mu.Unlock()
@@ -191,7 +191,7 @@ func (o *office) awaitAsked(n int) {
 
 // tell returns the answer to one note.
 func (o *office) tell(note *consensuspb.Note) *consensuspb.Note {
-	response, err := o.s.mesh.Net(1).Call(o.s.t.Context(), id(o.node).Peer(), transport.Control, kindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
+	response, err := o.s.mesh.Net(1).Call(o.s.t.Context(), id(o.node).Peer(), transport.Control, KindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
 	must(o.s.t, err)
 	answers := &consensuspb.Notes{}
 	must(o.s.t, answers.UnmarshalVT(response))

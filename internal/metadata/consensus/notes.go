@@ -44,7 +44,7 @@ type way struct {
 
 // wayTo tries each in turn.
 func (e *errand) wayTo(notary transport.Peer) way {
-	w := way{notary: NewReplicaID(notary, 0), kind: kindNotes}
+	w := way{notary: NewReplicaID(notary, 0), kind: KindNotes}
 	if e.onlyLooks {
 		w.kind = kindLook
 	}

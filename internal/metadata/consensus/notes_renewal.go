@@ -53,7 +53,7 @@ func (h *Host) renewNotesOf(ctx context.Context, notary transport.Peer, groups [
 		for _, note := range notes {
 			note.Removed = max(removed[note.Group], seedIndex) // Even none is news to it.
 		}
-		if _, err := h.config.Net.Call(ctx, notary, transport.Control, kindNotes, &consensuspb.Notes{Notes: notes}); err != nil {
+		if _, err := h.config.Net.Call(ctx, notary, transport.Control, KindNotes, &consensuspb.Notes{Notes: notes}); err != nil {
 			return err
 		}
 		if len(notes) < len(lost) {
@@ -94,7 +94,7 @@ func (h *Host) notesOf(ctx context.Context, notary transport.Peer, groups []uint
 	for _, group := range groups {
 		questions.Notes = append(questions.Notes, &consensuspb.Note{Group: group})
 	}
-	response, err := h.config.Net.Call(ctx, notary, transport.Control, kindNotes, questions)
+	response, err := h.config.Net.Call(ctx, notary, transport.Control, KindNotes, questions)
 	if err == nil {
 		err = answers.UnmarshalVT(response)
 	}

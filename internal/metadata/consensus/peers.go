@@ -11,7 +11,8 @@ import (
 const (
 	kindBatch = transport.KindConsensus + iota
 	kindSnapshot
-	kindNotes
+	// KindNotes has Notes, and so has its reply.
+	KindNotes
 	kindLook
 )
 

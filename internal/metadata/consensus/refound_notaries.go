@@ -29,7 +29,7 @@ func fenceFor(group uint64, next uint32) *consensuspb.Note {
 }
 
 func tellNotary(ctx context.Context, net *transport.Net, notary transport.Peer, note *consensuspb.Note) (*consensuspb.Note, error) {
-	response, err := net.Call(ctx, notary, transport.Control, kindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
+	response, err := net.Call(ctx, notary, transport.Control, KindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 		if awaited++; through != peer {
 			notes.PassTo = uint64(NewReplicaID(peer, 0))
 		}
-		net.Go(through, transport.Control, kindNotes, notes, notePatience, func(_ []byte, err error) {
+		net.Go(through, transport.Control, KindNotes, notes, notePatience, func(_ []byte, err error) {
 			if err != nil {
 				peer = transport.Peer{}
 			}
@@ -82,19 +82,27 @@ func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machi
 	if !set.Strict() || len(ofTheSet) < LeastStrict {
 		return 0, false
 	}
+	ctx, cancel := context.WithTimeout(ctx, fencePatience)
+	defer cancel()
 	answered, fellows := 0, 0
-	for i, note := range tellNotaries(ctx, h.config.Net, machines, &consensuspb.Note{Group: group}) {
-		if era.OfTerm(note.GetTerm()) > era.Of(status.Applied) {
+	for machine, note := range askEach(ctx, h.config.Net, machines, &consensuspb.Note{Group: group}) {
+		if era.OfTerm(note.Term) > era.Of(status.Applied) {
 			return 0, false
 		}
-		if index = max(index, note.GetRemoved()); note == nil || note.LastTerm == cannotTell {
+		index = max(index, note.Removed)
+		if note.LastTerm == cannotTell {
 			continue
 		}
-		if answered++; machines[i] != machineOf(status.Self.Peer()) && slices.Contains(ofTheSet, machines[i]) && !replaces(machines[i], set) {
+		answered++
+		if machine != machineOf(status.Self.Peer()) && slices.Contains(ofTheSet, machine) && !replaces(machine, set) {
 			fellows++
 		}
+		// A read waits for this, so the machines that are silent must not hold it up.
+		if answered >= confirmers(len(machines)) && 1+fellows >= confirmers(len(set)) {
+			return index, true
+		}
 	}
-	return index, answered >= confirmers(len(machines)) && 1+fellows >= confirmers(len(set))
+	return index, false
 }
 
 // replaces reports whether a peer is a new disk in the place of a member.

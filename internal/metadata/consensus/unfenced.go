@@ -2,8 +2,8 @@ package consensus
 
 import (
 	"context"
+	"iter"
 	"slices"
-	"sync"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -51,10 +51,31 @@ func tellNotaries(ctx context.Context, net *transport.Net, notaries []transport.
 	ctx, cancel := context.WithTimeout(ctx, fencePatience)
 	defer cancel()
 	answers := make([]*consensuspb.Note, len(notaries))
-	var calls sync.WaitGroup
-	for i, notary := range notaries {
-		calls.Go(func() { answers[i], _ = tellNotary(ctx, net, notary, note) }) // One that fails has no answer.
+	for notary, answer := range askEach(ctx, net, notaries, note) {
+		answers[slices.Index(notaries, notary)] = answer
 	}
-	calls.Wait()
 	return answers
+}
+
+// askEach yields the answers as they come, until ctx ends. A notary that fails has none.
+func askEach(ctx context.Context, net *transport.Net, notaries []transport.Peer, note *consensuspb.Note) iter.Seq2[transport.Peer, *consensuspb.Note] {
+	type reply struct {
+		from   transport.Peer
+		answer *consensuspb.Note
+	}
+	return func(yield func(transport.Peer, *consensuspb.Note) bool) {
+		replies := make(chan reply, len(notaries))
+		for _, notary := range notaries {
+			go func() {
+				answer, _ := tellNotary(ctx, net, notary, note)
+				replies <- reply{notary, answer}
+			}()
+		}
+		for range notaries {
+			r := <-replies
+			if r.answer != nil && !yield(r.from, r.answer) {
+				return
+			}
+		}
+	}
 }

@@ -28,6 +28,7 @@ func withWrongRowsAndTheirCopy(t *testing.T, test func(g *trio)) {
 			}
 		}
 	}, func(g *trio) {
+		defer g.openNotaries()()
 		time.Sleep(2 * g.compareEvery)
 		if read, write := g.locateCode("same"), g.createIfAbsent(1, "same"); read != "" || write != errs.Conflict {
 			g.t.Errorf("of a file that all three have, a read gave %q and a write %q", read, write)

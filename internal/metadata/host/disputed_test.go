@@ -44,6 +44,7 @@ func locating(ref, path string) *pb.Query {
 
 func TestWhileReplicasDifferOnlyWhatTheyAgreeOnIsRead(t *testing.T) {
 	withRowsThatDiffer(t, time.Minute, func(g *trio) {
+		defer g.openNotaries()()
 		ctx := g.t.Context()
 		time.Sleep(2 * g.compareEvery)
 		for _, path := range []string{"1", "2", "3"} {

@@ -128,7 +128,6 @@ func (s *Server) drop(group uint64) error {
 	err := s.host.DropIf(group, func(id consensus.ReplicaID) bool { return !isSpared(s.maps.Map(), group, id) })
 	if !errs.Is(err, errs.Conflict) {
 		s.room.keepForDeleting(s.room.deletingOf(group), 0)
-		s.withdrawals.words.Delete(group)
 		s.replicas.Delete(group)
 		s.backups.Forget(group)
 	}

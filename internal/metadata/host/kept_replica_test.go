@@ -20,6 +20,7 @@ func TestAReplicaThatIsKeptForWantOfTheRootServesNoVersion(t *testing.T) {
 		"struck":  {ReplicaSet: &clusterpb.ReplicaSet{Generation: cluster.FirstGeneration, Size: 3}},
 	} {
 		withTrio(t, func(g *trio) {
+			defer g.openNotaries()()
 			ask := func(led bool) *pb.Answer {
 				return g.client.QueryStale(g.t.Context(), g.ns, &pb.Query{Ref: "v0", Op: &pb.Query_List{List: &pb.List{}}}, led)
 			}

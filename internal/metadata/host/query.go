@@ -52,10 +52,8 @@ func (s *Server) query(c call) {
 		return
 	}
 	if c.ThisReplica && c.Alone {
-		if status, hosted := s.host.Status(c.Group); status.Recovering || hosted && s.checkWord(c.Group) != nil {
-			s.queryInDoubt(c, status.Recovering)
-			return
-		}
+		s.queryAlone(c)
+		return
 	}
 	// However stale a replica is, a version that it has is right. That it has not got something proves nothing,
 	// and nor does what it has of a branch.
@@ -118,11 +116,7 @@ func (s *Server) answerNamespace(c call) {
 
 // ask answers a query from this replica's rows as they are.
 func (s *Server) ask(c call) (*pb.Answer, error) {
-	answer, err := s.askIn(s.host.View, c)
-	if err == nil && c.Alone && answer.Error == nil {
-		err = s.checkWord(c.Group)
-	}
-	return answer, err
+	return s.askIn(s.host.View, c)
 }
 
 // viewer opens a replica's rows.

@@ -53,8 +53,6 @@ type Config struct {
 	Directory   consensus.Directory
 	// NameRest is how long a deleted namespace's name rests. 0 means two hours.
 	NameRest time.Duration
-	// TrustFor is how long a replica serves snapshots alone without word from its group. 0 means for ever.
-	TrustFor time.Duration
 	// MayBeOutgrown keeps a group's only voter from serving clients (lone.go).
 	MayBeOutgrown bool
 	// BackupEvery is how often the namespaces are backed up. 0 means never.
@@ -91,10 +89,10 @@ type Server struct {
 	lateNode atomic.Uint32
 	// withdrawals are the removals that this node has been told of, beside its logs.
 	withdrawals *Withdrawals
-	// suggest, mayBeOutgrown and trustFor are those of Config.
+	unconfirmed unconfirmedReads
+	// suggest and mayBeOutgrown are those of Config.
 	suggest       func(node uint32, address string)
 	mayBeOutgrown bool
-	trustFor      time.Duration
 	// refounded has the groups whose new eras this Server has begun.
 	refounded sync.Map
 	// listedUntil has the next era's first generation, for each group that listed this node's replica when its era ended.
@@ -114,7 +112,7 @@ type Server struct {
 // Open brings back the node's replicas and serves them.
 func Open(c Config) (*Server, error) {
 	s := &Server{
-		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown, trustFor: c.TrustFor, suggest: c.Suggest,
+		net: c.Net, maps: c.Maps, log: c.Log, mayBeOutgrown: c.MayBeOutgrown, suggest: c.Suggest,
 		shares:  newWorkerShares(newWorkers()),
 		asked:   make(chan struct{}, 1),
 		looks:   make(chan struct{}, maxLooks),
@@ -148,7 +146,6 @@ func Open(c Config) (*Server, error) {
 	s.running.Go(func() { s.lead(ctx) })
 	s.running.Go(func() { s.backups.Run(ctx, backedUp{host, s}) })
 	s.running.Go(s.room.keepWatch)
-	s.running.Go(func() { s.keepWord(ctx) })
 	for range queryWorkers {
 		s.running.Go(s.shares.workers.work)
 	}
@@ -158,7 +155,7 @@ func Open(c Config) (*Server, error) {
 	s.net.Handle(kindShort, s.handleShort)
 	s.net.Handle(route.KindMotion, s.handleMotion)
 	s.handle(route.KindLook, func(c call) { s.look(ctx, c) })
-	s.handle(route.KindWord, s.giveWord)
+	s.handle(route.KindCommitted, s.tellCommitted)
 	s.handle(route.KindWithdraw, func(c call) { s.withdraw(ctx, c) })
 	return s, nil
 }
@@ -183,7 +180,6 @@ func (s *Server) openMachine(group uint64, rows *tables.Reader) (consensus.Machi
 	if err != nil {
 		return nil, err
 	}
-	s.withdrawals.beginWord(group)
 	s.replicas.Store(group, r)
 	s.noteOwed(group, r.machine.OwedBytes())
 	s.room.keepForDeleting(r.deleting, r.machine.DeletionBytes())

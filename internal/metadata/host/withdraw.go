@@ -29,10 +29,6 @@ type withdrawal struct {
 type Withdrawals struct {
 	mu   sync.Mutex
 	told map[withdrawal]bool
-	// words has a *word for each namespace's replica: until when it has missed none.
-	words sync.Map
-	// recorded has a *recordedRemoval for each replica that was read in recovery.
-	recorded sync.Map
 }
 
 func (w *Withdrawals) has(one withdrawal) bool {

@@ -70,6 +70,7 @@ func TestOneReplicasRowsDeleteNoNamespace(t *testing.T) {
 // The others may be right, whether they serve the namespace or cannot be heard.
 func TestOneReplicasSealIsNotBelievedWhileAnotherCouldSecondIt(t *testing.T) {
 	withSeals(t, 1, func(g *trio) {
+		defer g.openNotaries()()
 		time.Sleep(10 * time.Second)
 		ask := func(led bool) *pb.Answer {
 			return g.client.QueryStale(g.t.Context(), g.ns, &pb.Query{Ref: "v0", Op: &pb.Query_List{List: &pb.List{}}}, led)

@@ -103,8 +103,8 @@ func (c *Client) unsuspected(ns *clusterpb.Namespace) []uint64 {
 }
 
 // QueryStale reads a snapshot or a version from the replicas' own rows, or returns nil. If the group is led, its majority may have
-// withdrawn that, so a majority must vouch for it. If not, one replica's word is taken, unless another knows that it is
-// withdrawn: that is then the answer's error. One replica's rows say so alone only in an outage, and never against another's.
+// withdrawn that, so a majority must vouch for it. If not, the word of one that the notaries confirm is taken, unless another knows that
+// it is withdrawn: that is then the answer's error. One replica's rows say so alone only in an outage, and never against another's.
 // Otherwise that a replica has not got something proves nothing, and nor does what it has of a branch.
 func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query, led bool) (found *pb.Answer) {
 	replicas := c.unsuspected(ns)

@@ -12,11 +12,11 @@ import (
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
-// KindWord has a Request. Its Reply has an index that covers all that was committed before.
-const KindWord = transport.KindMeta + 14
+// KindCommitted has a Request. Its Reply has an index that covers all that was committed before.
+const KindCommitted = transport.KindMeta + 14
 
-// RecordRemoval has the notaries keep that a namespace has removed a snapshot, or has ended, for the sake of replicas that restart
-// and cannot recover. It must come before Withdraw. If too few have it, it returns the rest.
+// RecordRemoval has the notaries keep that a namespace has removed a snapshot, or has ended, for the sake of replicas that are read
+// without their majority. It must come before Withdraw. If too few have it, it returns the rest.
 func (c *Client) RecordRemoval(ctx context.Context, group uint64, ended bool) (unheard []uint64, err error) {
 	m := c.maps.Map()
 	machines, index := m.Machines(), uint64(math.MaxUint64)
@@ -41,7 +41,7 @@ func (c *Client) committed(ctx context.Context, group uint64) (index uint64, err
 		replicas := append([]uint64{uint64(c.Leader(group))}, c.maps.Map().Leaders(group)...)
 		for _, replica := range slices.DeleteFunc(replicas, func(replica uint64) bool { return replica == 0 || c.suspect(replica) }) {
 			attempt, cancel := context.WithTimeout(ctx, AttemptTimeout)
-			response, err := c.net.Call(attempt, consensus.ReplicaID(replica).Peer(), transport.Control, KindWord, &metapb.Request{Group: group})
+			response, err := c.net.Call(attempt, consensus.ReplicaID(replica).Peer(), transport.Control, KindCommitted, &metapb.Request{Group: group})
 			cancel()
 			if reply := (&metapb.Reply{}); err == nil && reply.UnmarshalVT(response) == nil && reply.Committed != 0 {
 				return reply.Committed, nil

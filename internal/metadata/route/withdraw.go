@@ -14,10 +14,10 @@ import (
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
-// In an outage one replica's word is taken for a snapshot, and a replica that is cut off cannot tell that from an outage.
-// So a removal is acknowledged only once every replica has heard of it. One that its leader cannot reach may hear of it from any
-// node. It keeps that in memory, since after a restart it serves nothing until it has heard from its group, and has all
-// that was removed by then (consensus.MayLack), or the notaries know of no removal that it lacks (RecordRemoval).
+// In an outage one replica's rows serve a snapshot, if the notaries know of no removal that it lacks (RecordRemoval). Beside that,
+// a removal is acknowledged only once every replica has heard of it. A replica of 120cca21 asks no notary for an hour, and one that is
+// behind could vouch for a snapshot beside the original of a copied disk. One that its leader cannot reach may hear of it from any node.
+// It keeps that in memory, since after a restart it vouches for nothing until it has all that was removed by then (consensus.MayLack).
 
 const (
 	// withdrawPatience is how long a removal waits for its replicas, before it says that it does not know.
