@@ -25,7 +25,7 @@ The log could sum up a folder's move in both forms, but only from level 2 on, wh
 
 A tester (a model) showed what the two fixes give up. Both are as in de1d3e55, and are less harm than its programs' repeats being refused.
 Below level 2, a `cp` whose source has changed is told to use a new key, which `TestAKeyedCopyBelowLevelTwoIsReplayedThoughItsSourceHasChanged` expects.
-And a move of each file leaves S3's folder markers behind. An `fs.transaction` with no key now moves the folder again; the rest is `move-in-a-transaction-leaves-folder-markers`, which its script expects.
+And a move of each file leaves S3's folder markers behind. An `fs.transaction` with no key now moves the folder again; the rest was [`move-in-a-transaction-leaves-folder-markers`](bug-move-in-a-transaction-leaves-folder-markers.md).
 
 **Closed.** The open cases needed de1d3e55's programs or a cluster below level 2, and neither is served any more. But any change in how a client words a job can do the same, so the advice was the fault: with a new key the job is applied twice.
 The gateway now adds to the log's refusal that only another job needs a new key, and that the same job is done (`explainUsedKey`). The log's own text stays, since replicas compare it.

@@ -10,8 +10,10 @@ Found by: an independent tester (a model) of the clients and connectors.
 
 That made `mv("model/", …)` move the folder without `recursive`, as the same tester showed; it is refused again (`test_no_folder_is_moved_without_recursive`).
 
-**Still open,** as `fsspec-open-reads-the-file-for-a-folder`, with a script of that name. `fsspec.open` and the caches still strip it for a read. Programs give the first a folder just to learn its file system, so it must not refuse that before the file is opened. No fix was built.
+**`fsspec.open` and the caches** still stripped it for a read, which was listed as `fsspec-open-reads-the-file-for-a-folder`. Programs give the first a folder just to learn its file system and its path, so it must not refuse that before the file is opened.
+The plain fix is for `_gather` to put the slash back. But those programs then write `f"{opened.path}/a"`, which would have two slashes. So the path stays as it is, in a subclass of `str` that `means_folder` knows (`FolderName`).
+The caches check it in `open`, `open_many` and `cat_ranges`, and pass it on in `exists`, `isfile` and `isdir`. No further attribute of fsspec is replaced.
 
 **Cost.** None.
 
-**Test.** `test_no_file_is_read_by_a_name_with_a_final_slash`.
+**Tests.** `test_no_file_is_read_by_a_name_with_a_final_slash`, and the three after it in `python/tests/test_final_slashes.py`.

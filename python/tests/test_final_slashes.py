@@ -1,5 +1,6 @@
 """What means a folder never costs the file of the same name, through any of fsspec's layers."""
 
+import pickle
 import subprocess
 import sys
 from collections.abc import Callable
@@ -112,6 +113,39 @@ def test_no_file_is_read_by_a_name_with_a_final_slash(client: Client, ns: str, f
     with suppress(FileNotFoundError):
         fs.cp_file(path, f"{ns}/copy")
     assert client.namespace(ns).head == 1
+
+
+@pytest.mark.parametrize("layer", LAYERS[1:])
+@pytest.mark.parametrize("cached", [False, True])
+def test_no_layer_reads_a_file_by_such_a_name(client: Client, ns: str, tmp_path: Path, layer: str, cached: bool) -> None:
+    client.put(f"{ns}/model", b"the file")
+    fs, top = layered(layer, ns, tmp_path)
+    assert not cached or fs.cat(f"{top}model") == b"the file"
+    for read in fs.open, fs.cat, fs.cat_file, fs.head, fs.read_text, lambda path: fs.cat_ranges([path], 0, 1, on_error="raise"):
+        with pytest.raises(FileNotFoundError):
+            read(f"{top}model/")
+    assert (fs.isfile(f"{top}model/"), fs.exists(f"{top}model/")) == (False, False)
+
+
+@pytest.mark.parametrize("layer", ["", "simplecache::", "filecache::", "blockcache::", "dir"])
+@pytest.mark.parametrize("mode", ["rb", "r"])
+def test_fsspec_opens_no_url_with_a_final_slash_for_reading(client: Client, ns: str, layer: str, mode: str) -> None:
+    client.put(f"{ns}/model", b"the file")
+    url = f"dir://model/::varve://{ns}" if layer == "dir" else f"{layer}varve://{ns}/model/"
+    for opener in (
+        lambda: fsspec.open(url, mode),
+        lambda: pickle.loads(pickle.dumps(fsspec.open(url, mode))),
+        lambda: fsspec.open_files(url, mode),
+        lambda: fsspec.open_files([url.replace("model/", "model"), url], mode),
+    ):
+        with pytest.raises(FileNotFoundError), opener():
+            pass
+
+
+def test_a_folder_is_still_opened_to_learn_its_file_system_and_its_path(client: Client, ns: str) -> None:
+    client.put(f"{ns}/model/x", b"inner")
+    folder = fsspec.open(f"varve://{ns}/model/")
+    assert (folder.path, folder.fs.cat(f"{folder.path}/x")) == (f"{ns}/model", b"inner")
 
 
 def test_a_pattern_of_namespaces_spares_the_file_too(client: Client, ns: str, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -273,3 +273,46 @@ def test_a_file_can_be_truncated_and_read_back_as_a_local_one(fs, ns, tmp_path, 
 
     assert work(fs.open(f"{ns}/a", mode)) == work((tmp_path / "a").open("w+b"))
     assert fs.cat(f"{ns}/a") == (tmp_path / "a").read_bytes()
+
+
+@pytest.mark.parametrize("place", ["namespace", "branch", "transaction"])
+@pytest.mark.parametrize("layer", ["", "simplecache::", "filecache::"])
+def test_info_tells_that_a_file_has_changed(client, ns, place, layer):
+    """Hugging Face's `datasets` keeps its copy of a file for as long as one of these stays the same."""
+    ref = {"namespace": "", "branch": "@" + client.create_branch(ns, "work").ref, "transaction": "@" + client.transaction(ns).ref}
+    fs, path = fsspec.core.url_to_fs(f"{layer}varve://{ns}{ref[place]}/a")
+
+    def marks_of(content):
+        client.put(path, content)
+        info, (listed,) = fs.info(path), fs.ls(path.removesuffix("a"), detail=True)
+        assert info["ETag"] == listed["ETag"] == fs.info(path)["ETag"]
+        return [info["ETag"], info["etag"], fs.ukey(path), fs.checksum(path)]
+
+    old, new = marks_of(b"old"), marks_of(b"new")
+    assert all(before != after for before, after in zip(old, new, strict=True))
+
+
+@pytest.mark.parametrize("ref", ["", "@work"])
+def test_expand_path_obeys_the_options_that_fsspec_gives_it(client, fs, ns, ref):
+    top = ns + ref
+    client.create_branch(ns, "work")
+    fs.pipe({f"{top}/june/a": b"1", f"{top}/june/raw/b": b"2"})
+    files = [f"{top}/june/a", f"{top}/june/raw/b"]
+    for path in f"{top}/june", f"{top}/june/", f"{top}/j*", top, [f"{top}/june"]:
+        assert fs.expand_path(path, recursive=True, withdirs=False) == files
+    assert fs.expand_path(f"{top}/june", recursive=True, maxdepth=1, withdirs=False) == files[:1]
+    assert fs.expand_path(f"{top}/june/*", withdirs=False) == files[:1]
+    assert fs.expand_path(f"{top}/june/*", assume_literal=True) == [f"{top}/june/*"]
+    with pytest.raises(FileNotFoundError):
+        fs.expand_path(f"{top}/j*", withdirs=False)
+
+
+@pytest.mark.skipif(fsspec.__version__ < "2027", reason="an older cat reads the folders too, over any file system")
+@pytest.mark.parametrize("ref", ["", "@work"])
+def test_a_recursive_cat_gives_a_folders_files(client, fs, ns, ref):
+    client.create_branch(ns, "work")
+    assert fs.cat(ns + ref, recursive=True) == {}
+    fs.pipe(files := {f"{ns}{ref}/june/a": b"1", f"{ns}{ref}/june/raw/b": b"2"})
+    assert fs.cat(f"{ns}{ref}/june", recursive=True) == fs.cat(ns + ref, recursive=True) == files
+    with pytest.raises(FileNotFoundError):
+        fs.cat(f"{ns}{ref}/july", recursive=True)

@@ -94,6 +94,40 @@ def test_a_folder_moves_to_where_fsspec_copies_it(client: Client, fs: Any, ns: s
     assert set(contents(client, ns)) == {"a", "e/kept"}
 
 
+SPELLINGS = ["{}/d[1]", "{}/d[1]/", "varve://{}/d[1]", "varve://{}/d[1]/"]
+
+
+@pytest.mark.parametrize("call", ["mv", "cp"])
+@pytest.mark.parametrize("ref", ["", "@work"])
+@pytest.mark.parametrize("source", [*SPELLINGS, "{}/d[[]1]"])
+def test_two_spellings_of_a_folder_are_one_place(client: Client, fs: Any, ns: str, call: str, ref: str, source: str) -> None:
+    files = {"d[1]/a": b"1", "d[1]/raw/b": b"2"}
+    client.publish(ns, [Put(*file) for file in files.items()])
+    client.create_branch(ns, "work")
+    for to in [spelling.format(ns + ref) for spelling in SPELLINGS] + [Path(ns + ref, "d[1]")]:
+        getattr(fs, call)(source.format(ns + ref), to, recursive=True)
+        assert contents(client, ns + ref) == files, to
+    assert call == "cp" or (client.namespace(ns).head, client.branches(ns)[0].changes) == (1, 0)
+
+
+def test_what_is_moved_to_where_it_lies_stays(client: Client, fs: Any, ns: str) -> None:
+    client.put(f"{ns}/d/a", b"1")
+    fs.mv(f"{ns}/d/a", f"varve://{ns}/d/a")
+    fs.mv([f"{ns}/d/a"], (f"varve://{ns}/d/a",))
+    fsspec.filesystem("dir", path=ns, fs=fs).mv("d", "d/", recursive=True)
+    assert client.namespace(ns).head == 1
+    fs.mv(f"{ns}/d", ns, recursive=True)
+    fs.mv(f"{ns}/d/a", f"{ns}/d")
+    fs.mv(f"{ns}/d/*", f"varve://{ns}/d")
+    assert contents(client, ns) == {"d/a": b"1"}
+
+
+def test_a_file_is_not_the_folder_of_its_name(client: Client, fs: Any, ns: str) -> None:
+    client.put(f"{ns}/a", b"1")
+    fs.mv(f"{ns}/a", f"{ns}/a/")
+    assert contents(client, ns) == {"a/a": b"1"}
+
+
 def test_a_late_write_reaches_no_other_branch_of_its_name(client: Client, fs: Any, ns: str) -> None:
     first = client.create_branch(ns, "nightly")
     file = fs.open(first.url("a"), "wb")
@@ -103,6 +137,19 @@ def test_a_late_write_reaches_no_other_branch_of_its_name(client: Client, fs: An
     for write in file.close, cached.close, lambda: first.put("a", b""), lambda: first.upload(__file__):
         with pytest.raises(varve.NotFound):
             write()
+    assert contents(client, f"{ns}@nightly") == {}
+
+
+def test_no_later_part_of_a_large_write_reaches_another_branch_of_its_name(client: Client, ns: str) -> None:
+    first = client.create_branch(ns, "nightly")
+
+    def give_the_name_again(done: int, _total: int) -> None:
+        if done == 1001:  # The first part has a thousand.
+            first.abort()
+            client.create_branch(ns, "nightly")
+
+    with pytest.raises(varve.Unknown, match="part of the write"):
+        client.publish(f"{ns}@nightly", [Put(str(i), b"1") for i in range(1001)], progress=give_the_name_again)
     assert contents(client, f"{ns}@nightly") == {}
 
 

@@ -10,7 +10,7 @@ import pytest
 import zarr
 from conftest import eventually, new_namespace
 
-from varve import ABSENT, AlreadyCommitted, Client, Copy, Put, Transaction
+from varve import ABSENT, AlreadyCommitted, Client, Transaction
 
 
 def assign(fs: Any, txn: Transaction) -> None:
@@ -31,6 +31,7 @@ JOBS: dict[str, Callable[[Any, Transaction], None]] = {
     "create": lambda fs, txn: txn.put("lock", b"", if_version=ABSENT),
     "rm a pattern": lambda fs, txn: fs.rm(txn.url("drafts/*")),
     "mv a pattern": lambda fs, txn: fs.mv(txn.url("drafts/*"), txn.url("final/")),
+    "mv a folder": lambda fs, txn: fs.mv(txn.url("drafts"), txn.url("final"), recursive=True),
     "mv": lambda fs, txn: fs.mv(txn.url("drafts/a"), txn.url("final")),
 }
 
@@ -137,14 +138,3 @@ def test_a_job_is_replayed_until_its_base_expires_and_is_then_told_its_version(c
             late()
         assert refusal.value.version == pickle.loads(pickle.dumps(refusal.value)).version == made
     assert (fs.find(ns), fs._intrans) == (files, False)
-
-
-def test_a_folder_is_moved_as_the_last_release_moved_it(client: Client, ns: str) -> None:
-    for again in False, True:
-        with client.transaction(ns, key="job") as txn:
-            txn.publish([Put("tmp/a", b"1"), Put("tmp/d/b", b"2")])
-            if again:
-                fsspec.filesystem("varve").mv(txn.url("tmp"), txn.url("final"), recursive=True)
-            else:
-                txn.publish([Copy(f"tmp/{name}", f"final/{name}", move=True) for name in ("a", "d/b")])
-        assert (txn.version, txn.replayed) == (1, again)

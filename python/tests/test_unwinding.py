@@ -3,7 +3,7 @@
 import asyncio
 import gc
 import io
-import sys
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 
@@ -11,6 +11,7 @@ import fsspec
 import pandas
 import pytest
 from conftest import NEEDS_PANDAS
+from packaging.specifiers import SpecifierSet
 
 import varve
 
@@ -200,7 +201,6 @@ def again_before_finally(file, raises):
         file.close()
 
 
-@pytest.mark.xfail(sys.version_info < (3, 11), reason="half-closed-without-its-exception: no table of handlers", strict=False)
 @pytest.mark.parametrize("layer", ["", "simplecache", "fsspec.open"])
 @pytest.mark.parametrize("job", [again_in_a_block, again_under_closing, again_before_finally])
 @pytest.mark.parametrize("wrapped", [False, True])
@@ -286,3 +286,21 @@ def test_a_whole_file_is_published_though_its_thread_has_since_failed(client, ns
         with ThreadPoolExecutor(1) as pool:
             pool.submit(close).result()
     assert client.namespace(ns).head == 1
+
+
+def test_a_close_that_another_thread_makes_by_itself_is_the_order_to_publish(client, ns):
+    """pyarrow closes most sound files so, whatever the thread that opened them is handling by then."""
+    file = opened_by("", ns, "wb")
+    file.write(b"new")
+    try:
+        raise ZeroDivisionError
+    except ZeroDivisionError:
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(lambda: file.close()).result()
+    assert client.read(f"{ns}/a") == b"new"
+
+
+def test_pip_refuses_a_python_that_has_no_table_of_handlers():
+    """In 3.10, nothing tells `close` that an exception has been raised again."""
+    with open("pyproject.toml", "rb") as project:
+        assert "3.10" not in SpecifierSet(tomllib.load(project)["project"]["requires-python"])

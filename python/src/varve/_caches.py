@@ -26,6 +26,7 @@ from fsspec.implementations.dirfs import DirFileSystem
 from ._copies import count_writes, install, name_beside, remove, repeating, source_of, varve_beneath, written_in_transaction
 from ._file_to_write import Text, adapt_compressors, text_options
 from ._options import condition_of, refuse_conditions
+from ._patterns import check_no_folder_read, name_as_meant
 from ._unwinding import HandedOver
 from ._writers import Writer
 from .address import Address
@@ -217,6 +218,8 @@ def _commit(file: Any) -> None:
 
 
 def _open_many(cache: Any, files: Any, **options: Any) -> Any:
+    for file in files if varve_beneath(cache) else ():
+        check_no_folder_read(file.path)
     # It would change its copies, and never upload them. And it notes which files they are only after their download.
     if "r" in files.mode and ("+" in files.mode or cache.check_files) and varve_beneath(cache):
         return [cache._open(file.path, files.mode, **options) for file in files]
@@ -299,7 +302,7 @@ def _asking_beneath(name: str) -> Callable[..., bool]:
     def ask(cache: Any, path: str, **options: Any) -> bool:
         if not varve_beneath(cache):
             return bool(ask_plainly(cache, path, **options))
-        return bool(getattr(cache.fs, name)(cache._strip_protocol(path)) or cache._intrans and ask_plainly(cache, path))
+        return bool(getattr(cache.fs, name)(name_as_meant(cache, path)) or cache._intrans and ask_plainly(cache, path))
 
     return ask
 

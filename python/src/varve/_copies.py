@@ -24,6 +24,7 @@ from fsspec.core import get_compression, open_local
 from fsspec.implementations import cached
 from fsspec.implementations.cached import LocalTempFile, SimpleCacheFileSystem, WholeFileCacheFileSystem
 
+from ._patterns import check_no_folder_read
 from .errors import Invalid
 
 # Each needs another failed or overtaken write in just that moment. An error that outlasts them has some other cause.
@@ -348,6 +349,8 @@ def _getting(get_plainly: Callable[..., None]) -> Callable[..., None]:
 def _cat_ranges(cache: Any, paths: Any, *arguments: Any, **options: Any) -> Any:
     """fsspec's own keeps a second copy for a path that is given as a URL, which no write would replace."""
     if varve_beneath(cache) and isinstance(paths, list | tuple):
+        for path in paths:
+            check_no_folder_read(path)
         paths = [cache._strip_protocol(path) for path in paths]
     return _cat_ranges_plainly(cache, paths, *arguments, **options)
 

@@ -24,11 +24,23 @@ from .transactions import OnConflict, Transaction
 Shared = tuple[dict[str, Transaction | None], Transaction | None]
 
 
-def describe(address: Address, file: Any) -> dict[str, Any]:
+def describe(address: Address, file: File) -> dict[str, Any]:
     name = f"{address.host}/{file.path}".rstrip("/")
     if file.is_folder:
         return folder(name)
-    return {"name": name, "type": "file", "size": file.size, "version": file.version, "mtime": file.modified}
+    entry = {"name": name, "type": "file", "size": file.size, "version": file.version, "mtime": file.modified}
+    # Programs that keep copies of files look for it under the name that s3fs gives it, or gcsfs.
+    entry["ETag"] = entry["etag"] = _tag_of(file)
+    return entry
+
+
+def _tag_of(file: File) -> str:
+    """It changes with each write. The file's own etag would not do: listings lack it, and `filecache::` makes its `info` of one.
+
+    The time tells apart two clusters that have the same names and numbers, as those of a test that is run again do.
+    """
+    version, written = file._stamp
+    return f"{version}:{written}:{file.modified.timestamp() if file.modified else 0}"
 
 
 def folder(name: str) -> dict[str, Any]:

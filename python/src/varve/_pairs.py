@@ -97,8 +97,22 @@ def place_of(fs: Any, source: Any, to_fs: Any, to: Any) -> str:
     top = str(to_fs._strip_protocol(to)).rstrip("/")
     if os.path.basename(source) in ("", ".", "..") or not (trailing_sep(os.fspath(to)) or to_fs.isdir(to)):
         return top
-    name = fs._strip_protocol(source)
-    return f"{top}/{os.path.basename(name if pattern_of(fs, name) is None else unescaped(name) or name)}"
+    if fs is to_fs and is_same_place(fs, source, to):
+        return top
+    return f"{top}/{os.path.basename(_name_meant(fs, source))}"
+
+
+def is_same_place(fs: Any, source: Any, to: Any) -> bool:
+    """Whether both mean one file or one folder, however they are spelt. A file is not the folder of its name."""
+    name = fs._strip_protocol(to)
+    if name not in (fs._strip_protocol(source), _name_meant(fs, source)):
+        return False
+    return means_folder(source) or not means_folder(to) or not fs.isfile(name)
+
+
+def _name_meant(fs: Any, source: Any) -> str:
+    name: str = fs._strip_protocol(source)
+    return name if pattern_of(fs, name) is None else unescaped(name) or name
 
 
 def _folders_above(path: str) -> Iterator[str]:

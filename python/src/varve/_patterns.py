@@ -49,8 +49,18 @@ def is_one(paths: object) -> bool:
     return isinstance(paths, str | os.PathLike)
 
 
+class FolderName(str):
+    """A name that had a final slash until fsspec stripped it. With the slash back, a program's f"{name}/a" would have two."""
+
+
 def means_folder(path: Any) -> bool:
-    return str(os.fspath(path)).endswith("/")
+    return isinstance(path, FolderName) or str(os.fspath(path)).endswith("/")
+
+
+def name_as_meant(fs: Any, path: Any) -> str:
+    """Strips the protocol, and still means a folder if the path did."""
+    name: str = fs._strip_protocol(path)
+    return FolderName(name) if means_folder(path) else name
 
 
 def check_no_folder_meant(target: Any) -> None:

@@ -12,7 +12,15 @@ from fsspec.utils import stringify_path
 
 from . import _caches  # noqa: F401 (its `open` comes beneath this one)
 from ._copies import varve_beneath
-from ._patterns import check_no_folder_meant, check_no_folder_piped, is_one, means_folder, no_folder
+from ._patterns import (
+    FolderName,
+    check_no_folder_meant,
+    check_no_folder_piped,
+    check_no_folder_read,
+    is_one,
+    means_folder,
+    no_folder,
+)
 
 _gather_plainly, _open_plainly = fsspec.core.OpenFiles.__init__, CachingFileSystem.open
 _join_plainly, _list_plainly = DirFileSystem._join, SimpleCacheFileSystem.ls
@@ -26,18 +34,24 @@ def _gather(files: Any, *arguments: Any, **options: Any) -> None:
     """Only `open_files` still has the URLs as they were given, and it may have been running before this library was loaded."""
     _gather_plainly(files, *arguments, **options)
     caller = sys._getframe(1)
-    if caller.f_code is not fsspec.core.open_files.__code__ or not _writes(files.mode) or not varve_beneath(files.fs):
+    if caller.f_code is not fsspec.core.open_files.__code__ or not varve_beneath(files.fs):
         return
-    urls, opened = caller.f_locals["urlpath"], {file.path for file in files}
-    for url in urls if isinstance(urls, list | tuple | set) else [urls]:
-        for link in stringify_path(url).split("::"):
-            if link.split("://", 1)[-1].rstrip("/") in opened:  # Or else it has been taken for a folder of numbered files.
-                check_no_folder_meant(link)
+    urls = caller.f_locals["urlpath"]
+    links = [link for url in ([urls] if is_one(urls) else urls) for link in stringify_path(url).split("::")]
+    folders = {link.split("://", 1)[-1].rstrip("/"): link for link in links if means_folder(link)}
+    for file in files:
+        if file.path not in folders:  # A writer's may also have been taken for a folder of numbered files.
+            continue
+        if _writes(files.mode):
+            check_no_folder_meant(folders[file.path])
+        # Programs open a folder only to learn its file system and its path. So a read is refused when it comes.
+        file.path = FolderName(file.path)
 
 
 def _open(cache: Any, path: Any, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
-    if _writes(mode) and varve_beneath(cache):
-        check_no_folder_meant(path)
+    if varve_beneath(cache):
+        check = check_no_folder_meant if _writes(mode) else check_no_folder_read
+        check(path)
     return _open_plainly(cache, path, mode, *arguments, **options)
 
 

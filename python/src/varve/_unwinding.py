@@ -44,7 +44,7 @@ def failure_since(opened_in: Unwinding, opener: threading.Thread) -> BaseExcepti
     for unwinding in Unwinding.now(), asked_in if asker is opener else CALM:
         if (exception := unwinding.since(opened_in)) is not None:
             return exception
-    return _failure_of_block() if opened_in.exceptions else None
+    return None
 
 
 class HandedOver:
@@ -81,11 +81,8 @@ def _frames() -> Iterator[FrameType]:
 
 @lru_cache(1024)
 def _handlers_at(code: CodeType, offset: int) -> tuple[int, ...]:
-    """The code of each handler is guarded by a few instructions of its own, which forget its exception.
-
-    Python 3.10 has no table of them.
-    """
-    entries, ends = getattr(dis.Bytecode(code), "exception_entries", ()), []
+    """The code of each handler is guarded by a few instructions of its own, which forget its exception."""
+    entries, ends = dis.Bytecode(code).exception_entries, []  # type: ignore[attr-defined]
 
     def name_at(place: int) -> str:
         return dis.opname[code.co_code[place]]
@@ -108,16 +105,3 @@ def _exceptions_under_way() -> list[BaseException]:
             names = frame.f_locals
             found.append(names["exc"] if "exc" in names else names["exc_details"][1])  # The first is Python 3.13's.
     return [exception for exception in found if exception is not None]
-
-
-def _failure_of_block() -> BaseException | None:
-    """What a wrapper's `__exit__` was given. In Python 3.10 only that tells an exception which is raised again."""
-    for frame in _frames():
-        if not frame.f_globals.get("__name__", "").startswith(("varve.", "fsspec.", "contextlib")):
-            break
-        if frame.f_code.co_name == "__exit__" and frame.f_globals["__name__"] != "contextlib":
-            for value in frame.f_locals.values():
-                for given in value if isinstance(value, tuple) else [value]:
-                    if isinstance(given, BaseException):
-                        return given
-    return None

@@ -199,7 +199,7 @@ class Client:
 
     def branches(self, namespace: str) -> list[Branch]:
         listed = self._ask(Address.parse(namespace), "ListTransactions", {"branches": True})["transactions"]
-        return [Branch._decode({"branch_id": 0, **branch, "name": branch["ref"]}) for branch in listed]
+        return [Branch._decode({**branch, "name": branch["ref"]}) for branch in listed]
 
     def _may_change(self, at: Address) -> bool:
         """Whether it lies in a transaction or a branch."""

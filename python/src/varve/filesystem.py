@@ -31,7 +31,7 @@ from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, 
 from ._local import LocalSource, publishable
 from ._looks import Looks
 from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, refuse_those_of_a_file, two_colons, unchanged
-from ._pairs import pair, place_of
+from ._pairs import is_same_place, pair, place_of
 from ._patterns import (
     Reach,
     check_no_folder_meant,
@@ -46,6 +46,7 @@ from ._patterns import (
     names_in,
     no_folder,
     nothing_at,
+    only_names,
     pattern_of,
 )
 from ._trees import check_folder, entered
@@ -209,8 +210,23 @@ class VarveFileSystem(AbstractFileSystem):
     def sizes(self, paths: Any) -> Any:
         return self._read_together(paths := list(paths), partial(super().sizes, paths))
 
-    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
-        names = expand(self, path, recursive, maxdepth, Reach.BESIDE_A_STAR)
+    def expand_path(
+        self,
+        path: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        assume_literal: bool = False,
+        withdirs: bool = True,
+        **_: Any,
+    ) -> list[str]:
+        path = path if is_one(path) else list(path)
+        # In a bulk call, the listing that found a name also says whether it is a folder.
+        with only_names() if assume_literal else nullcontext(), nullcontext() if withdirs else self._bulk():
+            names = expand(self, path, recursive, maxdepth, Reach.BESIDE_A_STAR)
+            if not withdirs:
+                names = [name for name in names if not self.isdir(name)]
+        if not names:
+            raise nothing_at(names_in(self, path))
         if self._call is not None:
             self._call.sources = names
         return names
@@ -353,11 +369,11 @@ class VarveFileSystem(AbstractFileSystem):
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         refuse_those_of_a_copy(options)
-        # Only what was copied is deleted, so a file that arrives meanwhile stays.
-        if path1 == path2:
-            return
-        path1 = path1 if is_one(path1) else list(path1)
+        path1, path2 = (paths if is_one(paths) else list(paths) for paths in (path1, path2))
         self._expect_write(names_in(self, path1))
+        if self._moves_nothing(path1, path2):
+            return
+        # Only what was copied is deleted, so a file that arrives meanwhile stays.
         with self._bulk() as call:
             check_unambiguous(self, names_in(self, path1) if is_one(path1) or is_one(path2) else ())
             if not recursive or not is_one(path1) and not is_one(path2):
@@ -366,14 +382,17 @@ class VarveFileSystem(AbstractFileSystem):
             one_tree = recursive and maxdepth is None and is_one(path1) and is_one(path2)
             if one_tree and pattern_of(self, named[0]) is None and self.isdir(path1):
                 source, to = self._locate(path1, write=True), self._locate(place_of(self, path1, self, path2), write=True)
-                # Under a key each file moves by itself, since that is compared with a run by any release.
-                may_have_key = to.in_transaction and (not self._intrans or bool(self.transaction.key))
-                takes_whole = not to.ref or not may_have_key and self._may_change(call, to)
+                takes_whole = not to.ref or self._may_change(call, to)
                 if source.host == to.host and takes_whole and not source.covers(to.path):
                     whole = Copy(source.as_folder().path, to.as_folder().path, recursive=True, move=True)
                     return call.changes[to.with_path("")].append(whole)
             call.named = set(named)
             self.copy(path1, path2, recursive, maxdepth, move=True)
+
+    def _moves_nothing(self, path1: Any, path2: Any) -> bool:
+        if is_one(path1) or is_one(path2):
+            return is_one(path1) and is_one(path2) and is_same_place(self, path1, path2)
+        return names_in(self, path1) == names_in(self, path2)
 
     def _check_no_folder(self, paths: Any, how: str) -> None:
         """fsspec would pass it over, and the call would succeed."""
@@ -479,8 +498,8 @@ class VarveFileSystem(AbstractFileSystem):
             if may_be_pattern(name) or not (at := self._locate(name)).path or not (at.named or at.in_transaction):
                 continue
             to = self._locate(name, write=True).with_path("")
-            # A file that is there must stay, since the call has failed. A gateway of an earlier release takes no such claim.
-            with suppress(Conflict, Invalid):
+            # A file that is there must stay, since the call has failed.
+            with suppress(Conflict):
                 self.client.publish(to, [Delete(at.path, missing_ok=True, if_seen=_NO_FILE)])
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
@@ -677,11 +696,6 @@ class VarveFileSystem(AbstractFileSystem):
             if any(isinstance(change, Put) and change.if_version == ABSENT for change in changes):
                 raise _Exists(str(conflict)) from None
             raise
-        except Invalid as refusal:
-            # A cluster below level 2 takes no condition on a move.
-            if "if_seen" not in str(refusal) or not any(isinstance(change, Copy) and change.if_seen for change in changes):
-                raise
-            self._publish(to, [replace(each, if_seen=None) if isinstance(each, Copy) else each for each in changes], progress)
 
     def _locate(self, path: str, write: bool = False) -> Address:
         if self._call is None:

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field, fields
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 from typing import Any, TypeVar
 
 R = TypeVar("R", bound="_Record")
@@ -21,7 +21,7 @@ def blocks_of(message: Mapping[str, Any]) -> Blocks:
 
 
 def _time_at(unix_ms: int) -> datetime | None:
-    return datetime.fromtimestamp(unix_ms / 1000, timezone.utc) if unix_ms else None
+    return datetime.fromtimestamp(unix_ms / 1000, UTC) if unix_ms else None
 
 
 @dataclass(frozen=True)

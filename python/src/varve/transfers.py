@@ -12,7 +12,7 @@ from ._sources import Item
 from ._turns import Turns
 from .address import Address
 from .changes import Copy, Restore
-from .errors import Conflict, Invalid, Unknown, VarveError
+from .errors import Invalid, Unknown, VarveError
 
 #: Is told the bytes done and the bytes in all, by one thread at a time. The first number falls if a request starts over.
 Progress = Callable[[int, int], object]
@@ -50,9 +50,12 @@ class Transfer:
         if len(parts) > 1:
             _check_apart(items)
         written, doubts = [], []
-        # Until a cluster's upgrade is finished, each part goes to the branch that has the name then.
         same = Same()
-        branch = self._branch_id(to, same) if len(parts) > 1 and to.named else None
+
+        def check_namespace() -> None:
+            """Each part names its branch's ID. But a later namespace of this name may give the same ID."""
+            if len(parts) > 1 and to.named:
+                self._session.query(to.namespace, "List", {"namespace": to.namespace, "ref": to.ref, "prefix": "/"}, same)
 
         def write_part(part: Sequence[Item]) -> None:
             try:
@@ -61,21 +64,15 @@ class Transfer:
                 doubts.append(doubt)
                 raise
 
+        check_namespace()
         try:
             self.run([partial(write_part, part) for part in parts])
-            if branch is not None and self._branch_id(to, same) != branch:
-                raise Conflict("its name has been given to another branch meanwhile")
+            check_namespace()
         except VarveError as error:
             if len(parts) == 1 or not (written or doubts):
                 raise
             # Every other error promises that nothing was applied.
             raise Unknown(f"part of the write may be in {to.ref} ({error}); write it all again, or abort") from error
-
-    def _branch_id(self, at: Address, same: Same) -> int:
-        branch_id = branch_id_of(self._session, at)
-        # A later namespace of this name may have given the same ID. Only a read says which one has answered.
-        self._session.query(at.namespace, "List", {"namespace": at.namespace, "ref": at.ref, "prefix": "/"}, same)
-        return branch_id
 
     def run(self, tasks: Sequence[Callable[[], object]], most_at_once: int | None = None) -> None:
         if len(tasks) == 1:
