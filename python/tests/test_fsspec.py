@@ -242,8 +242,6 @@ def test_the_job_in_the_readme_can_be_run_again(ns):
 
 
 WRITES = {
-    "pipe": lambda fs, at: fs.pipe(f"{at}/a", b"new"),
-    "open": lambda fs, at: fs.open(f"{at}/a", "w").close(),
     "rm": lambda fs, at: fs.rm(f"{at}/a"),
     "rm of a folder": lambda fs, at: fs.rm(at, recursive=True),
     "cp": lambda fs, at: fs.cp(f"{at}/a", f"{at}/b"),

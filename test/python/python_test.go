@@ -98,7 +98,7 @@ func TestTheOldestAndTheNewestFsspec(t *testing.T) {
 		must(t, err)
 		p := python{site: installed.site + ":" + release, config: installed.config}
 		for _, topic := range []string{
-			"absent_names", "cached_copies", "cached_writers", "dropped", "final_slashes", "fsspec", "given_up", "layers", "one_version",
+			"absent_names", "cached_copies", "cached_writers", "dropped", "final_slashes", "fsspec", "given_up", "held_files", "layers", "one_version",
 			"overtaken_copies", "partials", "repeated_calls", "transfer_cases", "unfinished_copies", "unwinding",
 		} {
 			t.Run(version+"/"+topic, func(t *testing.T) {

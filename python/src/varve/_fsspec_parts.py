@@ -12,6 +12,7 @@ import fsspec.caching
 import fsspec.spec
 import fsspec.transaction
 
+from ._held import HeldFiles, just_ended
 from ._publish import commit_options
 from .address import Address
 from .client import Client
@@ -123,7 +124,10 @@ def _reopen(fs: Any, path: str, address: Address, seen: tuple[File, Found], bloc
 
 
 class FileSystemTransaction(fsspec.transaction.Transaction):
-    """fsspec's transaction as one commit. Reads in it see its writes, over the version at which it first met their namespace."""
+    """fsspec's transaction as one commit. Reads in it see its writes, over the version at which it first met their namespace.
+
+    Or it is one write of whole files into a branch or another transaction, which are held back until its end.
+    """
 
     def __init__(self, fs: Any, **_: Any) -> None:
         super().__init__(fs)
@@ -131,6 +135,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
         self._lock, self._pid = threading.Lock(), os.getpid()
         self._open: dict[str, Transaction | None] = {}
         self._written: Transaction | None = None
+        self._held: HeldFiles | None = None
         self._told_the_key: set[str] = set()
         self._renewals, self._started, self._ending = ExitStack(), False, False
         #: These go into the commit. Set the key before the first write, so that a repeat finds what the first run did.
@@ -164,7 +169,9 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
     def locate(self, address: Address, write: bool) -> Address:
         if address.ref:
             if write:
-                raise Invalid(f"a write to {address.host} would outlive an abort of fs.transaction; make it outside the block")
+                raise _outliving(address)
+            if self._held is not None and self._held.to.host == address.host:
+                self._held.check_unwritten(address.path)
             return address
         if self._pid != os.getpid():
             # The parent commits only what it knows to have been written.
@@ -179,16 +186,30 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
             self.expect_write(address)
         with self._lock:
             if self._ending and write:
-                raise Invalid("another thread has just ended fs.transaction; nothing was applied")
+                raise just_ended()
             if self._ending:
                 return address
             if address.namespace not in self._open or write and self._open[address.namespace] is None:
                 self._open[address.namespace] = self._begin(address.namespace, write)
             txn = self._open[address.namespace]
-            if write and self._written not in (None, txn):
-                raise Invalid("a transaction can write to only one namespace, since commits to two are not atomic")
+            if write and (self._written not in (None, txn) or self._held is not None):
+                raise _second_place()
             self._written = txn if write else self._written
             return address if txn is None else replace(address, ref=txn.ref)
+
+    def hold(self, address: Address) -> HeldFiles:
+        """Returns what takes a file for a branch or another transaction."""
+        if self._pid != os.getpid():  # A guest will not see the end.
+            raise _outliving(address)
+        with self._lock:
+            if self._ending:
+                raise just_ended()
+            if self._written is not None or self._held is not None and self._held.to.host != address.host:
+                raise _second_place()
+            if self._held is None:
+                self._held = HeldFiles(address.with_path(""))
+                self._renewals.callback(self._held.close)
+            return self._held
 
     def expect_write(self, address: Address) -> None:
         """Takes a repeat back to where its first run began. Where it only reads, the key may be another job's."""
@@ -225,6 +246,7 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
     def _finish(self, commit: bool) -> None:
         with self._lock:
             self._ending = True
+        fs = self.fs
         with self._renewals:
             unclosed = [file.path for file in self.files if commit and not file.closed]
             super().complete(commit and not unclosed)
@@ -236,4 +258,23 @@ class FileSystemTransaction(fsspec.transaction.Transaction):
             if self._written is not None:
                 self._written._options = commit_options(self.message, "", self.key, None)
                 self._written._on_conflict = self.on_conflict
+            if commit and self._held is not None:
+                self._write_held(fs, self._held)
         self.version = self._written.version if self._written else None
+
+    def _write_held(self, fs: Any, held: HeldFiles) -> None:
+        if self.message or self.key or self.on_conflict:
+            raise Invalid(
+                f"a write to {held.to.host} is no commit, so give the message, the key and on_conflict to the commit of that; "
+                "nothing was applied"
+            )
+        if puts := held.end():
+            fs._publish(held.to, puts)
+
+
+def _outliving(address: Address) -> Invalid:
+    return Invalid(f"this write to {address.host} would outlive an abort of fs.transaction; make it outside the block")
+
+
+def _second_place() -> Invalid:
+    return Invalid("fs.transaction can write to only one namespace, branch or transaction, since writes to two are not atomic")

@@ -88,7 +88,7 @@ def write_into(client: "Client", to: Address, items: Sequence[Item], protection:
 
 
 def _is_plain_put(change: Change) -> bool:
-    return isinstance(change, Put) and (change.if_version, change.if_etag, change.if_seen) == (None, None, None)
+    return isinstance(change, Put) and not change._has_condition
 
 
 def _name_of(items: Sequence[Item]) -> str:

@@ -38,6 +38,10 @@ class Put:
     if_etag: str | None = None
     if_seen: File | None = None
 
+    @property
+    def _has_condition(self) -> bool:
+        return (self.if_version, self.if_etag, self.if_seen) != (None, None, None)
+
 
 @dataclass(frozen=True)
 class Delete:

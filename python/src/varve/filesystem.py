@@ -6,14 +6,14 @@ import os
 import shutil
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import dataclass, field, fields, replace
 from datetime import datetime
 from functools import partial
 from glob import has_magic
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -28,6 +28,7 @@ from ._copies import placing
 from ._downloads import Wanted, download
 from ._file_to_write import FileToWrite, Text, adapt_compressors, text_options
 from ._fsspec_parts import FileSystemTransaction, FileToRead, Shared, describe, folder
+from ._held import HeldFiles
 from ._local import LocalSource, publishable
 from ._looks import Looks
 from ._options import condition_of, kept_from, put_of, refuse_those_of_a_copy, refuse_those_of_a_file, two_colons, unchanged
@@ -81,6 +82,8 @@ class _Call:
     pinned: dict[Address, str] = field(default_factory=dict)
     branches: dict[str, Address] = field(default_factory=dict)
     changes: defaultdict[Address, list[Change]] = field(default_factory=lambda: defaultdict(list))
+    #: What takes its files in place of a branch or a transaction, within `fs.transaction`.
+    held: dict[Address, HeldFiles] = field(default_factory=dict)
     #: The sources of a move that the caller has named, and no listing has found.
     named: set[str] = field(default_factory=set)
     #: What moves leave behind elsewhere. It is deleted last.
@@ -103,6 +106,11 @@ class _Call:
     #: The names that it is going to read, and by namespace and ref what fetches them in batches.
     sources: list[str] = field(default_factory=list)
     ahead: dict[str, ReadAhead] = field(default_factory=dict)
+
+    def put(self, at: Address, held: HeldFiles | None, put: Put) -> None:
+        self.changes[at.with_path("")].append(put)
+        if held is not None:
+            self.held[at.with_path("")] = held
 
 
 class VarveFileSystem(AbstractFileSystem):
@@ -306,9 +314,9 @@ class VarveFileSystem(AbstractFileSystem):
 
     def pipe_file(self, path: str, value: Any, mode: str = "overwrite", callback: Any = DEFAULT_CALLBACK, **options: Any) -> None:
         check_no_folder_meant(path)
-        at = self._locate(path, write=True)
+        at, held = self._locate_file(path)
         with self._bulk(callback) as call:
-            call.changes[at.with_path("")].append(put_of(at, value, options, **condition_of(mode)))
+            call.put(at, held, put_of(at, value, options, **condition_of(mode)))
 
     def put(
         self,
@@ -337,7 +345,7 @@ class VarveFileSystem(AbstractFileSystem):
         if append is not None and append.done:
             return  # To check it again could call it a conflict, although it has been applied.
         if append is not None:
-            at = self._locate(rpath, write=True)
+            at, held = self._locate_file(rpath)
             condition, old = ({"if_version": ABSENT}, None) if append.new else self._find_old(at)
             options = kept_from(old) | options
             with old or io.BytesIO() as content:
@@ -345,7 +353,7 @@ class VarveFileSystem(AbstractFileSystem):
                     append.forget_copy()  # So the next attempt begins with what is there.
                     raise Conflict(f"{at} is not what the cache has appended to; nothing was applied")
             with self._bulk(callback) as call:
-                call.changes[at.with_path("")].append(put_of(at, Path(lpath), options, **condition))
+                call.put(at, held, put_of(at, Path(lpath), options, **condition))
                 call.exits.push(lambda failure, *_: None if failure else append.note_published())
         elif not os.path.isdir(lpath):
             self.pipe_file(rpath, Path(lpath), mode, callback, **options)
@@ -488,7 +496,7 @@ class VarveFileSystem(AbstractFileSystem):
 
     def _expect_write(self, names: list[str]) -> None:
         """For a call that looks before it writes."""
-        transaction = self._transaction if self._intrans else None
+        transaction = self._open_transaction
         if transaction is not None and transaction.key and names and not has_magic(host := names[0].partition("/")[0]):
             transaction.expect_write(Address.parse(host))
 
@@ -566,14 +574,15 @@ class VarveFileSystem(AbstractFileSystem):
             return FileToRead(self, path, self._locate(path), **options)
         if mode not in ("wb", "w+b", "xb", "ab"):
             raise NotImplementedError(f"a file cannot be opened with the mode {mode!r}")
-        at = self._locate(path, write=True)
+        at, held = self._locate_file(path)
         condition, old = ({}, None) if "w" in mode else self._find_old(at)
         if old is not None and mode == "xb":
             raise _Exists(f"{at} exists")
         put = put_of(at, b"", kept_from(old) | options, **condition)
 
         def publish(content: Any) -> None:
-            self._publish(at.with_path(""), [replace(put, content=content)])
+            write = partial(self._publish, at.with_path("")) if held is None else held.add
+            write([replace(put, content=content)])
 
         file = FileToWrite(path, mode, publish, deferred=not autocommit)
         if old is not None:
@@ -681,7 +690,10 @@ class VarveFileSystem(AbstractFileSystem):
         written: list[str] = []
         for to, changes in (call.changes | call.moved).items():
             try:
-                self._publish(to, changes, progress)
+                if to in call.held:
+                    call.held[to].add(cast(list[Put], changes))  # Any other change is refused there.
+                else:
+                    self._publish(to, changes, progress)
             except VarveError as error:
                 if not written:
                     raise
@@ -689,7 +701,7 @@ class VarveFileSystem(AbstractFileSystem):
                 raise Unknown(f"the call has written to {', '.join(written)}, and then failed at {to.host}: {error}") from error
             written.append(to.host)
 
-    def _publish(self, to: Address, changes: list[Change], progress: Progress | None = None) -> None:
+    def _publish(self, to: Address, changes: Sequence[Change], progress: Progress | None = None) -> None:
         try:
             self.client.publish(to, changes, workers=self._workers, progress=progress)
         except Conflict as conflict:
@@ -697,17 +709,35 @@ class VarveFileSystem(AbstractFileSystem):
                 raise _Exists(str(conflict)) from None
             raise
 
+    def _locate_file(self, path: str) -> tuple[Address, HeldFiles | None]:
+        """Where a whole file is written, and what holds it back if `fs.transaction` could not take it out of there again."""
+        at, transaction = Address.parse(self._strip_protocol(path)), self._open_transaction
+        if transaction is None or not (at.named or at.in_transaction):
+            return self._locate(path, write=True), None
+        if self._call is None:
+            raise_if_dropped()
+        at = self._bound(at)
+        return at, transaction.hold(at)
+
+    @property
+    def _open_transaction(self) -> FileSystemTransaction | None:
+        """Another thread may just be ending it. `transaction` would then make a new one, which nobody commits."""
+        return self._transaction if self._intrans else None
+
+    def _bound(self, at: Address) -> Address:
+        """All the writes of one call go to the same branch, though its name may be given again meanwhile."""
+        bound = {} if self._call is None else self._call.branches
+        bound[at.host] = self.client._bound(bound.get(at.host, at))
+        return bound[at.host].with_path(at.path)
+
     def _locate(self, path: str, write: bool = False) -> Address:
         if self._call is None:
             raise_if_dropped()
         at = Address.parse(self._strip_protocol(path))
-        # Another thread may just be ending it. The property would then make a new one, which nobody commits.
-        if self._intrans and (transaction := self._transaction) is not None:
+        if (transaction := self._open_transaction) is not None:
             at = transaction.locate(at, write)
         if write and at.named:
-            bound = {} if self._call is None else self._call.branches
-            bound[at.host] = self.client._bound(bound.get(at.host, at))
-            return bound[at.host].with_path(at.path)
+            return self._bound(at)
         if write or self._call is None:
             return at
         top = at.with_path("")
