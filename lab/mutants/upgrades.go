@@ -8,9 +8,9 @@ func upgradeClauses() []clause {
 		inFile("raise-the-level-past-a-newcomer", "TestTheLevelDoesNotRiseIfANodeHasJoinedSinceAllWereAsked",
 			"metadata/cluster/entry.go", "raise.SeenFatesEpoch != m.state.fatesEpoch", "false"),
 		inFile("forget-that-old-rows-are-silent", "TestABlockFromBeforeTheUpgradeFollowsEveryLaterRaiseAndKeepsItsKind",
-			"metadata/namespace/owed.go", "askedDefault|askedUnknown,", "askedDefault,"),
+			"metadata/namespace/protection/asked.go", "askedDefault|askedUnknown", "askedDefault"),
 		inFile("overlook-a-raise-before-the-upgrade", "TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore",
-			"metadata/namespace/owed.go", "h.OutgrownStripe != nil", "§ && false"),
+			"metadata/namespace/protection/asked.go", "outgrown != nil", "§ && false"),
 		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
 			"node/formats.go", "found.Level > level.Newest", "§ && false"),
 	}

@@ -5,7 +5,7 @@ func upkeepClauses() []clause {
 	by := func(name, test, file, find, with string) clause {
 		return clause{mutant: mutant{name: name, edits: []edit{{file, find, with}}}, test: test}
 	}
-	const owedTest, owedFile = "TestABlockEndsAsStrongAsItIsOwedAndTheUpgradeMendsWhatLevelOneLeft", "internal/metadata/namespace/owed.go"
+	const owedTest, owedFolder = "TestABlockEndsAsStrongAsItIsOwedAndTheUpgradeMendsWhatLevelOneLeft", "internal/metadata/namespace/protection/"
 	return []clause{
 		by("let-any-copy-answer-the-roll", "TestAStoreThatHasNotReadARangeCannotAnswerTheRollForTheOneThatHas",
 			"internal/storage/packs/ranges.go", "quorum{readers, ", "quorum{append(readers, holder(pack.Shards[len(pack.Shards)-1])), "),
@@ -15,10 +15,10 @@ func upkeepClauses() []clause {
 			"internal/storage/packs/copy.go", "xxh3.Hash(data) != old.Hash", "§ && false"),
 		by("slice-a-block-twice", "TestBlocksThatAreSortedByKindAreStillSlicedEachOnce",
 			"internal/metadata/namespace/slices.go", "b.offset, nil, run[1:]", "b.offset, b.hash, run[1:]"),
-		by("admit-an-old-stripe", owedTest, owedFile, "present.GetParity() > scheme.Parity && s.fit(present)", "§ && false"),
-		by("skip-unqueued-copies", owedTest, owedFile, "recoded && h.Settings.Stripe.Data > 1", "§ && false"),
-		by("leave-the-queue", owedTest, owedFile, "recoded || old.recodableMs != 0 || s.leavesStripe(old, to)", "(§) && false"),
-		by("forget-what-was-asked", owedTest, "internal/metadata/namespace/raise.go", "owed.GetParity() > max(had.GetParity(), usual.GetParity(), own.GetParity())", "§ && false"),
+		by("admit-an-old-stripe", owedTest, owedFolder+"upload.go", "present.GetParity() > scheme.Parity && p.fit(present)", "§ && false"),
+		by("skip-unqueued-copies", owedTest, owedFolder+"upload.go", "recoded && settings.Stripe.Data > 1", "§ && false"),
+		by("leave-the-queue", owedTest, owedFolder+"queue.go", "recoded || p.KeepsWaiting(old, to)", "(§) && false"),
+		by("forget-what-was-asked", owedTest, owedFolder+"raise.go", "owed.GetParity() > max(had.GetParity(), usual.GetParity(), own.GetParity())", "§ && false"),
 		by("take-anothers-read-back", "TestNamespacesThatShareAReadBackEachLearnOfTheirOwnPacks",
 			"internal/upkeep/collect/read_back.go", "b.standings[first:]", "b.standings"),
 	}

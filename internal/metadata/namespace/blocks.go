@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -79,10 +77,7 @@ func (s step) enterCommit(commit *pb.Commit) {
 	s.enterPacks(commit)
 	ask := func(b *blockpb.Block) {
 		row := s.changeBlock(b.Sha256)
-		if s.Header.Level >= level.Two {
-			row.Asked = uint32(s.askedOf(row) | asking(commit.Protection))
-		}
-		row.ParityAsked = max(row.ParityAsked, block.SchemeFor(s.Header.Settings, commit.Protection, int(b.Size)).GetParity())
+		s.policy().Ask(row, s.askedOf(row), commit.Protection, b.Size)
 	}
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
@@ -103,7 +98,7 @@ func (s step) enterCommit(commit *pb.Commit) {
 // the stores have just vouched for the new one, while the old may have rotted without anyone knowing.
 // Only for a batch's pack does the gate leave an old copy that is stronger and whole, and that stays.
 func (s step) enterPacks(commit *pb.Commit) {
-	auto := cmp.Or(commit.Protection, s.Header.Settings.GetProtection()) == block.Auto
+	auto := s.policy().IsAuto(commit.Protection)
 	for _, pack := range commit.Packs {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
 			if moved = s.takesOver(pack, pack.Blocks[i]); moved {
@@ -121,7 +116,7 @@ func (s step) takesOver(pack *blockpb.Pack, b *blockpb.Block) bool {
 		return row == nil
 	}
 	old := s.blocks.pack(s.Rows, row.Pack).Pack
-	return old == nil || s.stores.covers(pack.Scheme, old.Scheme) || !s.stores.whole(old)
+	return old == nil || s.stores.Covers(pack.Scheme, old.Scheme) || !s.stores.whole(old)
 }
 
 // resumeStagedCommit follows work on some packs. If a commit waits for one of them that is progress, and

@@ -25,7 +25,7 @@ func census(rows *tables.Reader, h *pb.Header, q *pb.Census) *pb.Counted {
 	counted.StoredBytes, counted.PackBytes, counted.RawBytes, counted.RecodableBytes = h.StoredBytes, h.PackBytes, h.RawBytes, h.RecodableBytes
 	counted.Schemes, counted.Raising = storedSchemes(rows), counted.Raising || leftWeak(rows, h)
 	said, told := newStores(q.GetStores()), loadStores(rows)
-	counted.TooFewZones = slices.ContainsFunc(counted.Schemes, func(s *block.Scheme) bool { return block.ZoneLimit(s, told.byZone) > max(1, int(s.Parity)) })
+	counted.TooFewZones = slices.ContainsFunc(counted.Schemes, func(s *block.Scheme) bool { return block.ZoneLimit(s, told.ByZone) > max(1, int(s.Parity)) })
 	if q.GetHolder() != 0 && h.Fallbacks > 0 {
 		countHeldFallbacks(rows, counted, q.Holder, &said)
 	}

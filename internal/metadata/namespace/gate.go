@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
@@ -98,7 +96,7 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 			}
 			row := s.blocks.get(s.Rows, b.Sha256)
 			held := holder != 0 && row.GetSize() == b.Size && schema.Marked(s.Rows, schema.NumberTextKey(schema.Holds, holder, b.Sha256)) &&
-				s.stores.serves(s.Header, s.blocks.pack(s.Rows, row.Pack), commit.Protection, b.Size)
+				s.policy().Serves(s.blocks.pack(s.Rows, row.Pack).facts(), commit.Protection, b.Size)
 			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.Rows, s.Header, &s.stores, b, commit.Protection) && !lostAtSource(s.Header, row, b) {
 				err := errs.New(errs.Unavailable, "%q has a block that was not uploaded, and that the namespace cannot vouch for; nothing was applied", change.Change.Path)
 				err.SendBytes = true
@@ -110,46 +108,13 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 }
 
 // reusable reports whether a block has a row that can stand in for an upload.
-func (known *blockRows) reusable(rows *tables.Reader, h *pb.Header, stores *stores, b *blockpb.Block, protection string) bool {
+func (known *blockRows) reusable(rows *tables.Reader, h *pb.Header, stores *stores, b *blockpb.Block, choice string) bool {
 	row := known.get(rows, b.Sha256)
 	if row.GetSize() != b.GetSize() || row == nil {
 		return false
 	}
 	pack := known.pack(rows, row.Pack)
-	return stores.serves(h, pack, protection, b.Size) && stores.whole(pack.Pack)
-}
-
-// checkStrength returns the scheme that a commit's pack is owed, and whether it has it.
-//
-// An upload takes the place of the copy that the namespace has, since nobody has asked that copy's stores whether it is still
-// there. So it must be as strong as a whole copy, and give a degraded one's blocks all that they are owed. A batch's pack is
-// shared, and is not turned away for one block's sake: a stronger whole copy stays, and its commit goes on alone.
-func (s step) checkStrength(pack *blockpb.Pack, protection string, shared bool) (*block.Scheme, error) {
-	var owed *block.Scheme
-	for _, b := range pack.Blocks {
-		owed = s.stores.stronger(owed, block.SchemeFor(s.Header.Settings, protection, int(b.Size)))
-		row := s.blocks.get(s.Rows, b.Sha256)
-		if row == nil {
-			continue
-		}
-		old := s.blocks.pack(s.Rows, row.Pack).Pack
-		if whole := s.stores.whole(old); whole && !shared || !whole && row.ParityAsked > owed.GetParity() || s.stores.exposes(old.GetScheme(), owed) {
-			owed = s.stores.stronger(owed, old.GetScheme())
-		}
-		if s.Header.Level >= level.Two && (!shared || s.takesOver(pack, b)) {
-			owed = s.owedToSuccessor(row, s.blocks.pack(s.Rows, row.Pack), owed)
-		}
-	}
-	if s.Header.Level >= level.Two {
-		owed = s.stores.withItsKind(s.Header.Settings, pack.Scheme, owed)
-	}
-	weaker := !s.stores.covers(pack.Scheme, owed)
-	differs := pack.Scheme.Data != owed.GetData() || pack.Scheme.Parity != owed.GetParity()
-	// A gateway learns the settings with its lease, so an older lease may have followed older ones.
-	if weaker || differs && pack.Id.Lease < s.Header.SettingsIndex {
-		return owed, fmt.Errorf("a pack is %s and should be %s", block.FormatScheme(pack.Scheme), block.FormatScheme(owed))
-	}
-	return owed, nil
+	return stores.policy(h).Serves(pack.facts(), choice, b.Size) && stores.whole(pack.Pack)
 }
 
 // checkLease goes by the lease in the shards' own names, since that is the one that rule 5 erases by.

@@ -169,7 +169,7 @@ func (in *inspector) need(pack *blockpb.Pack) *pb.Need {
 func (in *inspector) zoneLimit(scheme *block.Scheme) int {
 	key := [2]uint32{scheme.Data, scheme.Parity}
 	if in.zoneLimits[key] == 0 {
-		in.zoneLimits[key] = block.ZoneLimit(scheme, in.byZone)
+		in.zoneLimits[key] = block.ZoneLimit(scheme, in.ByZone)
 	}
 	return in.zoneLimits[key]
 }

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
@@ -145,7 +144,7 @@ func (m *Machine) Progress() Progress {
 		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
 		p.Raising, p.Relieving = mayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
 		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
-		if h.RecodableBytes > 0 && (block.Recodes(h.Settings) || recodesQueue(h) && m.stores.fit(h.Settings.Stripe)) && !m.stores.exposes(h.Settings.Copies, h.Settings.Stripe) {
+		if h.RecodableBytes > 0 && m.stores.policy(h).RecodesNow() {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
 		}
 	}
@@ -187,11 +186,9 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	}}
 	s := step{Machine: m, scratch: memory}
 	if s.Header.Level < entry.Level {
-		if s.takeUpOldRaises(); s.Header.Level == level.Zero {
+		s.takeUpWeakBlocks(entry)
+		if s.Header.Level == level.Zero {
 			s.Header.DeletionsForgotten = s.Header.Oldest // That level has noted none.
-		}
-		if s.Header.Level < level.Two && entry.Level >= level.Two {
-			s.takeUpWeakBlocks(entry.FirstSettings)
 		}
 		s.Header.Level = entry.Level
 	}

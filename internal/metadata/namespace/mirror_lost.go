@@ -72,7 +72,7 @@ func lostBlocks(lost *varvepb.ImportLost, settings *varvepb.Settings) (blocks []
 
 // missingCopies returns as many as the settings ask, if there are stores enough, so that the pack is not also taken for a weak one.
 func (s step) missingCopies() (shards []*blockpb.Shard) {
-	copies := 1 + int(max(s.Header.Settings.GetCopies().GetParity(), s.Header.Settings.GetStripe().GetParity()))
+	copies := 1 + int(s.policy().MostParity())
 	for _, node := range slices.Sorted(maps.Keys(s.stores.byNode)) {
 		if store := s.stores.byNode[node]; staying(store) && !store.Down && len(shards) < copies {
 			shards = append(shards, &blockpb.Shard{Node: node, Incarnation: store.Incarnation, Send: uint32(len(shards)), Faulty: true})

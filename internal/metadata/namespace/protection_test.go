@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -193,7 +194,7 @@ func TestTheAuditFindsABlockThatNothingWillStrengthen(t *testing.T) {
 }
 
 func TestNoHistoryOfPutsAndRaisesLeavesABlockBelowWhatWasAsked(t *testing.T) {
-	db, all := openTables(t), protections()
+	db, all := openTables(t), protection.Choices()
 	for seed := range uint64(400) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		b := oneBlock{rigWith(t, db, 7+seed, withSchemes(all[1+r.IntN(3)], 2, 2, 1)), t}
@@ -289,7 +290,7 @@ func TestTheAuditFindsAnOldBlockThatARaiseHasPassedBy(t *testing.T) {
 
 // Before the upgrade, one protection is chosen while the settings change, or several while they do not.
 func TestNoHistoryAcrossTheUpgradeLeavesABlockBelowWhatWasAsked(t *testing.T) {
-	db, all := openTables(t), protections()
+	db, all := openTables(t), protection.Choices()
 	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		b := oneBlock{rigAt(t, db, 7+seed, withSchemes(all[1+r.IntN(3)], 2+r.Uint32N(2), 2, 1+r.Uint32N(2)), level.One), t}
@@ -333,7 +334,7 @@ func (b oneBlock) wantAllOf(seed uint64, chosen []string) {
 }
 
 func TestHistoriesWithSeveralProtectionsAndRaisesBeforeTheUpgradeLeaveNoBlockWeak(t *testing.T) {
-	db, all := openTables(t), protections()
+	db, all := openTables(t), protection.Choices()
 	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		b := oneBlock{rigAt(t, db, 7+seed, withSchemes(all[1+r.IntN(3)], 2+r.Uint32N(2), 2, 1+r.Uint32N(2)), level.One), t}
@@ -493,15 +494,13 @@ func TestTheUpgradeLeavesTheSizeOfANamespaceAloneWhoseRetentionHasChanged(t *tes
 
 func TestALargeOldBlockWhoseStripeWasRaisedIsNotTakenForOneThatWasPutAsCopies(t *testing.T) {
 	b := newOneBlock(t, level.Two, withSchemes(block.Auto, 4, 4, 2), "")
-	h, stores, stripe := b.machine.header, &b.machine.stores, b.packAs(&block.Scheme{Data: 4, Parity: 2})
-	var pack packRow
-	pack.data, pack.parity, pack.name = 4, 2, nameOf(stripe.Id)
-	a := stores.askedOf(h, &pb.Block{References: 1, ParityAsked: 1, Size: block.MaxBytes}, &pack)
-	if got := stronger(h, stores, &pb.Pack{Pack: stripe}, block.MaxBytes, a); got != nil {
+	h, policy, stripe := b.machine.header, b.machine.stores.policy(b.machine.header), b.packAs(&block.Scheme{Data: 4, Parity: 2})
+	a := policy.AskedOf(&pb.Block{References: 1, ParityAsked: 1, Size: block.MaxBytes}, protection.Pack{Data: 4, Parity: 2})
+	if got := policy.RaiseTo(&pb.Pack{Pack: stripe}, block.MaxBytes, a); got != nil {
 		t.Errorf("the upgrade makes it %v", got)
 	}
 	h.RaisesCopies = true
-	if got := block.FormatScheme(stronger(h, stores, &pb.Pack{Pack: stripe}, block.MaxBytes, a)); got != "4+3" {
+	if got := block.FormatScheme(policy.RaiseTo(&pb.Pack{Pack: stripe}, block.MaxBytes, a)); got != "4+3" {
 		t.Errorf("a later raise of the copies makes it %s", got)
 	}
 }

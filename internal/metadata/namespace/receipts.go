@@ -54,7 +54,7 @@ func (s step) checkReceipts(pack *blockpb.Pack) error {
 	if len(pack.Shards) != block.Width(pack.Scheme) {
 		return fmt.Errorf("a pack has %d of its %d shards", len(pack.Shards), block.Width(pack.Scheme))
 	}
-	zoneLimit := s.stores.mostInZone(pack.Scheme)
+	zoneLimit := s.stores.MostInZone(pack.Scheme)
 	for i, shard := range pack.Shards {
 		if err := s.stores.checkReceipt(shard, pack.Shards[:i], zoneLimit); err != nil {
 			return err

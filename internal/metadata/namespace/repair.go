@@ -59,7 +59,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 	}
 	others := slices.DeleteFunc(slices.Clone(after), func(shard *blockpb.Shard) bool { return slices.Contains(replacement.New, shard) })
 	for _, shard := range replacement.New {
-		if err := s.stores.checkReceipt(shard, others, block.ZoneLimit(pack.Scheme, s.stores.byZone)); err != nil {
+		if err := s.stores.checkReceipt(shard, others, block.ZoneLimit(pack.Scheme, s.stores.ByZone)); err != nil {
 			return err
 		}
 		others = append(others, shard)

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -111,10 +112,10 @@ func (s step) configure(change, ifRetention *varvepb.Settings) *pb.Result {
 	if settings.GetBlockSize() != s.Header.Settings.GetBlockSize() {
 		return apply.Failed(errs.New(errs.Invalid, "a namespace's block size is fixed when it is created"))
 	}
-	if err := checkSettings(settings, change, s.stores.machines); err != nil {
+	if err := checkSettings(settings, change, s.stores.Machines); err != nil {
 		return apply.Failed(err)
 	}
-	s.noteRaise(settings)
+	protection.NoteRaise(&s.Context, settings)
 	s.noteQuota(settings)
 	s.Header.Settings, s.Header.SettingsIndex, s.Header.NextExpiryMs = settings, s.Index, 0
 	return apply.Succeeded(s.Header.Head)

@@ -3,7 +3,7 @@ package namespace
 import (
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -15,16 +15,12 @@ import (
 type stores struct {
 	byNode map[uint32]*pb.Store
 	states storeStates
-	// byZone counts the machines with a store that is there to stay, be it up or down, and machines all that have one.
-	byZone   map[string]int
-	machines int
+	protection.Spread
 	// anyReplaced is set once some node has come back without its disk.
 	anyReplaced bool
 	down        int
 	// crashIndex is the newest of the stores that are up.
 	crashIndex uint64
-	// lastLimits has the last answer of mostInZone for copies, and for a stripe.
-	lastLimits [2]struct{ data, parity, limit uint32 }
 }
 
 func newStores(told []*pb.Store) stores {
@@ -53,7 +49,7 @@ func (s *stores) count() {
 		zone, name string
 		node       uint32
 	}
-	*s = stores{byNode: s.byNode, states: statesOf(s.byNode), byZone: map[string]int{}}
+	*s = stores{byNode: s.byNode, states: statesOf(s.byNode), Spread: protection.Spread{ByZone: map[string]int{}}}
 	machines := map[machine]bool{}
 	for _, store := range s.byNode {
 		s.anyReplaced = s.anyReplaced || store.Incarnation > 1
@@ -70,10 +66,10 @@ func (s *stores) count() {
 			machines[m] = machines[m] || staying(store)
 		}
 	}
-	s.machines = len(machines)
+	s.Machines = len(machines)
 	for m, stays := range machines {
 		if stays {
-			s.byZone[m.zone]++
+			s.ByZone[m.zone]++
 		}
 	}
 }
@@ -87,41 +83,6 @@ func (s *stores) stayingBeside(newcomer *pb.Store) (count uint64) {
 		}
 	}
 	return count
-}
-
-// mostInZone is block.ZoneLimit.
-func (s *stores) mostInZone(scheme *block.Scheme) int {
-	last := &s.lastLimits[min(scheme.GetData()/2, 1)]
-	if last.limit == 0 || last.data != scheme.GetData() || last.parity != scheme.GetParity() {
-		last.data, last.parity, last.limit = scheme.GetData(), scheme.GetParity(), uint32(block.ZoneLimit(scheme, s.byZone))
-	}
-	return int(last.limit)
-}
-
-// exposes reports whether the loss of a zone could destroy a pack of one scheme, and not one of the scheme that it had.
-func (s *stores) exposes(had, scheme *block.Scheme) bool {
-	survives := func(scheme *block.Scheme) bool { return s.mostInZone(scheme) <= int(scheme.GetParity()) }
-	return survives(had) && !survives(scheme)
-}
-
-// covers reports whether a scheme survives all that another does: as many nodes, and a zone.
-func (s *stores) covers(scheme, other *block.Scheme) bool {
-	if scheme.GetData() == other.GetData() && scheme.GetParity() == other.GetParity() {
-		return true
-	}
-	return scheme.GetParity() >= other.GetParity() && !s.exposes(other, scheme)
-}
-
-// stronger returns a scheme that covers two, of which the first may be nil. If one has more parity and only the other
-// survives a zone, that takes copies.
-func (s *stores) stronger(a, b *block.Scheme) *block.Scheme {
-	switch {
-	case a != nil && s.covers(a, b):
-		return a
-	case a == nil || s.covers(b, a):
-		return b
-	}
-	return &block.Scheme{Data: 1, Parity: max(a.GetParity(), b.GetParity())}
 }
 
 func sameMachine(a, b *pb.Store) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -121,7 +122,7 @@ func (s *surveyor) add(row *packRow, from uint32, mostBytes uint64) bool {
 func (s *surveyor) recodable(h *pb.Header) *pb.Recodables {
 	settings := h.Settings
 	span, found := s.Recodable, &pb.Recodables{Settings: settings}
-	if !recodesQueue(h) {
+	if !protection.RecodesQueue(h) {
 		return found
 	}
 	if span.Runt != nil {

@@ -31,19 +31,13 @@ func (s step) swap(swap *pb.Swap) *pb.Result {
 	for _, pack := range swap.GetPacks() {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
 			old := s.swapBlock(sources[i], pack, offset, result)
-			return old != nil, old != nil && (old.recodableMs != 0 || s.leavesStripe(old, pack))
+			return old != nil, old != nil && s.policy().KeepsWaiting(old.facts(), pack.Scheme)
 		})
 		s.noteWeak(pack)
 		sources = sources[len(pack.Blocks):]
 	}
 	s.resumeStagedCommit(swap.From...)
 	return result
-}
-
-// leavesStripe reports whether a block goes from a stripe to copies that the namespace's stripe can take the place of again.
-func (s step) leavesStripe(from *packRow, to *blockpb.Pack) bool {
-	return from.data > 1 && to.Scheme.Data == 1 && s.Header.Level >= level.One &&
-		block.Recodes(s.Header.Settings) && to.Scheme.Parity <= s.Header.Settings.Stripe.Parity
 }
 
 // readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.
@@ -72,7 +66,7 @@ func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *
 	switch {
 	case old == nil || !old.living() || old.name != from.from || old.parity > pack.Scheme.Parity:
 		return nil
-	case s.stores.mostInZone(pack.Scheme) > int(pack.Scheme.Parity) && s.stores.exposes(old.scheme(), pack.Scheme):
+	case s.stores.MostInZone(pack.Scheme) > int(pack.Scheme.Parity) && s.stores.Exposes(old.scheme(), pack.Scheme):
 		result.HeldBack = true
 		return nil
 	case bySlice:
