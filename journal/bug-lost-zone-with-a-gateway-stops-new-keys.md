@@ -1,5 +1,7 @@
 # A lost zone with a gateway in it stopped new keys
 
+Superseded by [small-root-no-deposit](bug-small-root-no-deposit.md): such a change now waits for a third disk.
+
 **Found by** an independent tester (a model) of the core. No release had it.
 
 **How it showed.** Three machines had a fourth node, a gateway, in the first zone. That zone was lost. Commits went on, but `key create` was `unknown` until it returned.

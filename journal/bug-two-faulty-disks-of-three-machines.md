@@ -1,6 +1,6 @@
 # two-faulty-disks-of-three-machines
 
-**Found by** a reader (a model) of the limits, at de1d3e55. It stays open, and so does `root-passed-over-a-member`, which is the same with `node rm` in the place of an emptied disk.
+**Found by** a reader (a model) of the limits, at de1d3e55. It stays open. The same with `node rm` in the place of an emptied disk [now needs `--force`](bug-root-passed-over-a-member.md).
 
 **How it shows.** A and B commit while C is away. A's disk is emptied, and B's goes back to an image. B and C go on without the commit.
 

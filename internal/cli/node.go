@@ -124,7 +124,7 @@ join again with an empty directory. A node that is running must be drained first
 Several nodes are judged together, and all go or none does. Name all that a group waits for in one command.`
 	// This lets groups and repair go on without a dead node; no gain was measured. It is off because that can give up a
 	// pack's last copy (journal 35 and bug-11). Turn it on only when the node's disk is gone for good.
-	command.Flags().BoolVar(&options.Force, "force", false, "remove a node that is down even though packs or majorities depend on it")
+	command.Flags().BoolVar(&options.Force, "force", false, "remove a node that is down even though packs, majorities or commits may depend on it")
 	return command
 }
 

@@ -67,6 +67,7 @@ func TestAMirrorOfARecoveredSourceIsItselfRecovered(t *testing.T) {
 			s.awaitSettled(s.nodes)
 			s.awaitReplicated(s.nodes[0])
 			s.keepOne()
+			s.removeByForce(s.nodes[0], s.nodes[1:]...) // Its new era would wait for their disks.
 			s.await("the mirror is finished", func() bool {
 				_, err := mirror.Once(t.Context(), options)
 				t.Log("a run ends with", err)

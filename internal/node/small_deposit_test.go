@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
@@ -42,13 +41,24 @@ func TestInASmallClusterAChangeOfNamesIsOnEveryDiskWhenItIsAcknowledged(t *testi
 
 func TestInAClusterOfThreeAnAcknowledgedChangeOutlastsTheRootsMajority(t *testing.T) {
 	s := newSalvaging(t, "abc", 2)
+	c := s.client(s.nodes[0])
 	s.cutOffTogether(s.nodes[2].Advertise)
-	_, err := s.client(s.nodes[0]).CreateNamespace(t.Context(), "later", copiesOn(2))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := c.CreateNamespace(ctx, "early", copiesOn(2)); client.Code(err) != client.Unknown {
+		t.Fatalf("a name that only two disks have got %v", err)
+	}
+	s.await("commits go on", func() bool { return s.publishes(c) })
+
+	s.heal()
+	_, err := c.CreateNamespace(t.Context(), "later", copiesOn(2))
 	must(t, err)
 	s.lose(s.nodes[:2]...)
-	recovered, err := s.client(s.nodes[2]).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
+	_, err = s.client(s.nodes[2]).RecoverRoot(t.Context(), client.RecoverRootOptions{Force: true})
 	must(t, err)
-	knownbug.Expect(t, "small-root-no-deposit", recovered.Namespaces < 2, "a name that was acknowledged while the third node was cut off is lost with the other two")
+	if s.mapAt(s.nodes[2]).Namespace("later") == nil {
+		t.Error("an acknowledged name is lost with two of three nodes")
+	}
 }
 
 func TestOnFourMachinesAChangeOfNamesIsNotAcknowledgedWhileOnlyTwoDisksHaveIt(t *testing.T) {

@@ -163,9 +163,11 @@ func causeOfWait(nodesLeft int, alsoLost, restarted, voters []string) string {
 	return waitUnexplained
 }
 
-// mayForce says whether the sole objection is that namespaces cannot count their packs, and a wait for another node explains it.
-func mayForce(node string, refusal error, awaited []string) bool {
-	return len(without(awaited, node)) > 0 && strings.Contains(outcome(refusal), "is still needed: these namespaces cannot say")
+// mayForce says whether the sole objection is that namespaces cannot count their packs, and a wait for another node explains it,
+// or that a cluster of under four machines has no notaries to ask about a node that was destroyed.
+func mayForce(node string, refusal error, awaited []string, destroyed bool) bool {
+	uncounted := len(without(awaited, node)) > 0 && strings.Contains(outcome(refusal), "is still needed: these namespaces cannot say")
+	return uncounted || destroyed && strings.Contains(outcome(refusal), "is still needed: under four machines")
 }
 
 // overrulesLoss says whether a note of a forced removal gives up packs or a majority, which nothing within the protection calls for.
@@ -174,7 +176,8 @@ func overrulesLoss(note string) bool {
 }
 
 // remove is `node rm`, for a node that was destroyed or drained. Within the protection nothing may depend on the node,
-// so force is only for one of several that are gone, when groups that wait for the others cannot count their packs.
+// so force is only for one of several that are gone, when groups that wait for the others cannot count their packs,
+// and for one that is waited for in a cluster without notaries.
 func (n *nemesis) remove(node string) error {
 	var awaited []string
 	if n.look(node).gone {
@@ -189,7 +192,7 @@ func (n *nemesis) remove(node string) error {
 	err := n.ask(n.Patience/3, func(ctx context.Context, c *client.Client) (err error) {
 		_, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{})
 		n.say(operator, "node rm %s: %s", node, outcome(refusal))
-		if mayForce(node, refusal, awaited) {
+		if mayForce(node, refusal, awaited, n.look(node).gone) {
 			var notes []string
 			notes, refusal = c.RemoveNode(ctx, node, client.RemoveOptions{Force: true})
 			n.say(operator, "node rm --force %s: %s %q", node, outcome(refusal), notes)

@@ -126,8 +126,13 @@ func TestForceNeedsAWaitForAnotherNodeAndMayOverruleNoLoss(t *testing.T) {
 		awaited []string
 		want    bool
 	}{{uncounted, []string{"b"}, true}, {uncounted, nil, false}, {uncounted, []string{"a"}, false}, {lost + "; " + uncounted, []string{"b"}, false}} {
-		if mayForce("a", errors.New("node a is still needed: "+c.why), c.awaited) != c.want {
+		if mayForce("a", errors.New("node a is still needed: "+c.why), c.awaited, true) != c.want {
 			t.Errorf("%+v", c)
+		}
+	}
+	for _, destroyed := range []bool{true, false} {
+		if mayForce("a", errors.New("node a is still needed: under four machines nothing can show it: tiles"), nil, destroyed) != destroyed {
+			t.Errorf("a node of three is destroyed: %v; its removal is forced: %v", destroyed, !destroyed)
 		}
 	}
 	for note, want := range map[string]bool{uncounted: false, lost: true, stalled: true} {

@@ -240,7 +240,8 @@ func TestStatusNamesTheVoterThatTheRootWaitsForAndRemovingItEndsTheWait(t *testi
 	o.Restart("n1", "n2")
 	o.awaitProblem("GROUP_WAITING", "(root) for n3")
 	o.awaitProblem("GROUP_WAITING", "tiles for n3")
-	o.Varve("node", "rm", "--retry-for", harness.Patience.String(), "n3").OK(t)
+	o.wantWords(o.Varve("node", "rm", "--retry-for", harness.Patience.String(), "n3").Fails(t, client.Conflict), "under four machines", "--force")
+	o.wantWords(o.Varve("node", "rm", "--force", "--retry-for", harness.Patience.String(), "n3").OK(t).Stdout, "under four machines")
 	harness.Eventually(t, "the namespace to serve", func() error { return o.check("", "file", o.content("file", 1000)) })
 	o.must(o.put("next", o.content("next", 1000)))
 }

@@ -26,6 +26,7 @@ import (
 const (
 	cannotSay  = "these namespaces cannot say whether their packs need it"
 	lackShards = "the other stores lack too many shards of packs that it holds, which may be lost for good"
+	noNotaries = "under four machines nothing can show that these groups' other voters have all its commits, and they do not if one's disk has gone back"
 )
 
 // leavers are the nodes that one request removes.
@@ -109,8 +110,16 @@ func (f *Fleet) RemoveNode(ctx context.Context, r *varvepb.RemoveNodeRequest) (*
 		}
 	}
 	if len(down) > 0 {
-		if response.Notes, err = f.checkDown(ctx, m, down, t, waitingFor(m, t, rollback.AskWaits(ctx, f.net, m.Members()), down), r.Force); err != nil {
+		waiting := waitingFor(m, t, rollback.AskWaits(ctx, f.net, m.Members()), down)
+		response.Notes, err = f.checkDown(ctx, m, down, t, waiting, r.Force)
+		if err != nil {
 			return nil, err
+		}
+		if behind := mayBeBehind(m, down, waiting, rootErr == nil); len(behind) > 0 {
+			if !r.Force {
+				return nil, down.stillNeeded(naming(noNotaries, behind))
+			}
+			response.Notes = append(response.Notes, naming(noNotaries, behind))
 		}
 	}
 	if rootErr != nil {
@@ -226,6 +235,20 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 	}
 	why.addIfAny("these namespaces were waiting for it, and so could count their packs only by rows that may be old", unchecked)
 	return why, nil
+}
+
+// mayBeBehind names the groups that wait for one of some nodes, and have no notaries to ask what only that node holds. Say A and B
+// have committed without C, and B has come back on an old disk. If A is removed, B and C go on without that commit, and cannot know.
+// A root that does not answer would be told to do without the node, even if it has yet to say that it waits.
+func mayBeBehind(m *cluster.Map, nodes leavers, waiting []uint64, rootAnswers bool) (behind []string) {
+	if len(m.Machines()) >= consensus.LeastStrict {
+		return nil
+	}
+	for _, g := range groups(m) {
+		waits := slices.Contains(waiting, g.id) || g.id == cluster.RootGroup && !rootAnswers
+		behind = appendIf(waits && holdsOneOf(m.Leaders(g.id), nodes), behind, g.name)
+	}
+	return behind
 }
 
 // knownNeeds says what may need some nodes that are down, without reading a shard. It also names the namespaces that wait for them,

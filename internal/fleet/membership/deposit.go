@@ -15,7 +15,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -101,36 +100,40 @@ func errTooFew() error {
 // One that has no room is done without: a small cluster that is full must still be able to delete a namespace.
 func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 	var reached atomic.Int32
+	asked := slices.DeleteFunc(m.Members(), func(node *clusterpb.Node) bool { return node.Down || node.StoreDead || node.SettingAside })
 	for began := time.Now(); ; background.Sleep(ctx, depositHedge) {
 		reached.Store(0)
 		var offers sync.WaitGroup
-		for _, node := range m.Members() {
+		for _, node := range asked {
 			offers.Go(func() {
-				if !node.Down && !node.StoreDead && !node.SettingAside && offer(ctx, net, m, cluster.Peer(node), offerPatience+time.Since(began)) {
+				if offer(ctx, net, m, cluster.Peer(node), offerPatience+time.Since(began)) {
 					reached.Add(1)
 				}
 			})
 		}
-		if offers.Wait(); reached.Load() >= leastDisks || !needsThirdDisk(m) {
+		offers.Wait()
+		if reached.Load() >= leastDisks || !needsThirdDisk(m) {
 			return nil
 		}
-		if ctx.Err() != nil || time.Since(began) > depositPatience {
+		// A node that is marked may be back, or still have a disk that can save a map.
+		asked = m.Members()
+		// A slow disk is worth the wait. A node that is away is not: the caller must hear of that before it gives up.
+		patience := depositPatience
+		answering := slices.DeleteFunc(m.Members(), func(node *clusterpb.Node) bool { return net.Suspect(node.Id) })
+		if len(answering) < leastDisks {
+			patience = offerPatience
+		}
+		if ctx.Err() != nil || time.Since(began) > patience {
 			return errTooFew()
 		}
 	}
 }
 
-// needsThirdDisk reports whether the root may decide on two disks, as four voters do while one replaces another, and three are left whichever zone or machine is away.
+// needsThirdDisk reports whether the root may decide on fewer than three disks, in a cluster that has three machines. If it has
+// no more, such a change waits while one of them is away. Only commits must go on then.
 func needsThirdDisk(m *cluster.Map) bool {
-	members := m.Members()
-	// A root with a strict set itself stops on two machines, so a zone's loss need not be allowed for.
-	strict := m.ClusterLevel() >= level.Two && len(m.Machines()) >= consensus.LeastStrict
-	ignoreZones := strict || !slices.ContainsFunc(members, func(node *clusterpb.Node) bool { return node.Zone != members[0].Zone })
-	return len(m.Root()) > 1 && (len(m.Root())+1)/2 < leastDisks && !slices.ContainsFunc(members, func(away *clusterpb.Node) bool {
-		return len(slices.DeleteFunc(slices.Clone(members), func(node *clusterpb.Node) bool {
-			return node == away || cluster.SameMachine(node, away) || !ignoreZones && node.Zone == away.Zone
-		})) < leastDisks
-	})
+	rootMajority := (len(m.Root()) + 1) / 2 // While one voter replaces another, the two share a vote.
+	return rootMajority < leastDisks && len(m.Machines()) >= leastDisks
 }
 
 // offer is Offer, but soon gives up on a node that does not answer.

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -33,19 +32,23 @@ func TestDepositsBearTheLossOfThreeNodesOrOfHalf(t *testing.T) {
 	}
 }
 
-func TestAThirdDiskIsNotNeededWhereTheRootWouldGoOnWithoutIt(t *testing.T) {
+func TestAThirdDiskIsNeededFromThreeMachinesOn(t *testing.T) {
+	voter := func() *clusterpb.Node { return &clusterpb.Node{Meta: true} }
 	for name, c := range map[string]struct {
-		fourth *clusterpb.Node
+		nodes  []*clusterpb.Node
 		needed bool
 	}{
-		"a gateway in the first zone": {&clusterpb.Node{Zone: "a", Gateway: true}, false},
-		"a gateway in a fourth":       {&clusterpb.Node{Zone: "d", Gateway: true}, true},
-		"a store in the first zone":   {&clusterpb.Node{Zone: "a", Store: true}, true},
+		"three voters":                       {[]*clusterpb.Node{voter(), voter(), voter()}, true},
+		"three voters and a gateway":         {[]*clusterpb.Node{voter(), voter(), voter(), {Gateway: true}}, true},
+		"three voters and a store":           {[]*clusterpb.Node{voter(), voter(), voter(), {Store: true}}, true},
+		"one voter and two stores":           {[]*clusterpb.Node{voter(), {Store: true}, {Store: true}}, true},
+		"three disks of two machines":        {[]*clusterpb.Node{voter(), {Store: true, Machine: "m"}, {Store: true, Machine: "m"}}, false},
+		"five voters, of which three decide": {[]*clusterpb.Node{voter(), voter(), voter(), voter(), voter()}, false},
 	} {
-		delta := &clusterpb.Delta{Level: level.Two}
-		for i, node := range []*clusterpb.Node{{Zone: "a", Meta: true}, {Zone: "b", Meta: true}, {Zone: "c", Meta: true}, c.fourth} {
+		delta := &clusterpb.Delta{Nodes: c.nodes}
+		for i, node := range c.nodes {
 			node.Id, node.Incarnation = uint32(i+1), 1
-			if delta.Nodes = append(delta.Nodes, node); node.Meta {
+			if node.Meta {
 				delta.Root = append(delta.Root, uint64(cluster.Replica(node, 1)))
 			}
 		}
