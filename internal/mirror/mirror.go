@@ -84,7 +84,7 @@ func Once(ctx context.Context, options Options) (Report, error) {
 		source:  &site{Client: options.From, name: options.Source, blame: "at the source: "},
 		mirror:  &site{Client: options.To, name: options.Name},
 	}
-	source, mirror, err := j.open(ctx)
+	mirror, err := j.open(ctx)
 	if err != nil {
 		return Report{}, err
 	}
@@ -104,7 +104,8 @@ func Once(ctx context.Context, options Options) (Report, error) {
 		if err := j.catchUp(ctx); err != nil {
 			return Report{}, err
 		}
-		if source, mirror, err = j.describe(ctx); err != nil {
+		source, mirror, err := j.describe(ctx)
+		if err != nil {
 			return Report{}, err
 		}
 		left := source.Head - min(source.Head, mirror.Head)
@@ -117,29 +118,32 @@ func Once(ctx context.Context, options Options) (Report, error) {
 }
 
 // open finds both namespaces, and makes the mirror if there is none.
-func (j *job) open(ctx context.Context) (source, mirror *pb.Namespace, err error) {
-	if source, err = j.source.describe(ctx); err != nil {
-		return nil, nil, err
+func (j *job) open(ctx context.Context) (mirror *pb.Namespace, _ error) {
+	source, err := j.source.describe(ctx)
+	if err != nil {
+		return nil, err
 	}
 	j.source.id, j.sourceIsUnfinished = source.Id, source.Mirror != nil
 	if err := j.checkLevels(ctx, source); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if mirror, err = j.mirror.describe(ctx); errs.Is(err, errs.NotFound) {
-		if err = j.create(ctx, source); err == nil {
-			j.created = true
-			mirror, err = j.mirror.describe(ctx)
+	mirror, err = j.mirror.describe(ctx)
+	if errs.Is(err, errs.NotFound) {
+		if err := j.create(ctx, source); err != nil {
+			return nil, err
 		}
+		j.created = true
+		mirror, err = j.mirror.describe(ctx)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	j.mirror.id = mirror.Id
 	if err := j.learnProtections(ctx, source.Settings, mirror.Settings); err != nil || mirror.Mirror == nil {
-		return source, mirror, err
+		return mirror, err
 	}
 	_, err = j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_Source{Source: j.Source + " at " + j.Where}})
-	return source, mirror, err
+	return mirror, err
 }
 
 func (j *job) apply(ctx context.Context, step *pb.ImportRequest) (*pb.Outcome, error) {
