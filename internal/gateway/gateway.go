@@ -29,6 +29,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -45,7 +46,7 @@ type Config struct {
 	// Deposit, if not nil, has nodes outside the root save a map.
 	Deposit func(context.Context, *transport.Net, *cluster.Map) error
 	// Notaries, if not nil, chooses the set of a group with these voters.
-	Notaries func(group uint64, voters []consensus.ReplicaID) consensus.Notaries
+	Notaries func(group uint64, voters []consensus.ReplicaID) quorum.Notaries
 	// CheckNothingLeft fails if a namespace that has lost its replicas may yet be recovered.
 	CheckNothingLeft func(context.Context, *clusterpb.Namespace) error
 	// Stages, if not nil, is told how long requests wait.
@@ -86,7 +87,7 @@ type Gateway struct {
 	stopMeter    context.CancelFunc
 	smallCluster int
 	deposit      func(context.Context, *transport.Net, *cluster.Map) error
-	notaries     func(group uint64, voters []consensus.ReplicaID) consensus.Notaries
+	notaries     func(group uint64, voters []consensus.ReplicaID) quorum.Notaries
 
 	checkNothingLeft func(context.Context, *clusterpb.Namespace) error
 }

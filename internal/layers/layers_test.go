@@ -44,7 +44,7 @@ func layers() [][]string {
 		{"internal/metadata/namespace/apply", "internal/metadata/namespace/schema", "internal/metadata/namespace/sets"},
 		{"internal/metadata/level/"},
 		{"internal/metadata/consensus"},
-		{"internal/metadata/consensus/raftlog"},
+		{"internal/metadata/consensus/raftlog", "internal/metadata/consensus/quorum"},
 		{"internal/storage/store"},
 		{"internal/base/transport/transporttest"},
 		{"internal/base/transport"},

@@ -26,7 +26,15 @@ type stagedClause struct {
 	wasCaught bool
 }
 
+// without is for a test of consensus, be the file in one of its parts.
 func without(name, test, file, find, with string) clause {
+	c := inPart(name, test, file, find, with)
+	c.testFolder = filepath.Clean(consensusFolder)
+	return c
+}
+
+// inPart is for a part of consensus that has the test itself.
+func inPart(name, test, file, find, with string) clause {
 	return clause{mutant: mutant{name: name, edits: []edit{{consensusFolder + file, find, with}}}, test: test}
 }
 
@@ -64,13 +72,13 @@ func notaryClauses() []clause {
 		without("forget-the-noted-term", "TestAVoterThatPassesOverALeaderDoesNotVoteInItsTermAgain",
 			"probe.go", ", q.noted.term)", ")"),
 		without("pass-over-with-no-notaries", "TestAGroupWithNoNotariesWaitsWhenOneVoterIsAwayAndAnotherOnlyRestarts",
-			"passover.go", "!isStrict(set) }) {\n\t\treturn false", "!isStrict(set) }) {\n\t\treturn true"),
-		without("trust-its-own-notary", "TestARestartHearsOfEveryNoteThatCounts",
-			"notary_quorum.go", "peer != self && answers(peer)", "answers(peer)"),
-		without("note-with-no-disk-to-spare", "TestARestartHearsOfEveryNoteThatCounts",
-			"notary_quorum.go", " - n.field(oldDisksField)", ""),
-		without("note-within-a-zone", "TestARestartHearsOfEveryNoteThatCounts",
-			"notary_quorum.go", "exceededBy(count, besideAZone) -", "exceededBy(count, max(count, besideAZone)) -"),
+			"passover.go", "!quorum.IsStrict(set) }) {\n\t\treturn false", "!quorum.IsStrict(set) }) {\n\t\treturn true"),
+		inPart("trust-its-own-notary", "TestARestartHearsOfEveryNoteThatCounts",
+			"quorum/notaries.go", "peer != self && answers(peer)", "answers(peer)"),
+		inPart("note-with-no-disk-to-spare", "TestARestartHearsOfEveryNoteThatCounts",
+			"quorum/notaries.go", " - n.field(oldDisksField)", ""),
+		inPart("note-within-a-zone", "TestARestartHearsOfEveryNoteThatCounts",
+			"quorum/notaries.go", "exceededBy(count, besideAZone) -", "exceededBy(count, max(count, besideAZone)) -"),
 		without("leave-the-former-notaries-out", "TestAnImageFromBeforeAChangeOfNotariesHearsOfItFromTheFormer",
 			"naming.go", "sets = append(sets, n.notaries)", "sets = [][]uint64{n.notaries}"),
 		without("ask-only-the-former-notaries", "TestNotariesThatAnyLogNamesAreAskedToo",
@@ -80,11 +88,11 @@ func notaryClauses() []clause {
 		without("let-all-voters-do", "TestEvenAllVotersDecideNothingOnTooFewDisksAndNameThoseThatTheyLack",
 			"holders.go", "return !set.CanNote(holds)", "§ && slices.ContainsFunc(r.seen.Voters, lacks)"),
 		without("pass-over-on-a-plain-set", "TestTwoOldVotersFromBeforeTheFirstStrictSetDoNotPassOverTheThird",
-			"passover.go", "return !isStrict(set) })", "return len(set) == 0 })"),
+			"passover.go", "return !quorum.IsStrict(set) })", "return len(set) == 0 })"),
 		without("let-a-lone-voter-hold-alone", "TestALoneVoterOnThreeMachinesBearsTheLossOfOneAndIsStoppedByItsCopy",
-			"notary_quorum.go", "|1<<(oldDisksField*fieldBits), oneZone", "&0, oneZone"),
+			"quorum/notaries.go", "|1<<(oldDisksField*fieldBits), OneZone", "&0, OneZone"),
 		without("ask-only-the-presumed", "TestAGroupThatIsFoundedWithoutASetOutlastsImagesFromBeforeItsFirst",
-			"passover.go", "r.host.config.Directory.PossibleNotaries(replicaIDs(r.members().Voters))", "NotariesFromWire(r.presumedFor(r.members().Voters)).peers()"),
+			"passover.go", "r.host.config.Directory.PossibleNotaries(quorum.ReplicaIDs(r.members().Voters))", "quorum.NotariesFromWire(r.presumedFor(r.members().Voters)).Peers()"),
 		without("let-the-root-ask-nobody", "TestAGroupThatPresumesNoSetOutlastsImagesFromBeforeItsFirstOnceItHasHeardOfAFourthMachine",
 			"passover.go", "len(everyNode) == 0", "len(r.presumedFor(r.members().Voters)) == 0"),
 		without("count-any-later-note", "TestNoOverlappingNoteCountsBeforeItsNotariesHaveIt", "overlap.go", "r.isHeld(n.noting, n.sets, n.hasAgreed, nobody)", "true"),
@@ -95,13 +103,13 @@ func notaryClauses() []clause {
 		without("found-without-a-set", "TestAGroupThatIsFoundedWithItsSetAsksThatWhateverItWouldPresume", "lifecycle.go", ", Notaries: set.ToWire()}", "}").
 			and("metadata/consensus/passover.go", "len(everyNode) == 0", "true"),
 		without("bear-one-faulty-disk", "TestEvenAllVotersDecideNothingOnTooFewDisksAndNameThoseThatTheyLack",
-			"notary_quorum.go", "FaultyDisks = 2", "FaultyDisks = 1"),
+			"quorum/notaries.go", "FaultyDisks = 2", "FaultyDisks = 1"),
 		without("take-a-notary-for-its-voter", "TestTwoOldVotersOfFiveOnFiveMachinesHideNoCommit",
 			"passover.go", "slices.Contains(silent, id) || ", ""),
 		without("excuse-every-faulty-notary", "TestARestartBearsItsSilenceBesideOneFaultyNotaryButNotTwo", "passover.go", "excuses >= 0", "true"),
 		without("presume-no-notaries", "TestWhatAGroupCommitsBeforeItsFirstNamingBearsTwoOldDisks",
 			"passover.go", "len(everyNode) == 0", "true"),
-		without("record-a-removal-on-too-few", "TestARemovalThatIsRecordedOutlastsTwoOldNotaries", "removals.go", "+ FaultyDisks + 1 }", "+ FaultyDisks }"),
+		without("record-a-removal-on-too-few", "TestARemovalThatIsRecordedOutlastsTwoOldNotaries", "quorum/removals.go", "+ FaultyDisks + 1 }", "+ FaultyDisks }"),
 		without("trust-a-leaver", "TestAVoterThatIsLeavingDoesNotAnswerForTheRest",
 			"passover.go", " && isMajority(staying)", ""),
 		without("trust-voters-that-all-answer", "TestTwoOldVotersWaitUntilOneHasItsDiskBack", "passover.go", "if r.othersAreSettled() {", "if true {"),

@@ -30,7 +30,7 @@ func eraClauses() []clause {
 		inCluster("recover-beside-the-unfenced", "TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery",
 			"fleet/salvage/unfenced.go", "if force ||", "if true || force ||"),
 		inCluster("read-in-recovery-past-a-removal", "TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved",
-			"metadata/host/recovering.go", "status.Applied >= round.index", "status.Applied > 0"),
+			"metadata/host/alone.go", "status.Applied >= lastRemoval", "status.Applied > 0"),
 		inCluster("trust-a-survivor-of-an-earlier-era", "TestAReplicaDoesNotSayThatNothingIsLostThoughItsNotariesHaveMissedTheSameEra",
 			"metadata/host/eras.go", "OnlyCommitted: outlived", "OnlyCommitted: outlived && false").
 			and("metadata/consensus/refound_notaries.go", "loss.None = proved && ", "loss.None = (proved || true) && "),

@@ -4,7 +4,7 @@ package mutants
 func mapClauses() []clause {
 	return []clause{
 		inCluster("trust-two-old-gateways", "TestTwoGatewaysOnDisksFromBeforeThereWasASecondAdminTakeNoRevokedFirstKey",
-			"fleet/membership/word.go", "len(gateways) > consensus.FaultyDisks", "len(gateways) >= consensus.FaultyDisks"),
+			"fleet/membership/word.go", "len(gateways) > quorum.FaultyDisks", "len(gateways) >= quorum.FaultyDisks"),
 		inFile("give-the-map-of-a-replica-that-starts-alone", "TestAReplicaOfTheRootThatStartsAloneGivesNoWrongMap",
 			"metadata/host/second_map.go", "s.mayAnswerAlone(cluster.RootGroup) &&", "(status.Leader == 0 || s.mayAnswerAlone(cluster.RootGroup)) &&"),
 	}

@@ -6,6 +6,6 @@ func swapClauses() []clause {
 	return []clause{
 		without("give-a-successor-its-own-vote", outlasts, "swap.go", "len(voters) >= 3 &&", "false &&"),
 		without("forget-a-shared-vote-at-a-start", "TestAVoteStaysSharedAcrossRestartsAndRepeatedChanges", "swap.go", "rows.Incoming == 0", "true"),
-		without("part-without-a-majority", "TestTwoVotersDoNotPartIfThatWouldCostTheMajority", "swap.go", "2*len(lagging) < len(s.Voters)", "(true || §)"),
+		without("part-without-a-majority", "TestTwoVotersDoNotPartIfThatWouldCostTheMajority", "swap.go", "!quorum.Blocks(len(lagging), len(s.Voters))", "(true || §)"),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
@@ -67,11 +68,12 @@ func (f *Fleet) splitGroups(ctx context.Context, m *cluster.Map, t turnout, stop
 	}
 	broken := f.brokenLinks(ctx, m, fellows)
 	for _, g := range groups(m) {
-		disks, half := staying[g.id], len(t.leader(g.id).GetVoters())/2
+		disks, voters := staying[g.id], len(t.leader(g.id).GetVoters())
 		couldLead := func(one uint32) bool {
-			return countFunc(disks, func(other uint32) bool { return !broken[[2]uint32{one, other}] && !broken[[2]uint32{other, one}] }) > half
+			linked := countFunc(disks, func(other uint32) bool { return !broken[[2]uint32{one, other}] && !broken[[2]uint32{other, one}] })
+			return quorum.IsMajority(linked, voters)
 		}
-		names = appendIf(len(disks) > half && !slices.ContainsFunc(disks, couldLead), names, g.name)
+		names = appendIf(quorum.IsMajority(len(disks), voters) && !slices.ContainsFunc(disks, couldLead), names, g.name)
 	}
 	return names
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
 
@@ -14,7 +15,7 @@ import (
 // keepPace are those that the leader counts on, and runs says which of them are there to be counted.
 func voterMargin(voters, keepPace []uint64, runs func(voter uint64) bool) (losses int, whole bool) {
 	serving := countFunc(voters, func(voter uint64) bool { return slices.Contains(keepPace, voter) && runs(voter) })
-	return serving - len(voters)/2 - 1, serving == len(voters)
+	return quorum.Spare(serving, len(voters)), serving == len(voters)
 }
 
 // leading describes a leader for its node's report. It names the voters only if one of them lags, since a node may lead

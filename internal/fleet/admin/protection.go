@@ -8,7 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -68,7 +68,7 @@ func (r report) needsOneZone(voters []uint64, replicaSet *clusterpb.ReplicaSet) 
 			most = max(most, zones[node.Zone])
 		}
 	}
-	return len(voters) >= 3 && (2*most > len(voters) || 2*most == len(voters) && !moving)
+	return len(voters) >= 3 && (quorum.IsMajority(most, len(voters)) || quorum.Blocks(most, len(voters)) && !moving)
 }
 
 // aZoneLeavesTooFewHolders reports whether the loss of a zone would stop every group, wherever its voters are.
@@ -80,7 +80,7 @@ func (r report) aZoneLeavesTooFewHolders() bool {
 		zones[zone]++
 		most = max(most, zones[zone])
 	}
-	return r.m.ClusterLevel() >= level.Two && len(machines) >= consensus.LeastStrict && len(machines)-most <= consensus.FaultyDisks
+	return r.m.ClusterLevel() >= level.Two && len(machines) >= quorum.LeastStrict && len(machines)-most <= quorum.FaultyDisks
 }
 
 // leastMargin is never too high. Whole packs are not looked at: they have one of the schemes.

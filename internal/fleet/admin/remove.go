@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -183,7 +184,8 @@ func (f *Fleet) checkPermitAtRoot(ctx context.Context, m *cluster.Map) error {
 		fetches.Go(func() {
 			for ; asking.Err() == nil; background.Sleep(asking, applyPoll) {
 				if membership.FetchMap(asking, f.net, f.maps, peerOf(voter)) == nil {
-					if 2*int(heard.Add(1)) > len(m.Root()) {
+					heardSoFar := int(heard.Add(1))
+					if quorum.IsMajority(heardSoFar, len(m.Root())) {
 						time.AfterFunc(applyPoll, cancel)
 					}
 					return
@@ -192,7 +194,7 @@ func (f *Fleet) checkPermitAtRoot(ctx context.Context, m *cluster.Map) error {
 		})
 	}
 	fetches.Wait()
-	if err := route.Permitted(ctx); err != nil || 2*int(heard.Load()) > len(m.Root()) {
+	if err := route.Permitted(ctx); err != nil || quorum.IsMajority(int(heard.Load()), len(m.Root())) {
 		return err
 	}
 	return errs.New(errs.Unavailable, "most of the root's replicas do not answer, so no node can be removed; nothing was applied")
@@ -241,7 +243,7 @@ func (f *Fleet) checkDown(ctx context.Context, m *cluster.Map, nodes leavers, t 
 // have committed without C, and B has come back on an old disk. If A is removed, B and C go on without that commit, and cannot know.
 // A root that does not answer would be told to do without the node, even if it has yet to say that it waits.
 func mayBeBehind(m *cluster.Map, nodes leavers, waiting []uint64, rootAnswers bool) (behind []string) {
-	if len(m.Machines()) >= consensus.LeastStrict {
+	if len(m.Machines()) >= quorum.LeastStrict {
 		return nil
 	}
 	for _, g := range groups(m) {
@@ -283,7 +285,7 @@ func (t turnout) stalledWithout(m *cluster.Map, nodes leavers) (stalled []string
 		others := countFunc(g.replicas, func(replica uint64) bool {
 			return t.answered[peerOf(replica).Node] && !t.stopped[peerOf(replica).Node] && !m.Lost(g.id, consensus.ReplicaID(replica))
 		})
-		stalled = appendIf(holdsOneOf(g.replicas, nodes) && 2*others <= len(g.replicas), stalled, g.name)
+		stalled = appendIf(holdsOneOf(g.replicas, nodes) && !quorum.IsMajority(others, len(g.replicas)), stalled, g.name)
 	}
 	return stalled
 }
@@ -327,7 +329,7 @@ func waitingFor(m *cluster.Map, t turnout, waits []rollback.Wait, nodes leavers)
 		present := countFunc(voters, func(voter uint64) bool {
 			return t.answered[peerOf(voter).Node] && !m.Lost(wait.Group, consensus.ReplicaID(voter))
 		})
-		lacksNotaries := wait.Group != cluster.RootGroup && !behind[wait.Group] && 2*present > len(voters)
+		lacksNotaries := wait.Group != cluster.RootGroup && !behind[wait.Group] && quorum.IsMajority(present, len(voters))
 		waiting = appendIf(lacksNotaries || slices.ContainsFunc(wait.For, nodes.has), waiting, wait.Group)
 	}
 	return waiting

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
@@ -163,7 +164,7 @@ func (t turnout) keepsNotaries(group uint64, leaves func(node uint32) bool, jamm
 		return leaves(peerOf(voter).Node) || !slices.Contains(leader.GetCaughtUp(), voter)
 	}
 	stays := func(notary transport.Peer) bool { return !leaves(notary.Node) && jammed[notary] == nil }
-	set := consensus.NotariesFromWire(leader.GetNotaries())
+	set := quorum.NotariesFromWire(leader.GetNotaries())
 	if !set.Strict() {
 		return !slices.ContainsFunc(leader.GetVoters(), lacks) || set.CanNote(stays)
 	}
@@ -184,7 +185,7 @@ func (t turnout) keepsRoom(group uint64, leaves func(node uint32) bool) bool {
 	voters := t.leader(group).GetVoters()
 	keeps := func(unfit func(node uint32) bool) bool {
 		// A voter that lags, or is slow to answer, still has its room.
-		fullAlready := 2*countFunc(voters, func(voter uint64) bool { return unfit(peerOf(voter).Node) }) >= len(voters)
+		fullAlready := quorum.Blocks(countFunc(voters, func(voter uint64) bool { return unfit(peerOf(voter).Node) }), len(voters))
 		return fullAlready || t.keepsMajority(group, func(node uint32) bool { return unfit(node) || leaves(node) })
 	}
 	return keeps(func(node uint32) bool { return t.full[node] }) &&

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
@@ -97,7 +98,7 @@ func (reports nodeReports) lackingRoom(m *cluster.Map) map[uint64]bool {
 		count := func(such map[transport.Peer]bool) int {
 			return countFunc(ns.Replicas, func(replica uint64) bool { return such[peerOf(replica)] })
 		}
-		lacking[ns.Id] = full[peerOf(leaders[ns.Id].GetId())] || count(short) > 0 && count(roomy) <= len(ns.Replicas)/2
+		lacking[ns.Id] = full[peerOf(leaders[ns.Id].GetId())] || count(short) > 0 && !quorum.IsMajority(count(roomy), len(ns.Replicas))
 	}
 	return lacking
 }

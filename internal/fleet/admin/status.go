@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -285,7 +286,7 @@ func (r report) awaitedMajorities(waits []rollback.Wait, reports nodeReports) ma
 		}
 	}
 	for _, g := range groups(r.m) {
-		if away := filter(g.replicas, func(voter uint64) bool { return awaited[peerOf(voter)] }); 2*len(away) >= len(g.replicas) {
+		if away := filter(g.replicas, func(voter uint64) bool { return awaited[peerOf(voter)] }); quorum.Blocks(len(away), len(g.replicas)) {
 			for _, voter := range away {
 				needed[peerOf(voter)] = true
 			}

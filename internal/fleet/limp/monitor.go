@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // cause is the place of a bit in cluster.Slowness.
@@ -261,7 +262,7 @@ func (m *Monitor) mostAreQuicker(c cause, bound time.Duration, now time.Time) bo
 			}
 		}
 	}
-	return quicker >= 2 && 2*quicker > known
+	return quicker >= 2 && quorum.IsMajority(quicker, known)
 }
 
 // mark is for one cause. It holds until `hold` after it was last found.

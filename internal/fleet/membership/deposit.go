@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -132,7 +133,7 @@ func offerToAll(ctx context.Context, net *transport.Net, m *cluster.Map) error {
 // needsThirdDisk reports whether the root may decide on fewer than three disks, in a cluster that has three machines. If it has
 // no more, such a change waits while one of them is away. Only commits must go on then.
 func needsThirdDisk(m *cluster.Map) bool {
-	rootMajority := (len(m.Root()) + 1) / 2 // While one voter replaces another, the two share a vote.
+	rootMajority := quorum.Majority(len(m.Root()) - 1) // While one voter replaces another, the two share a vote.
 	return rootMajority < leastDisks && len(m.Machines()) >= leastDisks
 }
 

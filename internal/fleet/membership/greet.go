@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -40,7 +41,7 @@ func (m *Member) standing(greeting *membershippb.Greeting) *membershippb.Standin
 		ClusterId: m.Identity.ClusterId, DiskId: m.Identity.DiskId, Epoch: current.Epoch(), Formats: m.Formats,
 		NameEpoch:        current.NodeNamed(greeting.Name).GetEpoch(),
 		LeadsSettledRoot: leads && m.RootSettled(),
-		RootIsStrict:     root.Stopped == nil && consensus.Notaries(root.Notaries).Strict(),
+		RootIsStrict:     root.Stopped == nil && quorum.Notaries(root.Notaries).Strict(),
 	}
 	for _, node := range current.Nodes() {
 		if !node.Down {

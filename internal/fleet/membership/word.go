@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
@@ -90,7 +90,7 @@ func AskAround(ctx context.Context, net *transport.Net, maps *cluster.Cache) (sa
 		})
 	}
 	calls.Wait()
-	said.Compared = len(gateways) > consensus.FaultyDisks
+	said.Compared = len(gateways) > quorum.FaultyDisks
 	outside := depositaries(maps.Map(), net.Suspect)
 	needed := depositsNeeded(len(outside))
 	said.Whole = len(slices.DeleteFunc(outside, func(node *clusterpb.Node) bool { return heard[cluster.Peer(node)] })) < needed

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -220,7 +221,7 @@ func (g *group) margin(test func(member) bool) int {
 			count++
 		}
 	}
-	return count - len(g.voters)/2 - 1
+	return quorum.Spare(count, len(g.voters))
 }
 
 // works reports whether the group has a live majority, be it only with replicas that it has yet to remove. One that

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -243,7 +244,7 @@ func (u *reconciler) makeWay(ctx context.Context, m *cluster.Map, c *charge, sta
 		return
 	}
 	heirs := slices.DeleteFunc(slices.Clone(status.Voters), func(id consensus.ReplicaID) bool { return !u.mayInherit(m, c, id) })
-	if len(heirs) > len(status.Voters)/2 && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
+	if quorum.IsMajority(len(heirs), len(status.Voters)) && u.begin(ctx, m, c, step{action: handOver, replica: heirs[c.turn%len(heirs)]}) {
 		c.turn++
 		c.again.extend(lowPatience, lowPatience)
 	}

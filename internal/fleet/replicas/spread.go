@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -83,7 +84,7 @@ func (p *planner) shrinkRoot(g *group) bool {
 	going := slices.MaxFunc(g.voters, func(a, b member) int {
 		return cmp.Or(cmp.Compare(inZone[a.host.Zone], inZone[b.host.Zone]), cmp.Compare(crowding(a.host, g.voters, a.host), crowding(b.host, g.voters, b.host)))
 	})
-	if len(inZone) < fewestRootVoters || 2*inZone[going.host.Zone] < len(g.voters) {
+	if len(inZone) < fewestRootVoters || !quorum.Blocks(inZone[going.host.Zone], len(g.voters)) {
 		return false
 	}
 	p.changes = append(p.changes, g.change(clusterpb.Act_ACT_DISMISS, going.Id))

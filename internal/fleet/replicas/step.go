@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -107,5 +108,5 @@ func canSpare(status consensus.Status, id consensus.ReplicaID) bool {
 			keepPace++
 		}
 	}
-	return (keepPace > others/2 || others == len(status.Voters)) && status.CanChange(id)
+	return (quorum.IsMajority(keepPace, others) || others == len(status.Voters)) && status.CanChange(id)
 }

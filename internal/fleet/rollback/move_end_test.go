@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -30,7 +30,7 @@ func TestNoLostZoneLeavesAGroupTooFewNotariesDuringOrAfterAMove(t *testing.T) {
 	for _, zones := range slices.Concat(layouts(5), layouts(6), layouts(7)) {
 		for _, draining := range []bool{false, true} {
 			pool := poolOf(zones, func(n *clusterpb.Node) { n.Draining = draining && n.Id == 1 })
-			var named consensus.Notaries
+			var named quorum.Notaries
 			for _, step := range [][]transport.Peer{nodes(1, 2, 3), nodes(1, 2, 3, 4), nodes(2, 3, 4)} {
 				if set, due := pool.better(step, named); due {
 					named = set

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 const (
@@ -112,7 +113,7 @@ func (w *Witness) withPool(use func(*notaryPool)) {
 	use(w.pool)
 }
 
-func (w *Witness) betterFor(status consensus.Status) (set consensus.Notaries, due bool) {
+func (w *Witness) betterFor(status consensus.Status) (set quorum.Notaries, due bool) {
 	w.withPool(func(p *notaryPool) {
 		set, due = p.better(convert(status.Voters, consensus.ReplicaID.Peer), status.Notaries)
 	})
@@ -120,7 +121,7 @@ func (w *Witness) betterFor(status consensus.Status) (set consensus.Notaries, du
 }
 
 // PresumedNotaries is that of consensus.Directory. The root presumes none, since a node that it has just admitted may need it in order to start.
-func (w *Witness) PresumedNotaries(group uint64, voters []consensus.ReplicaID) (set consensus.Notaries) {
+func (w *Witness) PresumedNotaries(group uint64, voters []consensus.ReplicaID) (set quorum.Notaries) {
 	if group != cluster.RootGroup {
 		w.withPool(func(p *notaryPool) { set, _ = p.better(convert(voters, consensus.ReplicaID.Peer), nil) })
 	}
@@ -165,7 +166,7 @@ func (w *Witness) findJammed(ctx context.Context, host *consensus.Host) {
 		failures := consensus.TryNotaries(trial, w.Net, append(notariesOfLed(host), jammed...))
 		cancel()
 		maps.DeleteFunc(failures, func(_ transport.Peer, err error) bool { return !errs.Is(err, errs.Full) })
-		jammed = convert(consensus.PlainNotaries(slices.Collect(maps.Keys(failures))), consensus.ReplicaID.Peer)
+		jammed = convert(quorum.PlainNotaries(slices.Collect(maps.Keys(failures))), consensus.ReplicaID.Peer)
 		w.mu.Lock()
 		w.jammed = jammed
 		w.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -17,14 +18,14 @@ type notaryPool struct {
 	m      *cluster.Map
 	fit    []transport.Peer
 	jammed []transport.Peer
-	chosen map[votersKey]consensus.Notaries
+	chosen map[votersKey]quorum.Notaries
 	// fit are a part of able, which has those that drain too, and that of all.
 	able, all []transport.Peer
 	// singleVoter says that a lone voter serves, and so needs notaries too.
 	singleVoter bool
 }
 
-type votersKey [consensus.MaxNotaries]transport.Peer
+type votersKey [quorum.MaxNotaries]transport.Peer
 
 // follow returns the same pool unless other nodes are fit. A gateway alone keeps nothing that must last.
 func (p *notaryPool) follow(m *cluster.Map, jammed []transport.Peer) *notaryPool {
@@ -48,7 +49,7 @@ func (p *notaryPool) follow(m *cluster.Map, jammed []transport.Peer) *notaryPool
 		p.m = m
 		return p
 	}
-	next.chosen = map[votersKey]consensus.Notaries{}
+	next.chosen = map[votersKey]quorum.Notaries{}
 	return next
 }
 
@@ -58,7 +59,7 @@ func (p *notaryPool) apart(peers []transport.Peer) bool {
 }
 
 // chosenFor gives groups with the same voters the same notaries, so that their notes share messages and syncs.
-func (p *notaryPool) chosenFor(voters []transport.Peer) consensus.Notaries {
+func (p *notaryPool) chosenFor(voters []transport.Peer) quorum.Notaries {
 	var key votersKey
 	copy(key[:], voters)
 	set, known := p.chosen[key]

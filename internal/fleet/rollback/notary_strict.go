@@ -5,19 +5,20 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // The more silence a restart bears, the more disks each commit needs, and the fewer losses a running group bears.
 // Running comes first (journal/bug-old-voter-old-notary.md). A strict set serves whichever of its members vote, so a move needs no care.
 const (
-	leastHolders = consensus.FaultyDisks + 1
+	leastHolders = quorum.FaultyDisks + 1
 	usualStrict  = 12
 	// A running group bears the loss of a voter and three shards, or else of a voter and two copies.
 	lossesWithStripes, lossesWithCopies = 4, 3
 )
 
 // better returns the set that a group should have, and whether that is another. A lone voter that only leads in order to grow gets none.
-func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (set consensus.Notaries, due bool) {
+func (p *notaryPool) better(voters []transport.Peer, named quorum.Notaries) (set quorum.Notaries, due bool) {
 	if len(voters) == 0 || len(voters) == 1 && len(named) == 0 && !p.singleVoter {
 		return nil, false
 	}
@@ -25,31 +26,31 @@ func (p *notaryPool) better(voters []transport.Peer, named consensus.Notaries) (
 	return set, !slices.Equal(set, named)
 }
 
-func (p *notaryPool) choose(voters []transport.Peer) consensus.Notaries {
+func (p *notaryPool) choose(voters []transport.Peer) quorum.Notaries {
 	machines := p.machinesAmong(p.able, voters)
-	if len(machines) < consensus.LeastStrict {
+	if len(machines) < quorum.LeastStrict {
 		// Any that returns can then take the place of the next that fails.
 		switch machines = p.oneOnEachMachine(machines, p.all, voters); {
-		case len(machines) == consensus.LoneSet && len(voters) == 1 && p.singleVoter:
-			return consensus.LoneNotaries(machines)
-		case len(machines) < consensus.LeastStrict:
+		case len(machines) == quorum.LoneSet && len(voters) == 1 && p.singleVoter:
+			return quorum.LoneNotaries(machines)
+		case len(machines) < quorum.LeastStrict:
 			return nil
 		}
-		return consensus.StrictNotaries(machines[:min(len(machines), sizeFor(0))], consensus.Silence{}, p.zone)
+		return quorum.StrictNotaries(machines[:min(len(machines), sizeFor(0))], quorum.Silence{}, p.zone)
 	}
 	// Those that drain are left out only if they can be spared.
 	staying := p.machinesAmong(p.fit, voters)
 	if len(staying) >= leastHolders+lossesWithCopies && p.outsideAZone(staying) >= min(leastHolders, p.outsideAZone(machines)) {
 		machines = staying
 	}
-	for _, bears := range []consensus.Silence{consensus.WidestSilence(), {Nodes: 3, Zone: true}, {Nodes: 3}, {Nodes: 2}, {Nodes: 1}} {
+	for _, bears := range []quorum.Silence{quorum.WidestSilence(), {Nodes: 3, Zone: true}, {Nodes: 3}, {Nodes: 2}, {Nodes: 1}} {
 		for size := min(len(machines), sizeFor(bears.Nodes)); size <= len(machines); size++ {
-			if set := consensus.StrictNotaries(machines[:size], bears, p.zone); p.runsOn(set) {
+			if set := quorum.StrictNotaries(machines[:size], bears, p.zone); p.runsOn(set) {
 				return set
 			}
 		}
 	}
-	return consensus.StrictNotaries(machines[:min(len(machines), sizeFor(0))], consensus.Silence{}, p.zone)
+	return quorum.StrictNotaries(machines[:min(len(machines), sizeFor(0))], quorum.Silence{}, p.zone)
 }
 
 // sizeFor keeps a set small if a restart can do without few of it.
@@ -68,7 +69,7 @@ func (p *notaryPool) machinesAmong(nodes, voters []transport.Peer) []transport.P
 
 // oneOnEachMachine extends a choice as far as a set can go. An image of a machine takes back all of its nodes.
 func (p *notaryPool) oneOnEachMachine(chosen, others, voters []transport.Peer) []transport.Peer {
-	chosen = p.addBest(chosen, others, voters, consensus.MaxNotaries)
+	chosen = p.addBest(chosen, others, voters, quorum.MaxNotaries)
 	for !p.apart(chosen) {
 		chosen = chosen[:len(chosen)-1]
 	}
@@ -76,7 +77,7 @@ func (p *notaryPool) oneOnEachMachine(chosen, others, voters []transport.Peer) [
 }
 
 // runsOn reports whether a set decides after the losses that its blocks bear, after any that a restart bears, and without any zone that leaves enough disks.
-func (p *notaryPool) runsOn(set consensus.Notaries) bool {
+func (p *notaryPool) runsOn(set quorum.Notaries) bool {
 	bears := set.Bears()
 	return set.Spare(func(transport.Peer) bool { return true }) >= lossesWithStripes && !slices.ContainsFunc(set, func(lost consensus.ReplicaID) bool {
 		outside := func(peer transport.Peer) bool { return p.zone(peer) != p.zone(lost.Peer()) }

@@ -7,11 +7,12 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 func TestWhatAStrictSetBearsGoesByTheMachines(t *testing.T) {
-	type silence = consensus.Silence
+	type silence = quorum.Silence
 	for _, c := range []struct {
 		zones             string
 		machines, running int
@@ -19,8 +20,8 @@ func TestWhatAStrictSetBearsGoesByTheMachines(t *testing.T) {
 	}{
 		{"abcd", 4, 1, silence{}}, {"abc", 5, 2, silence{}}, {"abc", 6, 3, silence{}}, {"abc", 7, 4, silence{}},
 		{"abcd", 8, 4, silence{Nodes: 1}}, {"abc", 9, 4, silence{Nodes: 2}}, {"abc", 10, 4, silence{Nodes: 3}},
-		{"abc", 11, 4, silence{Nodes: 3, Zone: true}}, {"abcd", 11, 4, consensus.WidestSilence()}, {"abcd", 400, 5, consensus.WidestSilence()},
-		{"abc", 14, 5, silence{Nodes: 3, Zone: true}}, {"abc", 15, 6, consensus.WidestSilence()}, {"a", 20, 6, silence{Nodes: 3}},
+		{"abc", 11, 4, silence{Nodes: 3, Zone: true}}, {"abcd", 11, 4, quorum.WidestSilence()}, {"abcd", 400, 5, quorum.WidestSilence()},
+		{"abc", 14, 5, silence{Nodes: 3, Zone: true}}, {"abc", 15, 6, quorum.WidestSilence()}, {"a", 20, 6, silence{Nodes: 3}},
 		{"abcdaaaaaaaa", 12, 4, silence{}},
 	} {
 		for _, voters := range [][]transport.Peer{nodes(1, 2), nodes(1, 2, 3), nodes(1, 2, 3, 4, 5)[:min(5, c.machines)]} {
@@ -59,7 +60,7 @@ func TestAStrictSetHasTheMachinesThatCanHoldACommit(t *testing.T) {
 
 func TestASetOfLevel1GivesWayToAStrictOneOrOnThreeMachinesToNone(t *testing.T) {
 	for zones, wantsStrict := range map[string]bool{"abc": false, "abcd": true, "abcdabcdabcd": true} {
-		set, due := poolOf(zones, asItIs).better(nodes(1, 2, 3), consensus.PlainNotaries(nodes(3)))
+		set, due := poolOf(zones, asItIs).better(nodes(1, 2, 3), quorum.PlainNotaries(nodes(3)))
 		if !due || set.Strict() != wantsStrict || !wantsStrict && len(set) > 0 {
 			t.Errorf("%s: the set becomes %v (%v)", zones, set, due)
 		}

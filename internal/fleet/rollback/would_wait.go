@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // A group that is idle has not noticed whom it lacks, so an operator's question works out what its next commit would meet.
@@ -36,14 +37,14 @@ func wouldWaitFor(host *consensus.Host, group uint64, away map[uint32]bool, jamm
 	if status.Stopped != nil || status.Recovering || away[status.Self.Peer().Node] {
 		return nil
 	}
-	set := consensus.Notaries(status.Notaries)
+	set := quorum.Notaries(status.Notaries)
 	holds := func(peer transport.Peer) bool {
 		// In a strict set a voter's log stands for its note.
 		logs := set.Strict() && slices.ContainsFunc(status.Voters, func(voter consensus.ReplicaID) bool { return voter.Peer() == peer })
 		return !away[peer.Node] && (logs || !jammed[peer])
 	}
 	voters := slices.DeleteFunc(convert(status.Voters, consensus.ReplicaID.Peer), func(peer transport.Peer) bool { return !away[peer.Node] })
-	if 2*len(voters) >= len(status.Voters) || set.CanNote(holds) {
+	if quorum.Blocks(len(voters), len(status.Voters)) || set.CanNote(holds) {
 		return nil
 	}
 	if set.Strict() {

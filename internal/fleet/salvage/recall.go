@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -16,7 +17,8 @@ func (all findings) recallable(m *cluster.Map, group uint64) findings {
 			if other.Id == group || other.Tombstone != nil || m.BetweenEras(other.Id) || len(voters) == 1 || !holdsOneOf(f.node, voters) {
 				return false
 			}
-			return len(all.where(func(fellow finding) bool { return answered(fellow) && holdsOneOf(fellow.node, voters) })) == len(voters)/2
+			fellows := all.where(func(fellow finding) bool { return answered(fellow) && holdsOneOf(fellow.node, voters) })
+			return len(fellows)+1 == quorum.Majority(len(voters))
 		}
 		return silent(f) && (m.BetweenEras(group) || holdsOneOf(f.node, m.Leaders(group))) && !slices.ContainsFunc(m.Namespaces(), completes)
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -87,7 +88,7 @@ func checkRootLost(m *cluster.Map, found findings, force bool) error {
 	case len(outside) == 0 && !force:
 		return errs.New(errs.Conflict, "there is no answer from %v, and no node outside the root to show that it is not this one that is cut off; "+
 			"make sure that they have stopped, and give --force", found.where(silent))
-	case 2*len(away) >= len(outside) && !force:
+	case quorum.Blocks(len(away), len(outside)) && !force:
 		return errs.New(errs.Conflict, "most of the nodes outside the root must answer, or it may be this node that is cut off, and there is no answer from %v; "+
 			"start them, or give --force if they are gone for good too", away)
 	case m.NextEra(found.promisedEra()) > era.Last:
@@ -182,7 +183,8 @@ func describeRoot(m *cluster.Map, found findings, survivor finding) *varvepb.Rec
 			continue
 		}
 		present := found.where(func(f finding) bool { return answered(f) && holdsOneOf(f.node, ns.Replicas) })
-		if response.Namespaces++; 2*len(present) <= len(ns.Replicas) {
+		response.Namespaces++
+		if !quorum.IsMajority(len(present), len(ns.Replicas)) {
 			stopped = append(stopped, ns.Name)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
@@ -54,7 +55,7 @@ func (all findings) String() string { return strings.Join(all.names(), ", ") }
 // majority returns the voters that run, if they are most of them. A lone one on damaged tables may never gain a second, and does not count.
 func (all findings) majority(voters []uint64) findings {
 	running := all.where(func(f finding) bool { return slices.Contains(voters, f.GetReplica()) && !f.Stopped })
-	if 2*len(running) <= len(voters) || len(voters) == 1 && running[0].NoHost {
+	if !quorum.IsMajority(len(running), len(voters)) || len(voters) == 1 && running[0].NoHost {
 		return nil
 	}
 	return running
@@ -167,7 +168,7 @@ func (s *Salvage) remainsOf(group uint64, backup *clusterpb.BackupEnd) *fleetpb.
 	}
 	status, _ := s.Server.Host().Status(group)
 	return &fleetpb.Remains{
-		NoHost: noHost, Notaries: consensus.Notaries(status.Notaries).ToWire(),
+		NoHost: noHost, Notaries: quorum.Notaries(status.Notaries).ToWire(),
 		Replica: uint64(left.Replica), LastTerm: left.LastTerm, LastIndex: left.LastIndex, Keeps: left.Committed, Stopped: left.Stopped, Disputed: left.Disputed,
 		HoldsBackup: s.Server.Host().Holds(group, consensus.Position{Index: backup.GetIndex(), Term: backup.GetTerm()}),
 		Checked:     slices.ContainsFunc(s.Server.Led(), func(led host.Led) bool { return led.Group == group && led.CrashIndex == 0 }),

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -15,7 +16,7 @@ import (
 // checkOldEraWouldStop refuses a recovery if the silent nodes may only be cut off, and could go on committing.
 // A cluster too small for notaries has lost its root with them, and the operator has given that word already.
 func (s *Salvage) checkOldEraWouldStop(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace, found findings, force bool) error {
-	if force || m.BetweenEras(ns.Id) || m.ClusterLevel() < level.Two || len(m.Machines()) < consensus.LeastStrict {
+	if force || m.BetweenEras(ns.Id) || m.ClusterLevel() < level.Two || len(m.Machines()) < quorum.LeastStrict {
 		return nil
 	}
 	if unheard := s.mayRunOn(ctx, m, ns.Id, found); len(unheard) > 0 {
@@ -42,14 +43,14 @@ func (s *Salvage) mayRunOn(ctx context.Context, m *cluster.Map, group uint64, fo
 	voters := m.Leaders(group)
 	unheard := found.where(func(f finding) bool { return silent(f) && holdsOneOf(f.node, voters) })
 	// Half of an even number are a majority before a move, or after it.
-	if 2*len(unheard) < len(voters) {
+	if !quorum.Blocks(len(unheard), len(voters)) {
 		return nil
 	}
 	var nodes []transport.Peer
-	var known []consensus.Notaries
+	var known []quorum.Notaries
 	for _, f := range found.where(answered) {
 		if nodes = append(nodes, cluster.Peer(f.node)); len(f.Notaries) > 0 && slices.Contains(voters, f.Replica) {
-			known = append(known, consensus.NotariesFromWire(f.Notaries))
+			known = append(known, quorum.NotariesFromWire(f.Notaries))
 		}
 	}
 	if consensus.FenceWouldHold(ctx, s.Net, group, nodes, known) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -45,8 +46,8 @@ func (m *Machine) createNamespace(batch *tables.Batch, create *clusterpb.CreateN
 	if len(m.state.idsByName) >= maxNamespaces {
 		return m.neverFits("; delete some with `varve ns rm`", "the cluster has %d namespaces, which is the most it can have", maxNamespaces)
 	}
-	if len(create.Notaries) > consensus.MaxNotaries && m.state.level >= level.Two {
-		return errs.New(errs.Invalid, "a group has at most %d notaries", consensus.MaxNotaries)
+	if len(create.Notaries) > quorum.MaxNotaries && m.state.level >= level.Two {
+		return errs.New(errs.Invalid, "a group has at most %d notaries", quorum.MaxNotaries)
 	}
 	home := m.state.chooseHome()
 	founders, err := m.state.chooseFounders(home, int(create.Replicas))

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -74,7 +75,7 @@ func (m *Map) Hopeless(group uint64) bool {
 			gone++
 		}
 	}
-	return 2*gone > len(m.Leaders(group))
+	return quorum.IsMajority(gone, len(m.Leaders(group)))
 }
 
 func (m *Machine) endEra(batch *tables.Batch, end *clusterpb.EndEra) *errs.Error {

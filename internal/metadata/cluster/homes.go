@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -155,7 +156,8 @@ func (m *Map) ZonesSuitOnlyThree() bool {
 	size, zones, usable := int(m.ReplicaSet(RootGroup).GetSize()), map[string]int{}, 0
 	for _, node := range m.Members() {
 		if node.Meta && !node.Draining {
-			if zones[node.Zone]++; zones[node.Zone] <= size/2 {
+			zones[node.Zone]++
+			if !quorum.IsMajority(zones[node.Zone], size) {
 				usable++
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -139,7 +140,7 @@ func (m *Map) groupNeeding(node *clusterpb.Node, counts func(*clusterpb.Node) bo
 				others++
 			}
 		}
-		return held && others <= len(replicas)/2
+		return held && !quorum.IsMajority(others, len(replicas))
 	}
 	// A replica that has been admitted may or may not have its vote yet.
 	if needs(RootGroup, m.root) || needs(RootGroup, m.Leaders(RootGroup)) {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -40,7 +40,7 @@ func TestTheLargestMapFitsOneMessage(t *testing.T) {
 	const retriedBytes = maxAllRetriedBytes * 17 / 12
 	namespace := fullest(&clusterpb.Namespace{}, nameBytes)
 	namespace.Founders, namespace.Replicas, namespace.Tombstone = make([]uint64, rootSize), make([]uint64, maxReplicas), nil
-	namespace.FirstNotaries = make([]uint64, consensus.MaxNotaries)
+	namespace.FirstNotaries = make([]uint64, quorum.MaxNotaries)
 	namespace.Keepers.Current, namespace.Keepers.Former = make([]uint32, 1), make([]uint32, maxKeepers-1)
 	// Only an heir names a backup, and only while it is its group's one replica.
 	heir, replica := fullest(&clusterpb.Replica{}, 0), fullest(&clusterpb.Replica{}, 0)

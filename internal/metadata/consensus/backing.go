@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -210,7 +211,8 @@ func (r *replica) countPromises() (all, most extent) {
 	}
 	slices.Sort(indexes)
 	slices.Sort(reads)
-	return extent{indexes[0], reads[0]}, extent{indexes[(len(indexes)-1)/2], reads[(len(reads)-1)/2]}
+	lastOfMost := len(indexes) - quorum.Majority(len(indexes))
+	return extent{indexes[0], reads[0]}, extent{indexes[lastOfMost], reads[lastOfMost]}
 }
 
 func (r *replica) releaseBacked() {
@@ -229,7 +231,7 @@ func (r *replica) releaseBacked() {
 
 // missing returns the voters that have given less.
 func (r *replica) missing(wanted extent) []ReplicaID {
-	return slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return r.promised(id).covers(wanted) })
+	return slices.DeleteFunc(quorum.ReplicaIDs(r.seen.Voters), func(id ReplicaID) bool { return r.promised(id).covers(wanted) })
 }
 
 func (r *replica) lacksSuspect(wanted extent) bool {
@@ -268,7 +270,7 @@ func (r *replica) sendNote(most extent) *errand {
 			b.dropNotes()
 		}
 	})
-	e.relays = slices.DeleteFunc(replicaIDs(r.seen.Voters), func(id ReplicaID) bool { return id == r.id || r.promised(id) == extent{} })
+	e.relays = slices.DeleteFunc(quorum.ReplicaIDs(r.seen.Voters), func(id ReplicaID) bool { return id == r.id || r.promised(id) == extent{} })
 	e.sendToFew(func(noted func(transport.Peer) bool) bool { return r.isHeld(most, e.sets, noted, nobody) })
 	return e
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -73,7 +74,7 @@ type testNode struct {
 
 // directory is what a test lets a node know from outside its groups.
 type directory struct {
-	presumed   atomic.Pointer[Notaries]
+	presumed   atomic.Pointer[quorum.Notaries]
 	grown      atomic.Bool // it has machines enough for a set, be one presumed or not
 	nodes      int
 	unsure     atomic.Bool
@@ -87,7 +88,7 @@ func (d *directory) Left(_ uint64, id ReplicaID) bool     { return d.left[id.Pee
 func (d *directory) LostDisk(_ uint64, id ReplicaID) bool { return d.lost[id.Peer().Node].Load() }
 func (d *directory) Checked() bool                        { return !d.unchecked.Load() }
 func (d *directory) Current() (bool, []transport.Peer)    { return true, nil }
-func (d *directory) PresumedNotaries(uint64, []ReplicaID) Notaries {
+func (d *directory) PresumedNotaries(uint64, []ReplicaID) quorum.Notaries {
 	if set := d.presumed.Load(); set != nil {
 		return *set
 	}
@@ -113,7 +114,7 @@ func (d *directory) Voters(uint64) []ReplicaID {
 
 // cluster is real hosts on real links, and a record of what their callers were told.
 type cluster struct {
-	firstNotaries Notaries
+	firstNotaries quorum.Notaries
 
 	t      testing.TB
 	mesh   *transporttest.Mesh

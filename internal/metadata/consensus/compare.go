@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -98,7 +99,7 @@ func (p *poll) count(sum []byte) (agreeing int) {
 // majority returns the digest that more than half of the voters have, or nil.
 func (p *poll) majority(voters int) []byte {
 	for _, sum := range p.sums {
-		if p.count(sum) > voters/2 {
+		if quorum.IsMajority(p.count(sum), voters) {
 			return sum
 		}
 	}
@@ -114,7 +115,7 @@ func (p *poll) proves(sum []byte, voters int) bool {
 			origins[p.origins[voter]] = true
 		}
 	}
-	return len(origins) > voters/2 || p.count(sum) == voters
+	return quorum.IsMajority(len(origins), voters) || p.count(sum) == voters
 }
 
 func (h *Host) answerDigest(from transport.Peer, request []byte, reply transport.Reply) {

@@ -25,30 +25,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
 
 // MaxCommandBytes bounds one command, so that an entry always fits in a message.
 const MaxCommandBytes = 12 << 20
 
-// ReplicaID is a Raft ID: node (24 bits), incarnation (16) and generation (24). A group never uses one twice.
-type ReplicaID uint64
+// ReplicaID is a Raft ID.
+type ReplicaID = quorum.ReplicaID
 
 // NewReplicaID names the replica of that generation on a peer.
 func NewReplicaID(p transport.Peer, generation uint32) ReplicaID {
-	return ReplicaID(p.Node&0xffffff)<<40 | ReplicaID(p.Incarnation&0xffff)<<24 | ReplicaID(generation&0xffffff)
-}
-
-// Peer returns where the replica lives.
-func (r ReplicaID) Peer() transport.Peer {
-	return transport.Peer{Node: uint32(r >> 40), Incarnation: uint32(r>>24) & 0xffff}
-}
-
-// Generation tells apart the replicas that one peer has had of a group.
-func (r ReplicaID) Generation() uint32 { return uint32(r) & 0xffffff }
-
-func (r ReplicaID) String() string {
-	return fmt.Sprintf("%d.%d.%d", r.Peer().Node, r.Peer().Incarnation, r.Generation())
+	return quorum.NewReplicaID(p, generation)
 }
 
 // Machine is a group's state machine. Calls for one group never overlap.

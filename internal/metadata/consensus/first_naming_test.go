@@ -5,13 +5,14 @@ import (
 	"testing/synctest"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // goBackToBeforeANaming has nodes 1, 2 and 4 hold five commands. Then 1 and 2 go back to before those, while 4 is marked down,
 // and other nodes are presumed. It returns the last entry that the images have.
 func (s strictStage) goBackToBeforeANaming(presumedThen ...int) (imaged uint64) {
 	presume := func(nodes ...int) {
-		set := StrictNotaries(peersOf(nodes), Silence{}, func(transport.Peer) string { return "" })
+		set := quorum.StrictNotaries(peersOf(nodes), quorum.Silence{}, func(transport.Peer) string { return "" })
 		for _, node := range s.nodes[1:] {
 			node.knows.presumed.Store(&set)
 		}
@@ -34,7 +35,7 @@ func TestAGroupThatIsFoundedWithItsSetAsksThatWhateverItWouldPresume(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		s := strictStage{offices: map[int]*office{}}
 		c := newCluster(t, 5, Config{})
-		c.firstNotaries = strictSet("abcd", Silence{})
+		c.firstNotaries = strictSet("abcd", quorum.Silence{})
 		s.stage = stageOn(c, 1, 2, 3)
 		for _, n := range upTo(5) {
 			s.offices[n] = s.openOffice(n)
@@ -61,7 +62,7 @@ func TestAGroupWithoutASetGoesOnOnceTheNodeThatItWaitsForIsRemoved(t *testing.T)
 		s := newStageOfOffices(t, 3, 5)
 		s.stop(5)
 		for _, node := range s.nodes[1:] {
-			node.knows.presumed.Store(new(strictSet("abcd", Silence{})))
+			node.knows.presumed.Store(new(strictSet("abcd", quorum.Silence{})))
 		}
 		s.letNode1Lead(3)
 		s.stop(3)
@@ -86,7 +87,7 @@ func (s strictStage) goBackToBeforeTheFourthMachine() {
 	s.passTicks(1, 2)
 	s.stop(3)
 	goBack := s.imageWhole(1, 2)
-	must(s.t, s.host(1).NameNotaries(s.t.Context(), 1, StrictNotaries(peersOf([]int{1, 2, 4, 5}), Silence{}, oneZone)))
+	must(s.t, s.host(1).NameNotaries(s.t.Context(), 1, quorum.StrictNotaries(peersOf([]int{1, 2, 4, 5}), quorum.Silence{}, quorum.OneZone)))
 	s.commit(1, 5, 0)
 	for _, n := range []int{4, 5} {
 		s.stop(n)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 )
 
@@ -164,7 +165,7 @@ func (r *replica) handOverIfSick() {
 	if r.diskTrouble() < trouble/betterFactor && r.host.loop.noRoom.outstanding == 0 {
 		better++
 	}
-	if best == 0 || better <= len(r.seen.Voters)/2 {
+	if best == 0 || !quorum.IsMajority(better, len(r.seen.Voters)) {
 		return
 	}
 	r.host.config.Log.Warn("a leader hands over, since its disk is full or slow, or it has much to apply", "group", fmt.Sprintf("%x", r.group), "to", best)
@@ -216,7 +217,7 @@ func (r *replica) electionClockRuns() bool {
 // ahead of them. To stand again meanwhile would cost all those syncs once more. Of those that have split the vote the best does not wait,
 // so that it has the next term to itself. One that has voted for another allows for that one's note, which takes up to four syncs.
 func (r *replica) waitsForVotes() bool {
-	backs := r.storedTerm == r.term && r.storedVote != 0 && r.storedVote != uint64(r.id) && isStrict(r.seen.Notaries)
+	backs := r.storedTerm == r.term && r.storedVote != 0 && r.storedVote != uint64(r.id) && quorum.IsStrict(r.seen.Notaries)
 	switch {
 	case r.leader != 0 || r.term != r.offeredTerm && r.term != r.stoodTerm && !backs:
 		r.ticksForVotes = 0
@@ -234,7 +235,7 @@ func (r *replica) waitsForVotes() bool {
 // nor helps another to, since that one's note would wait behind this.
 func (r *replica) waitsForNote() bool {
 	b := &r.backing
-	return r.role == raft.StateCandidate && b.errand != nil && b.waitedTicks < maxTicksForVotes && isStrict(r.seen.Notaries) && !r.lacksNotaries()
+	return r.role == raft.StateCandidate && b.errand != nil && b.waitedTicks < maxTicksForVotes && quorum.IsStrict(r.seen.Notaries) && !r.lacksNotaries()
 }
 
 // beginBallot reports whether an append changes the term or the vote, and if so counts it as unsynced.

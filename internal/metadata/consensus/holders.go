@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // A member of a strict set holds a decision if it has noted it, or has promised it as a voter. So a restart must hear both
@@ -18,15 +19,13 @@ func (r *replica) isHeld(wanted extent, sets [][]uint64, noted func(transport.Pe
 	}
 	lacks := func(id uint64) bool { return !r.hasGiven(ReplicaID(id), wanted) && !excused(ReplicaID(id)) }
 	return !slices.ContainsFunc(sets, func(ids []uint64) bool {
-		set := NotariesFromWire(ids)
+		set := quorum.NotariesFromWire(ids)
 		if set.Strict() {
 			return !set.CanNote(holds)
 		}
 		return slices.ContainsFunc(r.seen.Voters, lacks) && !set.CanNote(noted)
 	})
 }
-
-func isStrict(set []uint64) bool { return NotariesFromWire(set).Strict() }
 
 // hasGiven asks only for the part that is not backed yet.
 func (r *replica) hasGiven(id ReplicaID, wanted extent) bool {
@@ -77,7 +76,7 @@ func (r *replica) isNoted(excused func(ReplicaID) bool) bool {
 // votersAreTooFew reports whether a note is needed even if every voter answers.
 func (r *replica) votersAreTooFew() bool {
 	return slices.ContainsFunc(r.notarySets(), func(ids []uint64) bool {
-		set := NotariesFromWire(ids)
+		set := quorum.NotariesFromWire(ids)
 		return set.Strict() && !set.CanNote(func(peer transport.Peer) bool { return r.voterOn(peer) != 0 })
 	})
 }
@@ -85,7 +84,7 @@ func (r *replica) votersAreTooFew() bool {
 // countsOn reports whether a peer could be excused as a holder.
 func (r *replica) countsOn(peer transport.Peer) bool {
 	return r.voterOn(peer) != 0 || slices.ContainsFunc(slices.Concat(r.notarySets()...), func(id uint64) bool {
-		return ReplicaID(id).Peer() == peer && Notaries{ReplicaID(id)}.Strict()
+		return ReplicaID(id).Peer() == peer && quorum.Notaries{ReplicaID(id)}.Strict()
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -114,7 +115,7 @@ func (r *replica) isMajority(test func(ReplicaID) bool) bool {
 			count++
 		}
 	}
-	return count > votes/2
+	return quorum.IsMajority(count, votes)
 }
 
 // begin is a replica's first step on the loop. Its nudge tells an idle leader that it is back, and a

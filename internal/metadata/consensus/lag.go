@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // maxUnflushedWork bounds how long a start after a crash takes to apply the log again. Bytes are no
@@ -125,7 +127,7 @@ func (r *replica) successorsLag() time.Duration {
 		}
 	}
 	slices.Sort(lags)
-	return time.Duration(lags[min(len(r.seen.Voters)/2, len(lags)-1)]) * r.host.config.Tick
+	return time.Duration(lags[min(quorum.Majority(len(r.seen.Voters)), len(lags))-1]) * r.host.config.Tick
 }
 
 func holdBackFor(lag time.Duration) time.Duration {

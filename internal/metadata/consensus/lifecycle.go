@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -43,7 +44,7 @@ func (h *Host) Found(group uint64, founders []ReplicaID, seed func(*tables.Batch
 }
 
 // FoundWith is Found of a group that has notaries from the start. No disk is then too old to know whom to ask.
-func (h *Host) FoundWith(group uint64, founders []ReplicaID, set Notaries, seed func(*tables.Batch)) error {
+func (h *Host) FoundWith(group uint64, founders []ReplicaID, set quorum.Notaries, seed func(*tables.Batch)) error {
 	mine := slices.IndexFunc(founders, func(id ReplicaID) bool { return id.Peer() == h.config.Net.Self() })
 	voters := make([]uint64, len(founders))
 	for i, id := range founders {

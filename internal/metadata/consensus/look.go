@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -36,7 +37,7 @@ func (r *replica) lookPastSlowNote(echoed uint64) {
 		return
 	}
 	// Under a set of level 1 a read waits for the note.
-	if sets := r.notarySets(); slices.ContainsFunc(sets, isStrict) {
+	if sets := r.notarySets(); slices.ContainsFunc(sets, quorum.IsStrict) {
 		b.look = look{round: echoed, errand: r.newErrand(&consensuspb.Note{Starts: r.promisedStarts()}, sets, func(answer *consensuspb.Note) {
 			if len(answer.Starts) > 0 {
 				b.dropLook()

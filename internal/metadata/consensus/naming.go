@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -34,7 +35,7 @@ type naming struct {
 
 // NameNotaries is for the leader, and fails as Propose does. The group will depend on these nodes at once, so
 // it is refused unless enough of them answer.
-func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) error {
+func (h *Host) NameNotaries(ctx context.Context, group uint64, set quorum.Notaries) error {
 	named := &consensuspb.Naming{Format: namingFormat, Notaries: set.ToWire()}
 	data, err := named.MarshalVT()
 	if err == nil {
@@ -59,7 +60,7 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, set Notaries) err
 	}
 }
 
-func (h *Host) notariesAnswer(ctx context.Context, set Notaries) bool {
+func (h *Host) notariesAnswer(ctx context.Context, set quorum.Notaries) bool {
 	answers, answered := make(chan transport.Peer, len(set)), map[transport.Peer]bool{}
 	for _, id := range set {
 		h.config.Net.Go(id.Peer(), transport.Control, KindNotes, nil, answerWait, func(_ []byte, err error) {
@@ -87,7 +88,7 @@ func (h *Host) notariesAnswer(ctx context.Context, set Notaries) bool {
 
 func readNaming(data []byte) (notaries []uint64, err error) {
 	named := &consensuspb.Naming{}
-	if named.UnmarshalVT(data) != nil || named.Format != namingFormat || len(named.Notaries) > MaxNotaries ||
+	if named.UnmarshalVT(data) != nil || named.Format != namingFormat || len(named.Notaries) > quorum.MaxNotaries ||
 		len(slices.Compact(slices.Sorted(slices.Values(named.Notaries)))) < len(named.Notaries) {
 		return nil, fmt.Errorf("an entry of %d bytes names no notaries that this version knows", len(data))
 	}
@@ -146,7 +147,7 @@ func (r *replica) presumeNotaries() {
 }
 
 func (r *replica) presumedFor(voters []uint64) []uint64 {
-	return r.host.config.Directory.PresumedNotaries(r.group, replicaIDs(voters)).ToWire()
+	return r.host.config.Directory.PresumedNotaries(r.group, quorum.ReplicaIDs(voters)).ToWire()
 }
 
 // notarySets returns those that are in force. Some may be empty.

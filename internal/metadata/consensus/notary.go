@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -103,7 +104,7 @@ func TryNotaries(ctx context.Context, net *transport.Net, peers []transport.Peer
 	failures := map[transport.Peer]error{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for _, id := range slices.Compact(PlainNotaries(peers)) {
+	for _, id := range slices.Compact(quorum.PlainNotaries(peers)) {
 		calls.Go(func() {
 			if _, err := net.Call(ctx, id.Peer(), transport.Control, KindNotes, &consensuspb.Notes{Trial: true}); err != nil {
 				mu.Lock()

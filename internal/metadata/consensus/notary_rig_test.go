@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -40,7 +41,7 @@ func newNotarisedStage(t *testing.T, voters int, config Config) (*stage, offices
 // newStageBearing has voters from node 1 on, with node 1 leading, and a strict set that lets a restart do without so many nodes.
 // Beside the voters the set has just the nodes that a bare majority needs. As many spare nodes follow those.
 func newStageBearing(t *testing.T, voters, silent int, config Config) (*stage, offices) {
-	beside := FaultyDisks + 1 + silent - (voters/2 + 1)
+	beside := quorum.FaultyDisks + 1 + silent - (voters/2 + 1)
 	s := newStage(t, voters+2*beside, config, upTo(voters)...)
 	for _, n := range upTo(voters) {
 		s.openOfficeOnItsDisk(n)
@@ -206,8 +207,8 @@ func peersOf(nodes []int) (peers []transport.Peer) {
 }
 
 // setOf lets a restart do without so many of its nodes.
-func setOf(silent int, nodes ...int) Notaries {
-	return StrictNotaries(peersOf(nodes), Silence{Nodes: silent}, oneZone)
+func setOf(silent int, nodes ...int) quorum.Notaries {
+	return quorum.StrictNotaries(peersOf(nodes), quorum.Silence{Nodes: silent}, quorum.OneZone)
 }
 
 func (s *stage) name(silent int, notaries ...int) {
@@ -215,13 +216,13 @@ func (s *stage) name(silent int, notaries ...int) {
 	s.nameSet(setOf(silent, notaries...))
 }
 
-func (s *stage) nameSet(set Notaries) {
+func (s *stage) nameSet(set quorum.Notaries) {
 	s.t.Helper()
 	s.eventually("the notaries are named", func() bool { return s.host(s.leader(1)).NameNotaries(s.t.Context(), 1, set) == nil })
 }
 
 // proposeNaming does not first ask whether the set answers.
-func (s *stage) proposeNaming(n int, set Notaries) {
+func (s *stage) proposeNaming(n int, set quorum.Notaries) {
 	naming, err := (&consensuspb.Naming{Format: namingFormat, Notaries: set.ToWire()}).MarshalVT()
 	must(s.t, err)
 	s.host(n).submit(1, &proposal{kind: entryNaming, data: naming, done: func(any, error) {}})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -83,11 +84,11 @@ func (e *errand) send() { e.sendTo(func(transport.Peer) bool { return true }) }
 // sendToFew spares the rest of a set a call and its syncs. It asks as many as it takes, and first those that made the set's last note
 // count, be that another group's. The next tick sends it to all.
 func (e *errand) sendToFew(enough func(noted func(transport.Peer) bool) bool) {
-	set, quickest := NotariesFromWire(e.sets[0]), e.replica.host.loop.quickest[keyOf(e.sets[0])]
+	set, quickest := quorum.NotariesFromWire(e.sets[0]), e.replica.host.loop.quickest[keyOf(e.sets[0])]
 	if len(e.sets) == 1 && len(quickest) > 0 && set.Wide() && set.Bears().Nodes > 0 {
 		var few []transport.Peer
 		among := func(notary transport.Peer) bool { return slices.Contains(few, notary) }
-		for _, peer := range slices.Concat(quickest, set.peers()) {
+		for _, peer := range slices.Concat(quickest, set.Peers()) {
 			if e.replica.voterOn(peer) != 0 || among(peer) {
 				continue
 			}
@@ -100,7 +101,7 @@ func (e *errand) sendToFew(enough func(noted func(transport.Peer) bool) bool) {
 	e.send()
 }
 
-type setKey [MaxNotaries]uint64
+type setKey [quorum.MaxNotaries]uint64
 
 func keyOf(set []uint64) (key setKey) {
 	copy(key[:], set)
@@ -168,7 +169,7 @@ func (e *errand) notaries(test func(notary transport.Peer) bool) []ReplicaID {
 			peers = append(peers, peer)
 		}
 	}
-	return slices.Compact(PlainNotaries(peers))
+	return slices.Compact(quorum.PlainNotaries(peers))
 }
 
 // flushNotes ends each turn.

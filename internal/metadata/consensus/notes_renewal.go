@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -70,12 +71,12 @@ func (h *Host) removalsKnownToSets(ctx context.Context, groups []uint64) map[uin
 	var peers []transport.Peer
 	for _, group := range groups {
 		status, _ := h.Status(group)
-		peers = append(peers, Notaries(status.Notaries).peers()...)
+		peers = append(peers, quorum.Notaries(status.Notaries).Peers()...)
 	}
 	removed := map[uint64]uint64{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for _, id := range slices.Compact(PlainNotaries(peers)) {
+	for _, id := range slices.Compact(quorum.PlainNotaries(peers)) {
 		calls.Go(func() {
 			notes, _ := h.notesOf(ctx, id.Peer(), groups) // One that fails has none.
 			mu.Lock()

@@ -1,25 +1,27 @@
 package consensus
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
-	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // Nothing chooses a plain or wide set any more. But a group that has had no leader since the finish to level 2 still has one.
 
-// wideSet bears so many disks that go back unnoticed.
-func wideSet(zones string, oldDisks int) Notaries {
-	zoneOf := func(peer transport.Peer) string { return fmt.Sprint(zones[peer.Node-1]) }
-	return ruledNotaries(peersOf(upTo(len(zones))), oldDisks<<(oldDisksField*fieldBits), zoneOf)
+// wideSet bears so many disks that go back unnoticed. Its IDs are as level 1 wrote them: that number, and then four bits for the zone.
+func wideSet(zones string, oldDisks int) (set quorum.Notaries) {
+	for i, peer := range peersOf(upTo(len(zones))) {
+		set = append(set, NewReplicaID(peer, uint32(oldDisks<<4|strings.IndexByte(zones, zones[i]))))
+	}
+	return set
 }
 
 // withAPlainSet has node 4 for the only notary.
 func withAPlainSet(t *testing.T) strictStage {
 	s := newStageOfOffices(t, 3, 5)
-	s.nameSet(PlainNotaries(peersOf([]int{4})))
+	s.nameSet(quorum.PlainNotaries(peersOf([]int{4})))
 	s.letNode1Lead(3)
 	return s
 }

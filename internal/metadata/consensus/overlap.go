@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // As a rule a replica has one note out, and a node one call to each notary, so that all which gathers meanwhile shares the next.
@@ -33,7 +35,7 @@ func (r *replica) overlapSlowNote(most extent) {
 	if len(b.later) > 0 {
 		newest = b.later[len(b.later)-1].noting
 	}
-	if most.index > newest.index && slices.ContainsFunc(b.errand.sets, isStrict) && !r.lacksNotaries() {
+	if most.index > newest.index && slices.ContainsFunc(b.errand.sets, quorum.IsStrict) && !r.lacksNotaries() {
 		b.later = append(b.later, laterNote{r.sendNote(most), most})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -44,7 +45,7 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 		return false
 	}
 	sets := r.setsToAsk()
-	if slices.ContainsFunc(sets, func(set []uint64) bool { return !isStrict(set) }) {
+	if slices.ContainsFunc(sets, func(set []uint64) bool { return !quorum.IsStrict(set) }) {
 		return false
 	}
 	return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
@@ -65,11 +66,11 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 	}
 	if len(sets) == 0 {
 		// The disks may be from before the group named its first set, which could then be any.
-		everyNode := r.host.config.Directory.PossibleNotaries(replicaIDs(r.members().Voters))
+		everyNode := r.host.config.Directory.PossibleNotaries(quorum.ReplicaIDs(r.members().Voters))
 		if len(everyNode) == 0 {
 			return true, nil
 		}
-		sets = append(sets, StrictNotaries(everyNode, Silence{}, oneZone).ToWire())
+		sets = append(sets, quorum.StrictNotaries(everyNode, quorum.Silence{}, quorum.OneZone).ToWire())
 	}
 	hasNoMoreToTell := func(notary transport.Peer) bool {
 		return q.errand.hasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))
@@ -96,7 +97,7 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 
 // othersAreSettled is false of a lone voter, since nobody else has what it may have forgotten.
 func (r *replica) othersAreSettled() bool {
-	if len(r.voters()) == 1 && NotariesFromWire(r.members().Notaries).Strict() {
+	if len(r.voters()) == 1 && quorum.NotariesFromWire(r.members().Notaries).Strict() {
 		return false
 	}
 	return !slices.ContainsFunc(r.voters(), func(id ReplicaID) bool { return id != r.id && !r.inquiry.answers[id].GetSettled() })
@@ -127,9 +128,9 @@ func (r *replica) majorityAnswers() bool {
 	answers := func(id ReplicaID) bool { return id == r.id || q.answers[id].GetMembers().GetIndex() > 0 }
 	isMajority := func(ids []ReplicaID) bool {
 		present := len(slices.DeleteFunc(slices.Clone(ids), func(id ReplicaID) bool { return !answers(id) }))
-		return present >= 2 && 2*present > len(ids)
+		return present >= 2 && quorum.IsMajority(present, len(ids))
 	}
-	staying := slices.DeleteFunc(replicaIDs(members.Voters), r.left)
+	staying := slices.DeleteFunc(quorum.ReplicaIDs(members.Voters), r.left)
 	remove := func(byIndex map[uint64]uint64) {
 		for index, leaver := range byIndex {
 			staying = slices.DeleteFunc(staying, func(id ReplicaID) bool { return index > members.Index && uint64(id) == leaver })
@@ -186,7 +187,7 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(n
 	// later era, and half of a plain set meets the most of it that a recovery has fenced.
 	halfWillDo := len(silent) == 0 && len(r.members().Voters) >= 5
 	return !slices.ContainsFunc(sets, func(ids []uint64) bool {
-		set := NotariesFromWire(ids)
+		set := quorum.NotariesFromWire(ids)
 		enough := set.CanAnswer(self, counts) || halfWillDo && !set.Wide() && set.CanNote(counts)
 		if set.Strict() {
 			enough = r.strictSetAnswers(set, silent)
@@ -197,8 +198,8 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(n
 
 // strictSetAnswers counts a disk that is known to be faulty as one of the two that the set bears, so it is not waited for. This
 // replica's may be the other. More are done without only if no voter is silent, since then nobody is left to wait for.
-func (r *replica) strictSetAnswers(set Notaries, silent []ReplicaID) bool {
-	q, excuses := r.inquiry, FaultyDisks-1
+func (r *replica) strictSetAnswers(set quorum.Notaries, silent []ReplicaID) bool {
+	q, excuses := r.inquiry, quorum.FaultyDisks-1
 	return set.CanAnswer(r.id.Peer(), func(peer transport.Peer) bool {
 		if !r.hasToldAll(peer, silent) {
 			return false
@@ -217,7 +218,7 @@ func (r *replica) strictSetAnswers(set Notaries, silent []ReplicaID) bool {
 func (r *replica) hasToldAll(peer transport.Peer, silent []ReplicaID) bool {
 	untold := func(id ReplicaID) bool { return id.Peer() == peer && (slices.Contains(silent, id) || r.left(id)) }
 	return r.lostDisk(NewReplicaID(peer, 0)) ||
-		r.inquiry.errand.hasAnswered(peer) && !slices.ContainsFunc(slices.Concat(silent, replicaIDs(r.members().Voters)), untold)
+		r.inquiry.errand.hasAnswered(peer) && !slices.ContainsFunc(slices.Concat(silent, quorum.ReplicaIDs(r.members().Voters)), untold)
 }
 
 // newestOfThoseWhoAnswer counts only logs that could lead, and whose namings were told. If the notaries have noted more,

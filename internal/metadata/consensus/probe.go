@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -266,7 +267,7 @@ func (r *replica) summarise(witnesses []ReplicaID) summary {
 	}
 	for _, id := range witnesses {
 		a := r.inquiry.answers[id]
-		counts := a.MayLead || len(voters) <= 3 && slices.Contains(voters, id) && !neverCounted(id, a) || a.Stopped && leaders <= len(voters)/2
+		counts := a.MayLead || len(voters) <= 3 && slices.Contains(voters, id) && !neverCounted(id, a) || a.Stopped && !quorum.IsMajority(leaders, len(voters))
 		if last := (position{a.LastTerm, a.LastIndex}); counts && s.newest.before(last) {
 			s.newest, s.holder = last, id
 		}

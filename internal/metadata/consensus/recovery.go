@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -44,7 +45,7 @@ type Directory interface {
 	// Leads hears that a replica has begun to lead, or leads other members or notaries than before.
 	Leads(group uint64)
 	// PresumedNotaries returns the strict set that a group with these voters goes by until it has named one, if any.
-	PresumedNotaries(group uint64, voters []ReplicaID) Notaries
+	PresumedNotaries(group uint64, voters []ReplicaID) quorum.Notaries
 	// PossibleNotaries returns every node that a set of these voters may ever have had, and that has not been removed.
 	// It returns none if the cluster is too small for them to have a set.
 	PossibleNotaries(voters []ReplicaID) []transport.Peer
@@ -62,8 +63,8 @@ func (noDirectory) Current() (bool, []transport.Peer) { return true, nil }
 func (noDirectory) DoneWithout(transport.Peer)        {}
 func (noDirectory) Leads(uint64)                      {}
 
-func (noDirectory) PresumedNotaries(uint64, []ReplicaID) Notaries { return nil }
-func (noDirectory) PossibleNotaries([]ReplicaID) []transport.Peer { return nil }
+func (noDirectory) PresumedNotaries(uint64, []ReplicaID) quorum.Notaries { return nil }
+func (noDirectory) PossibleNotaries([]ReplicaID) []transport.Peer        { return nil }
 
 // GiveUp takes an operator's word that a peer is gone and has stopped, for a group that may be waiting for it.
 // The word serves that one wait, and is void as soon as the peer is heard from. The Directory is told if it is used.

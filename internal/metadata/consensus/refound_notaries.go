@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -87,8 +88,8 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 // fenceNotaries returns the last entry that any has noted, and whether so many have answered that no other can have been.
 // That takes them at their word. For a proof, a strict set must have answered as it would a restart, which bears old disks among them.
 func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (last position, known, proved bool) {
-	set := NotariesFromWire(applied.Notaries)
-	notes := tellNotaries(ctx, h.config.Net, set.peers(), fenceFor(group, next))
+	set := quorum.NotariesFromWire(applied.Notaries)
+	notes := tellNotaries(ctx, h.config.Net, set.Peers(), fenceFor(group, next))
 	var all noted
 	silent := map[transport.Peer]bool{}
 	for i, note := range notes {

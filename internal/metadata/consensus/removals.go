@@ -7,17 +7,11 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// What a replica has applied is right even on an old disk, but for what has been removed since. A group that waits lacks the answers
-// of its set, so removals are recorded more widely: on so many of all machines that any who can confirm a replica have three in common
-// with them. model/removals.pml checks this.
-
-// confirmers of so many machines are left after the loss of a replica and all that its blocks' protection covers, if three are.
-func confirmers(machines int) int { return max(FaultyDisks+1, min(machines/2+1, machines-3)) }
-
-func recorders(machines int) int { return machines - confirmers(machines) + FaultyDisks + 1 }
+// What a replica has applied is right even on an old disk, but for what has been removed since. So removals are recorded with the notaries.
 
 // RecordRemoval tells one node of each machine that a group has removed something, in an entry up to `index`.
 // It returns once enough have synced that, or else with those that have not.
@@ -41,7 +35,7 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 	}
 	var heard []transport.Peer
 	unheard = slices.Clone(machines)
-	for late := time.After(relayAfter); len(heard) < recorders(len(machines)); {
+	for late := time.After(relayAfter); len(heard) < quorum.Recorders(len(machines)); {
 		if awaited == 0 && late == nil {
 			return unheard
 		}
@@ -72,14 +66,14 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 // A cluster that is too small for a strict set records nothing. So the rows must have one, and enough of it must still be members.
 func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer, group uint64) (index uint64, known bool) {
 	status, _ := h.Status(group)
-	set := Notaries(status.Notaries)
+	set := quorum.Notaries(status.Notaries)
 	var ofTheSet []transport.Peer
-	for _, peer := range set.peers() {
+	for _, peer := range set.Peers() {
 		if machine := machineOf(peer); slices.Contains(machines, machine) {
 			ofTheSet = append(ofTheSet, machine)
 		}
 	}
-	if !set.Strict() || len(ofTheSet) < LeastStrict {
+	if !set.Strict() || len(ofTheSet) < quorum.LeastStrict {
 		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, fencePatience)
@@ -98,7 +92,7 @@ func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machi
 			fellows++
 		}
 		// A read waits for this, so the machines that are silent must not hold it up.
-		if answered >= confirmers(len(machines)) && 1+fellows >= confirmers(len(set)) {
+		if answered >= quorum.Confirmers(len(machines)) && 1+fellows >= quorum.Confirmers(len(set)) {
 			return index, true
 		}
 	}
@@ -106,6 +100,6 @@ func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machi
 }
 
 // replaces reports whether a peer is a new disk in the place of a member.
-func replaces(peer transport.Peer, set Notaries) bool {
-	return slices.ContainsFunc(set.peers(), func(member transport.Peer) bool { return member.Node == peer.Node && member != peer })
+func replaces(peer transport.Peer, set quorum.Notaries) bool {
+	return slices.ContainsFunc(set.Peers(), func(member transport.Peer) bool { return member.Node == peer.Node && member != peer })
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -381,15 +382,7 @@ func (r *replica) publish() {
 func (r *replica) publishMembers() {
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
-	r.status.Voters, r.status.Learners = replicaIDs(r.seen.Voters), replicaIDs(r.seen.Learners)
+	r.status.Voters, r.status.Learners = quorum.ReplicaIDs(r.seen.Voters), quorum.ReplicaIDs(r.seen.Learners)
 	r.status.Incoming, r.status.Outgoing = ReplicaID(r.seen.Incoming), ReplicaID(r.seen.Outgoing)
-	r.status.Notaries = replicaIDs(r.seen.Notaries)
-}
-
-func replicaIDs(numbers []uint64) []ReplicaID {
-	var ids []ReplicaID
-	for _, n := range numbers {
-		ids = append(ids, ReplicaID(n))
-	}
-	return ids
+	r.status.Notaries = quorum.ReplicaIDs(r.seen.Notaries)
 }

@@ -5,11 +5,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // maxChangeBytes is the most that a change of members or notaries takes, so larger entries need not be read to find them.
-const maxChangeBytes = 4 + 8*MaxNotaries
+const maxChangeBytes = 4 + 8*quorum.MaxNotaries
 
 // roster is what a replica knows of its group's members beyond its rows. Recovery needs it to say who
 // "every other voter" is, when the rows may be old, and others may have applied a change that this one has not.
@@ -110,7 +111,7 @@ func (r *replica) learnMembers(m *consensuspb.Members) {
 // possibleVoters are all who may be voters in anybody's eyes, and hold a promise that this replica has forgotten.
 func (r *replica) possibleVoters() []ReplicaID {
 	members := r.members()
-	ids := replicaIDs(members.Voters)
+	ids := quorum.ReplicaIDs(members.Voters)
 	promote := func(byIndex map[uint64]uint64) {
 		for index, id := range byIndex {
 			if index > members.Index {
@@ -165,7 +166,7 @@ func (r *replica) witnesses() []ReplicaID {
 	voters := r.voters()
 	ids := slices.Clone(voters)
 	if len(ids) == 1 && ids[0] == r.id {
-		ids = replicaIDs(r.seen.Learners)
+		ids = quorum.ReplicaIDs(r.seen.Learners)
 		for _, c := range r.roster.changes {
 			if c.kind == raftpb.ConfChangeAddLearnerNode && c.index > r.seen.Index && !slices.Contains(ids, ReplicaID(c.id)) {
 				ids = append(ids, ReplicaID(c.id))
@@ -174,7 +175,7 @@ func (r *replica) witnesses() []ReplicaID {
 	}
 	keptDisks := len(slices.DeleteFunc(slices.Clone(voters), r.lostDisk))
 	return slices.DeleteFunc(ids, func(id ReplicaID) bool {
-		return id == r.id || r.left(id) || 2*keptDisks > len(voters) && r.lostDisk(id)
+		return id == r.id || r.left(id) || quorum.IsMajority(keptDisks, len(voters)) && r.lostDisk(id)
 	})
 }
 

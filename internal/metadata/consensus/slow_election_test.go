@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -40,7 +41,7 @@ func TestAnElectionWhoseNotariesSyncSlowlyWastesNoTerm(t *testing.T) {
 			for _, n := range upTo(9) {
 				s.offices[n] = s.openOffice(n)
 			}
-			set := strictSet("abcdefghi", Silence{Nodes: 2})
+			set := strictSet("abcdefghi", quorum.Silence{Nodes: 2})
 			s.eventually("the notaries are named", func() bool { return s.host(s.leader(1)).NameNotaries(t.Context(), 1, set) == nil })
 			s.letNode1Lead(voters)
 			time.Sleep(time.Second)

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -16,8 +17,8 @@ type strictStage struct {
 	offices map[int]*office
 }
 
-func strictSet(zones string, bears Silence) Notaries {
-	return StrictNotaries(peersOf(upTo(len(zones))), bears, func(peer transport.Peer) string { return fmt.Sprint(zones[peer.Node-1]) })
+func strictSet(zones string, bears quorum.Silence) quorum.Notaries {
+	return quorum.StrictNotaries(peersOf(upTo(len(zones))), bears, func(peer transport.Peer) string { return fmt.Sprint(zones[peer.Node-1]) })
 }
 
 func upTo(last int) (nodes []int) {
@@ -39,7 +40,7 @@ func onStrictStage(t *testing.T, voters, nodes, silent int, play func(s strictSt
 	t.Run(fmt.Sprintf("%d voters of %d, %d silent", voters, nodes, silent), func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := newStageOfOffices(t, voters, nodes)
-			set := strictSet("abcdefghijkl"[:nodes], Silence{Nodes: silent})
+			set := strictSet("abcdefghijkl"[:nodes], quorum.Silence{Nodes: silent})
 			s.eventually("the notaries are named", func() bool { return s.host(s.leader(1)).NameNotaries(t.Context(), 1, set) == nil })
 			s.letNode1Lead(voters)
 			play(s)
@@ -144,7 +145,7 @@ func TestEvenAllVotersDecideNothingOnTooFewDisksAndNameThoseThatTheyLack(t *test
 				read := make(chan error, 1)
 				s.host(1).Fresh(1, func(err error) { read <- err })
 				write := s.begin(1, 1, 0)
-				s.awaitWaitingFor(1, 1, PlainNotaries(peersOf([]int{4, 5}))...)
+				s.awaitWaitingFor(1, 1, quorum.PlainNotaries(peersOf([]int{4, 5}))...)
 				if len(read) > 0 && <-read == nil || len(write) > 0 && <-write == nil {
 					s.t.Fatal("three disks have decided")
 				}
@@ -187,7 +188,7 @@ func TestWhatAGroupCommitsBeforeItsFirstNamingBearsTwoOldDisks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStageOfOffices(t, 3, 4)
 		for _, node := range s.nodes[1:] {
-			node.knows.presumed.Store(new(strictSet("abcd", Silence{})))
+			node.knows.presumed.Store(new(strictSet("abcd", quorum.Silence{})))
 		}
 		s.letNode1Lead(3)
 		s.passTicks(1, 2)
@@ -227,7 +228,9 @@ func TestALoneVoterWithASetDecidesNothingOnceItsCopyHasRun(t *testing.T) {
 func TestALoneVoterOnThreeMachinesBearsTheLossOfOneAndIsStoppedByItsCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newStageOfOffices(t, 1, 3)
-		s.eventually("the notaries are named", func() bool { return s.host(1).NameNotaries(t.Context(), 1, LoneNotaries(peersOf(upTo(3)))) == nil })
+		s.eventually("the notaries are named", func() bool {
+			return s.host(1).NameNotaries(t.Context(), 1, quorum.LoneNotaries(peersOf(upTo(3)))) == nil
+		})
 		s.offices[3].deafen(1)
 		s.commit(1, 1, 0)
 		s.offices[3].deafen(0)

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -65,7 +66,7 @@ func entryFor(s Status, change *raftpb.ConfChange) (p *proposal, whole bool, err
 // CanChange reports false of a change that would part two voters, while those that keep pace are a majority only as long as the two share a vote.
 func (s Status) CanChange(id ReplicaID) bool {
 	lagging := slices.DeleteFunc(slices.Clone(s.Voters), func(voter ReplicaID) bool { return slices.Contains(s.CaughtUp, voter) })
-	return s.Incoming == 0 || id == s.Incoming || id == s.Outgoing || 2*len(lagging) < len(s.Voters)
+	return s.Incoming == 0 || id == s.Incoming || id == s.Outgoing || !quorum.Blocks(len(lagging), len(s.Voters))
 }
 
 // maySwap leaves out a group of even size, which one more vote only makes safer, and a lone voter, which needs its successor either way.

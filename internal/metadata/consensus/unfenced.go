@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -14,7 +15,7 @@ import (
 
 // encodeSets returns nothing at level 1.
 func encodeSets(sets [][]uint64) []byte {
-	if !slices.ContainsFunc(sets, func(set []uint64) bool { return NotariesFromWire(set).Strict() }) {
+	if !slices.ContainsFunc(sets, quorum.IsStrict) {
 		return nil
 	}
 	all := &consensuspb.Sets{}
@@ -27,7 +28,7 @@ func encodeSets(sets [][]uint64) []byte {
 
 // FenceWouldHold reports whether a group could decide nothing more if these nodes were fenced, even if two of them forgot that.
 // `known` are the sets that its replicas among them go by.
-func FenceWouldHold(ctx context.Context, net *transport.Net, group uint64, nodes []transport.Peer, known []Notaries) bool {
+func FenceWouldHold(ctx context.Context, net *transport.Net, group uint64, nodes []transport.Peer, known []quorum.Notaries) bool {
 	notes := tellNotaries(ctx, net, nodes, &consensuspb.Note{Group: group, AsksSets: true})
 	var newest noted
 	for _, note := range notes {
@@ -40,10 +41,10 @@ func FenceWouldHold(ctx context.Context, net *transport.Net, group uint64, nodes
 		return false
 	}
 	for _, set := range told.Sets {
-		known = append(known, NotariesFromWire(set.Notaries))
+		known = append(known, quorum.NotariesFromWire(set.Notaries))
 	}
 	fenced := func(peer transport.Peer) bool { i := slices.Index(nodes, peer); return i >= 0 && notes[i] != nil }
-	return len(known) > 0 && !slices.ContainsFunc(known, func(set Notaries) bool { return !set.Strict() || !set.CanAnswer(transport.Peer{}, fenced) })
+	return quorum.FenceHolds(known, fenced)
 }
 
 // tellNotaries returns their answers, with nil for each that has given none in time.

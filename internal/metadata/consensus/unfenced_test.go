@@ -4,13 +4,13 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 func TestNotariesAloneCanTellWhetherAFenceWouldHoldAlsoAfterAPowerCut(t *testing.T) {
 	onStrictStage(t, 3, 10, 3, func(s strictStage) {
-		sets := encodeSets([][]uint64{Notaries(s.status(1, 1).Notaries).ToWire()})
+		sets := encodeSets([][]uint64{quorum.Notaries(s.status(1, 1).Notaries).ToWire()})
 		for _, o := range s.offices {
 			o.tell(&consensuspb.Note{Group: 2, Term: 2, LastTerm: 2, LastIndex: 2, Sets: sets}) // The file has those once.
 			o.losePower()
@@ -33,7 +33,7 @@ func itself(peer transport.Peer) transport.Peer { return peer }
 func TestASetThatHasDwindledBelowFourConfirmsNoReplica(t *testing.T) {
 	onStrictStage(t, 3, 5, 0, func(s strictStage) {
 		ctx := s.t.Context()
-		must(s.t, s.host(1).NameNotaries(ctx, 1, strictSet("abcd", Silence{})))
+		must(s.t, s.host(1).NameNotaries(ctx, 1, strictSet("abcd", quorum.Silence{})))
 		s.commit(1, 1, 0)
 		if _, known := s.host(1).LastRemoval(ctx, peersOf(upTo(4)), itself, 1); !known {
 			s.t.Error("the whole set is not believed")
@@ -47,7 +47,7 @@ func TestASetThatHasDwindledBelowFourConfirmsNoReplica(t *testing.T) {
 func TestMachinesThatHaveJoinedSinceARemovalConfirmNoReplica(t *testing.T) {
 	onStrictStage(t, 3, 12, 3, func(s strictStage) {
 		ctx := s.t.Context()
-		must(s.t, s.host(1).NameNotaries(ctx, 1, strictSet("abcdefgh", Silence{Nodes: 1})))
+		must(s.t, s.host(1).NameNotaries(ctx, 1, strictSet("abcdefgh", quorum.Silence{Nodes: 1})))
 		s.commit(1, 1, 0)
 		for n := 4; n <= 8; n++ {
 			s.stop(n)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -32,7 +33,7 @@ func (g *trio) openNotaries() (stop func()) {
 	for _, maps := range g.maps[1:] {
 		maps.Merge(members)
 	}
-	set := consensus.StrictNotaries(g.maps[1].Map().Machines(), consensus.Silence{}, func(transport.Peer) string { return "" })
+	set := quorum.StrictNotaries(g.maps[1].Map().Machines(), quorum.Silence{}, func(transport.Peer) string { return "" })
 	for node := 0; g.hosts[1+node%3].NameNotaries(ctx, g.ns.Id, set) != nil; node++ {
 		time.Sleep(time.Second)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -64,7 +65,7 @@ func (s *Server) follow(ctx context.Context, m *cluster.Map, ns *clusterpb.Names
 	if !mine || ns.Era > 0 {
 		return nil
 	}
-	return s.host.FoundWith(ns.Id, founders, consensus.NotariesFromWire(ns.FirstNotaries), func(batch *tables.Batch) {
+	return s.host.FoundWith(ns.Id, founders, quorum.NotariesFromWire(ns.FirstNotaries), func(batch *tables.Batch) {
 		namespace.SeedAt(batch, ns.FirstSettings, ns.Origin, ns.MirrorOf)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -88,7 +89,7 @@ func (s *Server) shortOfRoom(group uint64) bool {
 			roomy++
 		}
 	}
-	return short > 0 && roomy <= len(status.Voters)/2
+	return short > 0 && !quorum.IsMajority(roomy, len(status.Voters))
 }
 
 // LowOnRoom reports whether a node has only the room that is kept for deleting. It knows of this node, and of those that share a group with it.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -150,7 +151,8 @@ func (c *Client) QueryStale(ctx context.Context, ns *clusterpb.Namespace, query 
 			if said[sum]++; said[sum] > 1 || len(answer.VouchedAmong) == 1 {
 				seconded = answer
 			}
-			if vouched[voters]++; vouched[voters] > len(answer.VouchedAmong)/2 && seconded != nil {
+			vouched[voters]++
+			if quorum.IsMajority(vouched[voters], len(answer.VouchedAmong)) && seconded != nil {
 				return seconded
 			}
 		case !led && found == nil:

@@ -1,4 +1,4 @@
-package consensus
+package quorum
 
 import (
 	"slices"
@@ -61,10 +61,11 @@ func StrictNotaries(peers []transport.Peer, bears Silence, zoneOf func(transport
 
 // LoneNotaries is a strict set that bears only one faulty disk, such as a copy of the voter's. It takes LoneSet peers.
 func LoneNotaries(peers []transport.Peer) Notaries {
-	return ruledNotaries(peers, 1<<(strictField*fieldBits)|1<<(oldDisksField*fieldBits), oneZone)
+	return ruledNotaries(peers, 1<<(strictField*fieldBits)|1<<(oldDisksField*fieldBits), OneZone)
 }
 
-func oneZone(transport.Peer) string { return "" }
+// OneZone is the zoneOf a set that pays no heed to zones.
+func OneZone(transport.Peer) string { return "" }
 
 // PlainNotaries returns the peers in order, with no rule.
 func PlainNotaries(peers []transport.Peer) (set Notaries) {
@@ -93,7 +94,8 @@ func NotariesFromWire(ids []uint64) Notaries {
 	return set
 }
 
-func (n Notaries) peers() (peers []transport.Peer) {
+// Peers returns where the members are.
+func (n Notaries) Peers() (peers []transport.Peer) {
 	for _, id := range n {
 		peers = append(peers, id.Peer())
 	}
@@ -122,6 +124,9 @@ func (n Notaries) field(number int) int {
 // Strict reports whether StrictNotaries or LoneNotaries made the set.
 func (n Notaries) Strict() bool { return n.field(strictField) > 0 }
 
+// IsStrict is Strict for a set as rows and messages hold it.
+func IsStrict(set []uint64) bool { return NotariesFromWire(set).Strict() }
+
 // Wide reports whether the set is not a plain one.
 func (n Notaries) Wide() bool { return n.field(oldDisksField) > 0 }
 
@@ -140,7 +145,8 @@ func (n Notaries) CanNote(has func(transport.Peer) bool) bool { return n.Spare(h
 func (n Notaries) Spare(has func(transport.Peer) bool) int {
 	count, besideAZone := n.count(has)
 	if !n.Wide() {
-		return count - (len(n)+1)/2
+		// A plain set decides by half of it, which every majority that answers meets.
+		return count - (len(n) + 1 - Majority(len(n)))
 	}
 	return n.Bears().exceededBy(count, besideAZone) - n.field(oldDisksField) - 1
 }
@@ -149,9 +155,15 @@ func (n Notaries) Spare(has func(transport.Peer) bool) int {
 func (n Notaries) CanAnswer(self transport.Peer, answers func(transport.Peer) bool) bool {
 	if !n.Wide() {
 		count, _ := n.count(func(peer transport.Peer) bool { return peer != self && answers(peer) })
-		return 2*count > len(n)
+		return IsMajority(count, len(n))
 	}
 	return n.Bears().exceededBy(n.count(func(peer transport.Peer) bool { return peer != self && !answers(peer) })) <= 0
+}
+
+// FenceHolds reports whether a group with these sets could decide nothing more once some nodes are fenced, even if two of them forgot that.
+func FenceHolds(sets []Notaries, fenced func(transport.Peer) bool) bool {
+	escapes := func(set Notaries) bool { return !set.Strict() || !set.CanAnswer(transport.Peer{}, fenced) }
+	return len(sets) > 0 && !slices.ContainsFunc(sets, escapes)
 }
 
 // count returns how many pass the test, and how many of those are not in the zone that has most of them.
