@@ -32,6 +32,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | --- | --- |
 | Every start is a recovery. | [42](42-every-start-is-a-recovery.md), [116](116-a-lone-voter-serves-nobody.md) |
 | Notaries hold every commit, so that two faulty disks lose none in silence. | [96](96-notaries.md), [old-voter-old-notary](bug-old-voter-old-notary.md) |
+| Without a majority, a snapshot reads only once other machines have confirmed it. | [original-serves-removed](bug-original-serves-removed.md) |
 | A second replica confirms each answer, and replicas compare digests. | [28](28-digests-and-damage.md), [143](143-followers-push-their-sums.md) |
 | The root lists the replicas, and each leader makes Raft agree. | [24](24-seats.md) |
 | An operator's recovery begins a new era. | [170](170-eras.md), [171](171-a-root-from-the-maps.md) |
