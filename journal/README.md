@@ -1,7 +1,8 @@
 # The journal
 
-Each numbered entry records one decision: the problem and how it showed, the options with their numbers, the choice, and what went wrong on the way.
-An entry describes its own time, and keeps its text and its number, since the code cites it. One that has been superseded says so at its top. [The manual](../docs/README.md) describes the present.
+Each numbered entry records one decision: the problem and how it showed, the options with their numbers, the choice, and what went wrong on
+the way. An entry describes its own time, and keeps its text and its number, since the code cites it. One that has been superseded says so
+at its top. [The manual](../docs/README.md) describes the present.
 
 This index has the main decisions that stand. The other entries are refinements, measurements, checks and trials that were set aside.
 
@@ -90,5 +91,6 @@ This index has the main decisions that stand. The other entries are refinements,
 
 ## Bugs
 
-Each bug has a file `bug-NAME.md`, which says how it showed, its cause, its fix, its test and its cost. [The README](../README.md#known-issues) lists those that are open.
-The numbered ones were found by independent review and fault tests of c3c69dd. If another entry does not say who found it, that was not recorded.
+Each bug has a file `bug-NAME.md`, which says how it showed, its cause, its fix, its test and its cost.
+[The README](../README.md#known-issues) lists those that are open. The numbered ones were found by independent review and fault tests of
+c3c69dd. If another entry does not say who found it, that was not recorded.
