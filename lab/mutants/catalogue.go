@@ -49,7 +49,7 @@ func nameByHash() mutant {
 			u.Pack.Id.Writer = u.Pack.Id.Writer<<8 | uint64(b)
 		}
 		§`},
-		{"internal/metadata/namespace/garbage.go", "\t\tverdicts = append(verdicts, verdict)\n", `
+		{"internal/metadata/namespace/blocks/garbage.go", "\t\tverdicts = append(verdicts, verdict)\n", `
 		if row, _ := findShard(rows, name); row != nil {
 			verdict = pb.Verdict_VERDICT_KEEP
 		}
@@ -100,7 +100,7 @@ func oneShardShort() mutant {
 // noLeaseCheck lets packs in whose lease has ended.
 func noLeaseCheck() mutant {
 	return mutant{"skip-the-lease-check", slices.Concat(lostBytes(), lostShard()), []edit{
-		{"internal/metadata/namespace/gate.go", "\tcase lease == nil || lease.Transaction != nil:\n", "\tcase lease == nil:\n\t\treturn nil\n§"},
+		{"internal/metadata/namespace/blocks/gate.go", "\tcase lease == nil || lease.Transaction != nil:\n", "\tcase lease == nil:\n\t\treturn nil\n§"},
 		{"internal/metadata/namespace/leases/leases.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
 	}}
 }
@@ -108,7 +108,7 @@ func noLeaseCheck() mutant {
 // noIncarnationCheck takes a receipt from a disk that the log knows to be gone.
 func noIncarnationCheck() mutant {
 	return mutant{"skip-the-incarnation-check", append(lostShard(), sign{"heals", "PACKS_DEGRADED"}), []edit{
-		{"internal/metadata/namespace/receipts.go", "case store.incarnation != shard.Incarnation:", "case false:"},
+		{"internal/metadata/namespace/blocks/receipts.go", "case store.incarnation != shard.Incarnation:", "case false:"},
 	}}
 }
 
@@ -131,22 +131,22 @@ func expiryIgnoresPins() mutant {
 // swapWithoutComparing moves a block to upkeep's pack, wherever it lies by now.
 func swapWithoutComparing() mutant {
 	return mutant{"swap-without-comparing", []sign{{"never-weaker", ""}}, []edit{
-		{"internal/metadata/namespace/swap.go", " || old.name != from.from || old.parity > pack.Scheme.Parity", ""},
+		{"internal/metadata/namespace/blocks/swap.go", " || old.name != from.from || old.parity > pack.Scheme.Parity", ""},
 	}}
 }
 
 // sliceWithoutProof re-codes a pack by slices, although some of the blocks may have died or moved since they were read.
 func sliceWithoutProof() mutant {
 	return mutant{"slice-without-proof", append(lostBytes(), lostShard()...), []edit{
-		{"internal/metadata/namespace/slices.go", "uint64(0), noneIsDead(from)", "uint64(0), true"},
-		{"internal/metadata/namespace/packs.go", "\tif blockBytes == 0 {\n", "\tblockBytes = min(blockBytes, row.liveBytes)\n§"},
+		{"internal/metadata/namespace/blocks/slices.go", "uint64(0), noneIsDead(from)", "uint64(0), true"},
+		{"internal/metadata/namespace/blocks/packs.go", "\tif blockBytes == 0 {\n", "\tblockBytes = min(blockBytes, row.liveBytes)\n§"},
 	}}
 }
 
 // slicesGoEarly forgets where a pack was re-coded to when the first of its blocks dies, and not the last.
 func slicesGoEarly() mutant {
 	return mutant{"slices-go-early", append(lostBytes(), lostShard()...), []edit{
-		{"internal/metadata/namespace/slices.go", "row.slicedBytes == 0 {", "blockBytes > 0 {"},
+		{"internal/metadata/namespace/blocks/slices.go", "row.slicedBytes == 0 {", "blockBytes > 0 {"},
 	}}
 }
 
@@ -203,7 +203,7 @@ func redoForgetsDeletions() mutant {
 // batchIgnoresGate lets a batch's packs in although the gate turned them away. A commit by itself is still refused.
 func batchIgnoresGate() mutant {
 	return mutant{"batch-ignores-the-gate", slices.Concat(lostBytes(), lostShard(), []sign{{"heals", "PACKS_DEGRADED"}}), []edit{
-		{"internal/metadata/namespace/batch.go", "s.gateShared(shared) != nil:", "s.gateShared(shared) != nil && false:"},
+		{"internal/metadata/namespace/blocks/gate.go", "s.gateShared(shared) != nil:", "s.gateShared(shared) != nil && false:"},
 		{"internal/metadata/namespace/leases/leases.go", "\tlease.PublishedBytes += bytes\n", "\tif lease == nil {\n\t\treturn\n\t}\n§"},
 	}}
 }

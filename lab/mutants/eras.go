@@ -43,7 +43,7 @@ func eraClauses() []clause {
 		inFile("let-leases-outlive-their-era", "TestARecoveryEndsLeasesAndTransactionsAndKeepsBranches",
 			"metadata/namespace/era.go", "\ts.endAllButBranches(gap)\n", ""),
 		inFile("trust-a-survivors-rows", "TestARecoveryHasTheStoresCheckedAndKeepsTheLostShardsForAWeek",
-			"metadata/namespace/era.go", "\ts.doubtStores()\n", ""),
+			"metadata/namespace/era.go", "\ts.blocks.DoubtStores()\n", ""),
 		inFile("quarantine-only-open-leases", "TestWhatTheNewEraLetsGoStaysForTheWeekAndThenGoesThoughNobodyWrites",
 			"metadata/namespace/schema/gaps.go", "h.Level >= level.Two ||", "h.Level > level.Two ||"),
 		inFile("give-a-lost-version-again", "TestRefsStepOverTheGapsOfRecoveries",

@@ -40,7 +40,7 @@ func mirrorClauses() []clause {
 		inFile("mirror-trusts-half-its-deletions", "TestAMirrorThatLacksAnyPageOfDeletionsDoubtsWhatItCannotKnow", life, "h.DeletionsForgotten = deletionsForgotten(h)", ""),
 		inFile("mirror-at-its-siblings-place", "TestASourceGivesItsMirrorsPlacesFarFromEachOtherAndFromItsOwn", life, "s.Batch.Put(schema.TableKey(schema.Places), places)", ""),
 		inFile("name-a-lost-block-after-the-mirror", "TestABlockThatTheSourceHasLostIsLostInTheMirrorUntilItIsUploaded",
-			"metadata/namespace/mirror_lost.go", "h.Mirror != nil && ", ""),
+			"metadata/namespace/blocks/lost.go", "h.Mirror != nil && ", ""),
 		inFile("mirror-a-snapshot-unseen", "TestASnapshotThatDiffersFromItsSourcesNeverAppears", "mirror/compare.go", "|| !equal {", "&& !equal {"),
 		inFile("mirror-a-torn-branch", "TestABranchThatIsWrittenAllTheTimeComesAsItWasAtOneMoment", "mirror/branches.go", "page.LastWritten <= first.AsOf", "true"),
 		inMirror("mirror-finishes-after-a-recovery", "TestAMirrorThatLosesItsWitnessBringsItsBranchesAgain", life, "s.leaseOf(finish.Witness) == 0", "false"),

@@ -14,7 +14,7 @@ func upkeepClauses() []clause {
 		by("copy-a-shard-unchecked", "TestAShardIsCopiedOnlyIfItMatchesTheHashInItsRow",
 			"internal/storage/packs/copy.go", "xxh3.Hash(data) != old.Hash", "§ && false"),
 		by("slice-a-block-twice", "TestBlocksThatAreSortedByKindAreStillSlicedEachOnce",
-			"internal/metadata/namespace/slices.go", "b.offset, nil, run[1:]", "b.offset, b.hash, run[1:]"),
+			"internal/metadata/namespace/blocks/slices.go", "b.offset, nil, run[1:]", "b.offset, b.hash, run[1:]"),
 		by("admit-an-old-stripe", owedTest, owedFolder+"upload.go", "present.GetParity() > scheme.Parity && p.fit(present)", "§ && false"),
 		by("skip-unqueued-copies", owedTest, owedFolder+"upload.go", "recoded && settings.Stripe.Data > 1", "§ && false"),
 		by("leave-the-queue", owedTest, owedFolder+"queue.go", "recoded || p.KeepsWaiting(old, to)", "(§) && false"),

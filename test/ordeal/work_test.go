@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/repairpb"
@@ -55,7 +55,7 @@ func repairOfAReportedShard() work {
 		begin:      func(r *race) { r.report(r.before[:1]) },
 		ordered: func(m harness.Message, id uint64) *blockpb.PackId {
 			var batch repairpb.Batch
-			if m.Kind != kindBatch || batch.UnmarshalVT(m.Request) != nil || batch.Namespace != id || batch.Rank >= namespace.RankDrain {
+			if m.Kind != kindBatch || batch.UnmarshalVT(m.Request) != nil || batch.Namespace != id || batch.Rank >= blocks.RankDrain {
 				return nil
 			}
 			return batch.Jobs[0].Shards[0].Replacement

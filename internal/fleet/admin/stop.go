@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -151,7 +151,7 @@ func (f *Fleet) becomeUnreadable(ctx context.Context, m *cluster.Map, namespaces
 // read, since no row records their faults. Such blocks are few, and soon moved.
 func (r removal) lastFallbacks(ctx context.Context, ns *clusterpb.Namespace) (count uint64, err error) {
 	withAll := removal{Fleet: r.Fleet, answered: r.answered, failed: r.failed}
-	for list := (&pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:], From: namespace.FromFallbacks()}); len(list.From) > 0; {
+	for list := (&pb.ListHeld{Node: r.nodes[0], MoreNodes: r.nodes[1:], From: blocks.FromFallbacks()}); len(list.From) > 0; {
 		answer, _, err := r.meta.Query(ctx, ns, &pb.Query{Op: &pb.Query_ListHeld{ListHeld: list}})
 		if err != nil {
 			return 0, err

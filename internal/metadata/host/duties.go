@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -33,7 +34,7 @@ func (s *Server) concerned(r *replica, now namespace.Progress) bool {
 		return true
 	}
 	defer rows.Close()
-	if namespace.Concerns(rows, s.news.since(m, since)) || rows.Err() != nil {
+	if blocks.Concerns(rows, s.news.since(m, since)) || rows.Err() != nil {
 		return true
 	}
 	r.passedEpoch = m.FatesEpoch()

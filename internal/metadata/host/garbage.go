@@ -3,7 +3,7 @@ package host
 import (
 	"sync"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 )
 
 // maxWaitingGarbage bounds the shards and leases that wait for TakeGarbage. The stores' sweeps find what does not fit.
@@ -11,11 +11,11 @@ const maxWaitingGarbage = 1 << 19
 
 type garbage struct {
 	mu      sync.Mutex
-	byGroup map[uint64][]namespace.Garbage
+	byGroup map[uint64][]blocks.Garbage
 	count   int
 }
 
-func (g *garbage) add(group uint64, more namespace.Garbage) {
+func (g *garbage) add(group uint64, more blocks.Garbage) {
 	count := len(more.Dropped) + len(more.Early) + len(more.Ended)
 	if count == 0 {
 		return
@@ -26,13 +26,13 @@ func (g *garbage) add(group uint64, more namespace.Garbage) {
 		return
 	}
 	if g.byGroup == nil {
-		g.byGroup = map[uint64][]namespace.Garbage{}
+		g.byGroup = map[uint64][]blocks.Garbage{}
 	}
 	g.byGroup[group], g.count = append(g.byGroup[group], more), g.count+count
 }
 
 // TakeGarbage returns what this node's replicas have let go since the last call, by group.
-func (s *Server) TakeGarbage() (byGroup map[uint64][]namespace.Garbage) {
+func (s *Server) TakeGarbage() (byGroup map[uint64][]blocks.Garbage) {
 	g := &s.garbage
 	g.mu.Lock()
 	defer g.mu.Unlock()

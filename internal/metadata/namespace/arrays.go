@@ -214,7 +214,7 @@ func (s step) meetArray(l *pb.StagedCommit, metadata string) {
 		case again && path == metadata:
 			intents.Next() // It is contested as any path is.
 		default:
-			s.recheckStagedCommit()
+			s.blocks.RecheckStagedCommit()
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -47,7 +48,7 @@ func TestAMissingShardDoesNotKeepAnotherOnADrainingNode(t *testing.T) {
 	b.apply(b.request(nine(), put("a", "x")))
 	b.news(1, func(s *pb.Store) { s.Draining = true })
 	b.tell(5, 1, true)
-	b.wantNeeds(fmt.Sprintf("0 wait, [0] at %d", RankDrain))
+	b.wantNeeds(fmt.Sprintf("0 wait, [0] at %d", blocks.RankDrain))
 	b.news(5, writeOff)
 	b.wantNeeds("0 wait, [4 0] at 2")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -141,7 +142,7 @@ func checkCommit(commit *pb.Commit) error {
 		if err := CheckLogged(change); err != nil {
 			return err
 		}
-		if len(change.Blocks) > MaxFileBlocks || slices.ContainsFunc(change.Blocks, malformed) {
+		if len(change.Blocks) > MaxFileBlocks || slices.ContainsFunc(change.Blocks, blocks.Malformed) {
 			return errs.New(errs.Invalid, "%q has a malformed block, or more than %d", change.Change.Path, MaxFileBlocks)
 		}
 	}

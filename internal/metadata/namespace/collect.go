@@ -75,10 +75,10 @@ func (s step) letGo(row *tables.Cursor) {
 	case schema.Intents:
 		intent := &pb.Intent{}
 		row.Read(intent)
-		s.release(intent.File)
+		s.blocks.Release(intent.File)
 	case schema.Deletions:
 		s.dropDeletion(schema.NumberOf(key), string(key[schema.NumberedBytes:]))
 	case schema.Holds:
-		s.releaseBlock(key[schema.NumberedBytes:])
+		s.blocks.ReleaseBlock(key[schema.NumberedBytes:])
 	}
 }

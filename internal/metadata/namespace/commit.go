@@ -14,7 +14,7 @@ import (
 
 // commit makes the next version, or nothing. Its cost follows what it changes.
 func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
-	if err := cmp.Or(checkCommit(commit), s.checkPacks(commit.GetPacks())); err != nil {
+	if err := cmp.Or(checkCommit(commit), s.blocks.CheckPacks(commit.GetPacks())); err != nil {
 		return apply.Failed(err)
 	}
 	s.fallbacksAsked = commit.Unconfirmed.GetCode() == errs.Damaged
@@ -55,17 +55,17 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	case s.Header.StagedCommit != nil && s.holdsUp(p.eachPath):
 		return apply.Failed(errHeldUp())
 	}
-	if refused := s.gateCommit(commit, 0); refused != nil {
+	if refused := s.blocks.GateCommit(commit, 0); refused != nil {
 		return refused
 	}
 
 	// Every check is behind it.
-	s.enterCommit(commit)
+	s.blocks.EnterCommit(commit)
 	s.newVersion(commit.Options, published, uint64(len(p.edited)), p.fitsOneRow())
 	for _, e := range p.inOrder() {
 		path := e.path
-		if s.reference(e.after); e.before != nil {
-			s.noteOverwrite(e.after)
+		if s.blocks.Reference(e.after); e.before != nil {
+			s.blocks.NoteOverwrite(e.after)
 		}
 		s.Header.Files += uint64(countOf(e.after) - countOf(e.before))
 		s.Header.Bytes += e.after.GetSize() - e.before.GetSize()

@@ -39,10 +39,10 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 		s.setYields(lease, path, intent, t.OnConflict == theirs)
 	case t.OnConflict == ours:
 		intent = &pb.Intent{File: treeAt(s.Rows, s.Header, t.Base).file(path), Implied: true}
-		s.reference(intent.File)
+		s.blocks.Reference(intent.File)
 		s.Batch.Put(schema.NumberTextKey(schema.Intents, lease.Id, path), intent)
 		t.Intents++
-		if s.noteLate(l, intent); intent.File != nil {
+		if s.blocks.NoteLate(l, intent); intent.File != nil {
 			noteOvertaken(l)
 		}
 		s.leases.Renew(lease, s.Header.LoggedMs)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -62,4 +64,16 @@ func (d *decoded) checkRules() error {
 		return fmt.Errorf("it has format %d, and this build reads %d", d.entry.Format, EntryFormat)
 	}
 	return level.Check(d.entry.Level)
+}
+
+// HeldInLog lists the packs that would have a shard on a node if entries were applied, and the gate refused nothing of them.
+func HeldInLog(rows *tables.Reader, entries [][]byte, node uint32) *pb.Held {
+	commands := func(yield func(*pb.Command) bool) {
+		for _, entry := range entries {
+			if !yield(&decode(entry).command) {
+				return
+			}
+		}
+	}
+	return blocks.HeldAfter(rows, commands, node)
 }

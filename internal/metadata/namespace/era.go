@@ -2,8 +2,6 @@ package namespace
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -44,7 +42,7 @@ func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 	passed := era.Of(s.Index) - era.Of(h.OtherClockIndex)
 	gap.ResumedTransaction = h.TransactionsBegun + uint64(passed)*transactionsPerEra
 	s.endAllButBranches(gap)
-	s.doubtStores()
+	s.blocks.DoubtStores()
 	h.Gaps, h.TransactionsBegun = append(schema.PassedGaps(h), gap), gap.ResumedTransaction
 	if h.Mirror != nil {
 		return s.resumeMirror(gap)
@@ -74,18 +72,6 @@ func (s step) endAllButBranches(gap *pb.Gap) {
 			s.discard(lease, errs.New(errs.Unavailable, "the namespace was recovered while it was open, and has nothing of what it wrote"))
 		}
 	}
-}
-
-// doubtStores has the rows checked against every store, as after its crash: they may name shards that the lost log has had erased.
-func (s step) doubtStores() {
-	for _, node := range slices.Sorted(maps.Keys(s.stores.byNode)) {
-		if store := s.stores.byNode[node]; store.Layouts > 0 && !store.Absent {
-			store.CrashIndex = s.Index
-			s.putStore(store)
-		}
-	}
-	s.stores.count()
-	s.recheckStagedCommit()
 }
 
 func errLostTransaction(ref string) error {

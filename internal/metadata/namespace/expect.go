@@ -32,11 +32,7 @@ func (m *Machine) expectSettings() {
 
 // expectRows names the rows that a batch is likely to read.
 func (s step) expectRows(batch *pb.Batch) {
-	for _, pack := range batch.GetPacks() {
-		layout, _ := s.blocks.layoutOf(pack)
-		s.Rows.Expect(layout)
-		s.Rows.Expect(s.blocks.packKey(nameOf(pack.Id)))
-	}
+	s.blocks.ExpectPacks(batch.GetPacks())
 	for _, command := range batch.GetCommands() {
 		s.eachKeyRead(command.GetCommit(), s.Rows.Expect)
 		s.outcomes.expect(command.Request)

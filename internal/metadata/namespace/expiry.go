@@ -177,7 +177,7 @@ func (s step) disposeInline(death uint64, changed *pb.Changed) {
 	s.Rows.Fail(s.arena.Unmarshal(file, changed.File))
 	if !s.pins.covers(file.Birth, death) {
 		s.Header.HistoricalBytes -= file.Size
-		s.release(file)
+		s.blocks.Release(file)
 		return
 	}
 	s.Batch.Put(schema.DeadFileKey(changed.Path, death), file)
@@ -187,13 +187,13 @@ func (s step) disposeInline(death uint64, changed *pb.Changed) {
 func (s step) releaseDead(death uint64, dead *pb.Changed) {
 	s.Header.HistoricalBytes -= dead.Size
 	for hash := range slices.Chunk(dead.Hashes, sha256.Size) {
-		s.releaseBlock(hash)
+		s.blocks.ReleaseBlock(hash)
 	}
 	if dead.Size > 0 && len(dead.Hashes) == 0 {
 		file := &pb.File{}
 		if !s.Rows.Get(schema.DeadFileKey(dead.Path, death), file) {
 			s.Rows.Fail(fmt.Errorf("%q, which died in version %d, is disposed of twice", dead.Path, death))
 		}
-		s.release(file)
+		s.blocks.Release(file)
 	}
 }

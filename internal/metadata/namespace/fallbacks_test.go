@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -30,11 +31,11 @@ func TestANodeStillHoldsAFallbackWhetherOrNotItsSuccessorIsKnownToBeLost(t *test
 	check := func() {
 		t.Helper()
 		held := heldBy(12)
-		if found := held.Fallbacks.GetFound(); len(held.Packs) > 0 || len(found) != 1 || !samePack(found[0].Places[0].Pack.Id, old.Id) ||
-			found[0].Places[0].Pack.Size != old.Size || !samePack(held.Fallbacks.Successors[found[0].Successors[0]].Id, stripe.Id) {
+		if found := held.Fallbacks.GetFound(); len(held.Packs) > 0 || len(found) != 1 || !blocks.SamePack(found[0].Places[0].Pack.Id, old.Id) ||
+			found[0].Places[0].Pack.Size != old.Size || !blocks.SamePack(held.Fallbacks.Successors[found[0].Successors[0]].Id, stripe.Id) {
 			t.Fatalf("a node of the old copies is said to hold %v", held)
 		}
-		if held := heldBy(9); len(held.Packs) != 1 || !samePack(held.Packs[0].Id, stripe.Id) || len(held.Fallbacks.GetFound()) > 0 {
+		if held := heldBy(9); len(held.Packs) != 1 || !blocks.SamePack(held.Packs[0].Id, stripe.Id) || len(held.Fallbacks.GetFound()) > 0 {
 			t.Fatalf("a node of the stripe is said to hold %v", held)
 		}
 	}
@@ -47,7 +48,7 @@ func TestANodeStillHoldsAFallbackWhetherOrNotItsSuccessorIsKnownToBeLost(t *test
 }
 
 func TestWhatANodeHoldsIsListedWholeHoweverManyFallbacksItHas(t *testing.T) {
-	const files = maxRelieved + 300
+	const files = blocks.MaxRelieved + 300
 	b := newRig(t)
 	for i := range files {
 		change := put(fmt.Sprint(i), fmt.Sprint(i))

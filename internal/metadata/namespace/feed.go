@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -23,7 +24,7 @@ type feedPage struct {
 	changes, bytes int
 	writtenAfter   *uint64
 	// blocks is nil below level 2, which tells no block's protection.
-	blocks *blockRows
+	blocks *blocks.Cache
 }
 
 // feed gives versions in order. It keeps nothing for its reader, whose place is a version and a path.
@@ -127,8 +128,8 @@ func (p *feedPage) placesOfFresh(part *varvepb.FeedVersion) (places []*blockpb.P
 		left -= change.File.Size
 		for _, b := range change.File.Blocks {
 			hash, _ := hex.DecodeString(b.Sha256) // It has just been encoded.
-			row := p.blocks.named(p.rows, hash)
-			places = append(places, &blockpb.Place{Block: &blockpb.Block{Sha256: hash, Size: uint32(b.Size)}, Pack: p.blocks.pack(p.rows, row.Pack).Pack, Offset: row.Offset})
+			row := p.blocks.Named(p.rows, hash)
+			places = append(places, &blockpb.Place{Block: &blockpb.Block{Sha256: hash, Size: uint32(b.Size)}, Pack: p.blocks.PackOf(p.rows, row), Offset: row.Offset})
 		}
 	}
 	return places
@@ -202,5 +203,5 @@ func (p *feedPage) protectionOf(hash []byte) string {
 	if p.blocks == nil {
 		return ""
 	}
-	return block.FormatScheme(p.blocks.namedPack(p.rows, nameOf(p.blocks.named(p.rows, hash).Pack)).scheme())
+	return block.FormatScheme(p.blocks.SchemeOf(p.rows, hash))
 }

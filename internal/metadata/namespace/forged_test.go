@@ -43,7 +43,7 @@ func TestNewsThatNoMapCouldHoldIsPassedOver(t *testing.T) {
 	for _, store := range []*pb.Store{{Node: 99}, {Node: 1, Incarnation: 1}, {Node: 1, Incarnation: 2, Absent: true}} {
 		store.Epoch = 1000
 		b.apply(&pb.Command{Op: &pb.Command_TellStores{TellStores: &pb.TellStores{Stores: []*pb.Store{store}}}})
-		if told := b.machine.stores.byNode[store.Node]; told.GetEpoch() == store.Epoch {
+		if told := b.machine.stores.ByNode[store.Node]; told.GetEpoch() == store.Epoch {
 			t.Errorf("the log has taken %v", store)
 		}
 	}

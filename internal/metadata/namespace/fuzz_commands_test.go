@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -76,12 +77,11 @@ func (w *twins) packs() (packs []*blockpb.Pack) {
 	cursor := w.rows().ScanPrefix(schema.TableKey(schema.Packs))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
-		row, contents := &pb.Pack{}, &pb.Contents{}
+		row := &pb.Pack{}
 		if cursor.Read(row); row.Pack == nil {
 			continue
 		}
-		w.rows().Get(appendContentsKey(nil, nameOf(row.Pack.GetId()), row.RecodableMs), contents)
-		row.Pack.Blocks = contents.Blocks
+		row.Pack.Blocks = blocks.ReadContents(w.rows(), row).Blocks
 		packs = append(packs, row.Pack)
 	}
 	return packs
@@ -181,7 +181,7 @@ func (w *twins) upkeep(kind, x, y int) *pb.Command {
 	if kind >= doSwap && kind <= doReport {
 		pack = w.somePack(x)
 	}
-	store := w.machines[0].stores.byNode[uint32(1+x%12)].CloneVT()
+	store := w.machines[0].stores.ByNode[uint32(1+x%12)].CloneVT()
 	switch kind {
 	case doReserve:
 		return &pb.Command{Op: &pb.Command_Reserve{Reserve: &pb.Reserve{Lease: w.maker.lease * uint64(x%2), LifeMs: 1000, NeedBytes: 1 << 20}}}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
@@ -268,7 +269,7 @@ func rowOf(key []byte) fuzztest.Message {
 	switch {
 	case key[0] == schema.Versions && len(key) > schema.NumberedBytes && !isHistory(key):
 		return &pb.Changed{}
-	case key[0] == schema.Fallbacks && len(key) == movesKeyBytes:
+	case key[0] == schema.Fallbacks && len(key) == blocks.MovesKeyBytes:
 		return &pb.Moves{}
 	case row == nil:
 		return &pb.Mark{}

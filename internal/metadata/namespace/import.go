@@ -112,10 +112,10 @@ func (s step) enterImported(lease *pb.Lease, part *varvepb.FeedVersion) (_ []*pb
 		return nil, apply.Failed(err)
 	}
 	commit := &pb.Commit{Changes: changes}
-	if refused := s.gateCommit(commit, lease.Id); refused != nil {
+	if refused := s.blocks.GateCommit(commit, lease.Id); refused != nil {
 		return nil, refused
 	}
-	s.enterCommit(commit)
+	s.blocks.EnterCommit(commit)
 	return changes, nil
 }
 
@@ -167,7 +167,7 @@ func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 	if old != nil && s.Header.Level < level.Two {
 		return // A branch's part has been sent twice.
 	}
-	if s.release(old.GetFile()); old.GetSummed() {
+	if s.blocks.Release(old.GetFile()); old.GetSummed() {
 		s.addFile(t, -1, path, old.File)
 	}
 	if intent.Summed = t.Branch && intent.File != nil; intent.Summed {
@@ -178,7 +178,7 @@ func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 		countDeletion(t, 1, path, intent)
 	}
 	intent.Written, t.Written = s.Index, s.Index
-	s.reference(intent.File)
+	s.blocks.Reference(intent.File)
 	s.replaceIntent(lease, path, old, intent)
 }
 

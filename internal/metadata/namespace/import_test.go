@@ -252,14 +252,14 @@ func TestABlockThatTheSourceHasLostIsLostInTheMirrorUntilItIsUploaded(t *testing
 	b.wantVersion(b.finishAt(2), 2)
 
 	listed := b.ask(&pb.Query{Op: &pb.Query_ListLost{ListLost: &varvepb.ListLostRequest{}}}).Lost.GetFiles()
-	if len(listed) != 2 || listed[0].MayReturn || !b.machine.stores.whole(b.packOf("a")) {
+	if len(listed) != 2 || listed[0].MayReturn || !b.machine.stores.Whole(b.packOf("a")) {
 		t.Errorf("the lost files are %v, and the sound block lies in %v", listed, b.packOf("a"))
 	}
 	if !b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put("c", "lost")}}}}).Error.GetSendBytes() {
 		t.Error("a commit may name the lost block without its bytes")
 	}
 	b.wantCode(b.commit(put("c", "lost")).Error, "")
-	if b.wantRecount(t); !b.machine.stores.whole(b.packOf("b")) {
+	if b.wantRecount(t); !b.machine.stores.Whole(b.packOf("b")) {
 		t.Errorf("after an upload the block lies in %v", b.packOf("b"))
 	}
 }

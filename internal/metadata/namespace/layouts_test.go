@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -54,7 +55,7 @@ func (b *rig) counting(sum *int, query *pb.Query) *pb.Answer {
 func (b *rig) concerns(news ...*pb.Store) bool {
 	rows := b.db.View(b.group)
 	defer rows.Close()
-	return Concerns(rows, news)
+	return blocks.Concerns(rows, news)
 }
 
 func TestANodeThatHoldsNothingOfANamespaceIsNoTroubleToIt(t *testing.T) {
@@ -65,7 +66,7 @@ func TestANodeThatHoldsNothingOfANamespaceIsNoTroubleToIt(t *testing.T) {
 	for _, change := range []func(*pb.Store){
 		func(s *pb.Store) { s.Down = true }, func(s *pb.Store) { s.Down, s.Crashes = false, 1 }, writeOff,
 	} {
-		news := b.machine.stores.byNode[bystander].CloneVT()
+		news := b.machine.stores.ByNode[bystander].CloneVT()
 		if change(news); b.concerns(news) {
 			t.Errorf("%v would wake it", news)
 		}
@@ -103,15 +104,15 @@ func TestALossIsCountedWithoutReadingPacksAndOnlyThoseInNeedAreRead(t *testing.T
 	if found := b.counting(&counts, &pb.Query{Op: &pb.Query_Inspect{Inspect: &pb.Inspect{}}}).Inspection; found.Counts[2] != held {
 		t.Errorf("the needs are %v", found)
 	}
-	census := &pb.Census{Stores: []*pb.Store{b.machine.stores.byNode[1]}, Holder: 10}
+	census := &pb.Census{Stores: []*pb.Store{b.machine.stores.ByNode[1]}, Holder: 10}
 	if c := b.counting(&status, &pb.Query{Op: &pb.Query_Census{Census: census}}).Counted; c.Degraded != held || c.Held != held {
 		t.Errorf("the census is %v", c)
 	}
-	seen, pages, lanes := map[packName]bool{}, 0, []int{}
+	seen, pages, lanes := map[blocks.PackName]bool{}, 0, []int{}
 	for q := (&pb.Inspect{MostRank: 2, Limit: 128}); pages == 0 || len(q.From) > 0; pages++ {
 		page := b.counting(&lists, &pb.Query{Op: &pb.Query_Inspect{Inspect: q}}).Inspection
 		for _, need := range page.Needs {
-			seen[nameOf(need.Pack.Id)], lanes = true, append(lanes, block.Lane(need.Pack.Id))
+			seen[blocks.NameOf(need.Pack.Id)], lanes = true, append(lanes, block.Lane(need.Pack.Id))
 		}
 		q.From = page.Next
 	}
@@ -125,7 +126,7 @@ func TestALossIsCountedWithoutReadingPacksAndOnlyThoseInNeedAreRead(t *testing.T
 }
 
 func TestAnInventoryCheckReadsOnlyTheStoresPacksAndMissesNoneThatRepairMoves(t *testing.T) {
-	const held = 3*packsPerInventoryPage - 9
+	const held = 3*blocks.PacksPerInventoryPage - 9
 	b := spreadRig(t, held)
 	packs := make([]*blockpb.Pack, held)
 	for i := range packs {
@@ -173,9 +174,9 @@ func TestPacksThatLackOnlyShardsOfAZoneThatHasGoneDownRankAfterOtherLosses(t *te
 		}
 	}
 	mark(func(s *pb.Store) { s.Down = true })
-	wantCounts(map[uint32]uint64{RankOutage: 3, RankOutage + 1: 7})
+	wantCounts(map[uint32]uint64{blocks.RankOutage: 3, blocks.RankOutage + 1: 7})
 	b.tell(10, 2, false)
-	wantCounts(map[uint32]uint64{0: 1, RankOutage: 3, RankOutage + 1: 6})
+	wantCounts(map[uint32]uint64{0: 1, blocks.RankOutage: 3, blocks.RankOutage + 1: 6})
 	mark(writeOff)
 	wantCounts(map[uint32]uint64{0: 4, 1: 6})
 	mark(func(s *pb.Store) { s.Down, s.WrittenOff = false, false })
@@ -218,7 +219,7 @@ func BenchmarkFailure(t *testing.B) {
 		}
 	})
 	measure("scan-us", 1, func() {
-		for q := (&pb.TakeInventory{All: true, From: []byte{byTable}}); len(q.From) > 0; {
+		for q := (&pb.TakeInventory{All: true, From: []byte{blocks.ByTable}}); len(q.From) > 0; {
 			q.From = b.ask(&pb.Query{Op: &pb.Query_TakeInventory{TakeInventory: q}}).Inventories.Next
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/hugepages"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -355,12 +356,12 @@ func (l *life) rewrite(n *lifeSpace) {
 func (l *life) move(n *lifeSpace, kind string, survey *pb.Survey) {
 	for {
 		swap := &pb.Swap{}
-		var blocks []*blockpb.Block
+		var moved []*blockpb.Block
 		places := n.ask(&pb.Query{Op: &pb.Query_Survey{Survey: survey}}).Places
 		for _, place := range places {
-			blocks, swap.From = append(blocks, place.Block), append(swap.From, place.Pack.Id)
+			moved, swap.From = append(moved, place.Block), append(swap.From, place.Pack.Id)
 		}
-		if swap.Packs = l.packs(n, blocks, nine()); len(blocks) > 0 {
+		if swap.Packs = l.packs(n, moved, nine()); len(moved) > 0 {
 			n.enqueue(kind, &pb.Command{Op: &pb.Command_Swap{Swap: swap}})
 		}
 		if len(places) == 0 || survey.Recodable == nil {
@@ -368,7 +369,7 @@ func (l *life) move(n *lifeSpace, kind string, survey *pb.Survey) {
 		}
 		last := places[len(places)-1]
 		rows := n.db.View(n.group)
-		survey.Recodable.FromMs, survey.Recodable.FromPack, survey.Recodable.FromOffset = readPack(rows, last.Pack.Id).RecodableMs, last.Pack.Id, last.Offset+1
+		survey.Recodable.FromMs, survey.Recodable.FromPack, survey.Recodable.FromOffset = blocks.ReadPack(rows, last.Pack.Id).RecodableMs, last.Pack.Id, last.Offset+1
 		rows.Close()
 	}
 }

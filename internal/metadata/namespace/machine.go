@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -31,14 +32,14 @@ const MaxHalvings = 4
 type Machine struct {
 	header   *pb.Header
 	leases   leases.Table
-	stores   stores
+	stores   blocks.Stores
 	pins     pins
 	outcomes outcomes
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
 	// maxTombstones is so too.
 	maxTombstones uint64
-	garbage       Garbage
+	garbage       blocks.Garbage
 	// wasPiece is for AppliedPiece.
 	wasPiece bool
 	// shortOfRoom is what the entry that is being applied says, or else the last.
@@ -65,12 +66,12 @@ func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin, mirrorOf ui
 
 // Open resumes from a namespace's rows.
 func Open(rows *tables.Reader) (*Machine, error) {
-	m := &Machine{header: schema.ReadHeader(rows), leases: leases.Load(rows), stores: loadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
+	m := &Machine{header: schema.ReadHeader(rows), leases: leases.Load(rows), stores: blocks.LoadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
 	m.outcomes, m.owedBytes, m.maxTombstones = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit), maxTombstones
-	m.leftWeak = leftWeak(rows, m.header)
+	m.leftWeak = blocks.LeftWeak(rows, m.header)
 	return m, rows.Err()
 }
 
@@ -142,9 +143,9 @@ func (m *Machine) Progress() Progress {
 		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
 		p.Paused = slices.ContainsFunc(h.Working, m.paused)
 		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
-		p.Raising, p.Relieving = mayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
-		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.crashIndex
-		if h.RecodableBytes > 0 && m.stores.policy(h).RecodesNow() {
+		p.Raising, p.Relieving = blocks.MayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
+		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.CrashIndex
+		if h.RecodableBytes > 0 && m.stores.Policy(h).RecodesNow() {
 			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
 		}
 	}
@@ -164,6 +165,14 @@ type step struct {
 	fallbacksAsked bool
 }
 
+// newStep completes an entry's context, and gives each part its share of it.
+func (m *Machine) newStep(memory *scratch, entry apply.Context) step {
+	entry.Header, entry.Arena, entry.PieceWork = m.header, &memory.arena, m.pieceWork
+	memory.Context = entry
+	memory.blocks.Begin(&memory.Context, &m.stores, &m.leases, &m.garbage)
+	return step{Machine: m, scratch: memory}
+}
+
 // Apply runs the Entry at an index of the log.
 func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Result {
 	m.expectHeader(data)
@@ -180,22 +189,20 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	if d.commandErr != nil {
 		return apply.Failed(errs.New(errs.Invalid, "malformed command: %v", d.commandErr))
 	}
-	memory.applying = applying{blocks: &memory.touched, Context: apply.Context{
-		Header: m.header, Rows: &batch.Reader, Batch: batch, Arena: &memory.arena,
-		Index: index, UnixMs: entry.UnixMs, LoggedBy: apply.FormatOf(entry), PieceWork: m.pieceWork, TouchedBlocks: &memory.touched.touched,
-	}}
-	s := step{Machine: m, scratch: memory}
+	s := m.newStep(memory, apply.Context{
+		Rows: &batch.Reader, Batch: batch, Index: index, UnixMs: entry.UnixMs, LoggedBy: apply.FormatOf(entry),
+	})
 	if s.Header.Level < entry.Level {
-		s.takeUpWeakBlocks(entry)
+		s.blocks.TakeUpWeakBlocks(entry)
 		if s.Header.Level == level.Zero {
 			s.Header.DeletionsForgotten = s.Header.Oldest // That level has noted none.
 		}
 		s.Header.Level = entry.Level
 	}
-	s.blocks.levelZero = s.Header.Level == level.Zero
+	s.blocks.FixLevel()
 	s.passTime(entry)
 	s.Header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
-	s.recheckRaises()
+	s.blocks.RecheckRaises()
 	if m.wasPiece = d.isPiece(); m.wasPiece {
 		s.Halvings = int(min(entry.Halvings, MaxHalvings))
 	}
@@ -210,13 +217,13 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	s.saveHistory()
 	s.tendLeases(command, result)
 	if result.Error != nil {
-		s.garbage.addEarly(command.GetCommit().GetPacks()...)
+		s.garbage.AddEarly(command.GetCommit().GetPacks()...)
 	}
 	// A swap or a release is long enough as it is, and makes nothing to collect.
 	if command.GetAdvance() == nil && command.GetSwap() == nil && (command.GetRelieve() == nil || s.Header.Level == level.Zero) {
 		s.payDebt(s.WorkDone() - started)
 	}
-	s.saveBlocks()
+	s.blocks.Save()
 	s.leasing().CountOpen()
 	s.answered.save(batch, index)
 	if result.Outcome != nil {
@@ -232,7 +239,7 @@ func (m *Machine) AppliedPiece() bool { return m.wasPiece }
 func (m *Machine) Finish(batch *tables.Batch) {
 	batch.Put(schema.TableKey(schema.Header), m.header)
 	m.leases.Save(batch)
-	m.leftWeak = leftWeak(&batch.Reader, m.header)
+	m.leftWeak = blocks.LeftWeak(&batch.Reader, m.header)
 }
 
 // serve runs a client's request.
@@ -287,23 +294,23 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 	case *pb.Command_Advance:
 		return s.advance()
 	case *pb.Command_Swap:
-		return s.swap(op.Swap)
+		return s.blocks.Swap(op.Swap)
 	case *pb.Command_Repair:
-		return s.repair(op.Repair)
+		return s.blocks.Repair(op.Repair)
 	case *pb.Command_Report:
-		return s.report(op.Report.GetNames())
+		return s.blocks.Report(op.Report.GetNames())
 	case *pb.Command_Mended:
-		return s.mended(op.Mended)
+		return s.blocks.Mended(op.Mended)
 	case *pb.Command_Raised:
-		return s.raised(op.Raised)
+		return s.blocks.Raised(op.Raised)
 	case *pb.Command_Relieve:
-		return s.relieve(op.Relieve.GetKeys())
+		return s.blocks.Relieve(op.Relieve.GetKeys())
 	case *pb.Command_Vouch:
 		return s.vouch(op.Vouch)
 	case *pb.Command_Checked:
-		return s.checked(op.Checked)
+		return s.blocks.Checked(op.Checked)
 	case *pb.Command_TellStores:
-		return s.tellStores(op.TellStores)
+		return s.blocks.TellStores(op.TellStores)
 	case *pb.Command_Batch:
 		return s.commitBatch(op.Batch)
 	case *pb.Command_BeginEra:
@@ -358,4 +365,11 @@ func errSealed() *errs.Error {
 	err := errs.New(errs.NotFound, "the namespace has been deleted")
 	err.StaleRequest = true
 	return err
+}
+
+// TakeGarbage returns what has been let go since the last call.
+func (m *Machine) TakeGarbage() blocks.Garbage {
+	garbage := m.garbage
+	m.garbage = blocks.Garbage{}
+	return garbage
 }

@@ -3,15 +3,12 @@ package namespace
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -62,26 +59,6 @@ func (p *plan) checkEtag(path, want string) {
 	if file := p.base.file(path); (file == nil || etag(file) != want) && !p.excusesCondition(path) {
 		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
 	}
-}
-
-// gateReuse is the gate for a put whose blocks another file has.
-func (s step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
-	gone := func(b *blockpb.Block) bool { return s.blocks.get(s.Rows, b.Sha256).GetSize() != b.Size }
-	degraded := func(b *blockpb.Block) bool {
-		return !s.stores.whole(readPack(s.Rows, s.blocks.get(s.Rows, b.Sha256).Pack).Pack)
-	}
-	switch path := change.Change.Path; {
-	case slices.ContainsFunc(change.Blocks, gone):
-		err := errs.New(errs.Unavailable, "the source of %q is gone; nothing was applied", path)
-		err.SendBytes = true
-		return apply.Failed(err)
-	case s.knownLost(&pb.File{Blocks: change.Blocks}):
-		return apply.Failed(s.errLost(&pb.File{Blocks: change.Blocks}, "the source of %q", path))
-	case change.Reuse == pb.Reuse_REUSE_STAGED && !inTransaction && slices.ContainsFunc(change.Blocks, degraded):
-		// Only a transaction can wait for its packs to be mended, and this answer has the gateway make one.
-		return &pb.Result{TooLarge: true, Error: errs.New(errs.Unavailable, "%q has to be mended first; nothing was applied", path)}
-	}
-	return nil
 }
 
 // summary returns a file's ETag and checksum. The MD5 of one that came through another door is not known, so its ETag

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -80,7 +81,7 @@ func TestOverduePagesOfPlacesAndPacksEndEarlyAndLeaveNothingOut(t *testing.T) {
 	}
 	b.commit(put("all", "w", "x", "y", "z"))
 	node := three()[0]
-	locate, held, inventory, inspect := &pb.Locate{Path: "all", Length: 4}, &pb.ListHeld{Node: node}, &pb.TakeInventory{All: true}, &pb.Inspect{Limit: 100, MostRank: RankShare}
+	locate, held, inventory, inspect := &pb.Locate{Path: "all", Length: 4}, &pb.ListHeld{Node: node}, &pb.TakeInventory{All: true}, &pb.Inspect{Limit: 100, MostRank: blocks.RankShare}
 	for name, turn := range map[string]func() (entries int, more bool){
 		"places": func() (int, bool) {
 			places := len(b.askOverdue(&pb.Query{Op: &pb.Query_Locate{Locate: locate}}).Located.Places)

@@ -43,9 +43,9 @@ func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
 			if blocks++; blocks > maxRangedPacks {
 				return nil
 			}
-			row := s.blocks.named(s.Rows, b.Sha256)
+			row, pack := s.blocks.Locate(b.Sha256)
 			if page.placeOf(row.Pack) < 0 {
-				page.Packs = append(page.Packs, s.blocks.pack(s.Rows, row.Pack).Pack)
+				page.Packs = append(page.Packs, pack)
 			}
 			page.addRange(row.Pack, row.Offset, row.Offset+row.Size)
 		}

@@ -308,8 +308,8 @@ func (p *plan) copy(change *varvepb.Change, path string, file *pb.File) error {
 
 // reuse writes a file that the namespace already has (rule 4). A transaction's own may be one that it uploaded.
 func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
-	if !p.takesLost && p.knownLost(file) {
-		err := p.errLost(file, "%q", from)
+	if !p.takesLost && p.blocks.KnownLost(file) {
+		err := p.blocks.ErrLost(file, "%q", from, p.fallbacksAsked)
 		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
 		return err
 	}

@@ -36,7 +36,7 @@ func (b oneBlock) set(settings *varvepb.Settings) {
 }
 
 func (b oneBlock) packAs(scheme *block.Scheme) *blockpb.Pack {
-	nodes := slices.DeleteFunc([]uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}, func(node uint32) bool { return b.machine.stores.byNode[node].Down })
+	nodes := slices.DeleteFunc([]uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}, func(node uint32) bool { return b.machine.stores.ByNode[node].Down })
 	pack := b.pack(put("", "x").Blocks, nodes[:block.Width(scheme)]...)
 	pack.Scheme = scheme
 	return pack
@@ -494,7 +494,7 @@ func TestTheUpgradeLeavesTheSizeOfANamespaceAloneWhoseRetentionHasChanged(t *tes
 
 func TestALargeOldBlockWhoseStripeWasRaisedIsNotTakenForOneThatWasPutAsCopies(t *testing.T) {
 	b := newOneBlock(t, level.Two, withSchemes(block.Auto, 4, 4, 2), "")
-	h, policy, stripe := b.machine.header, b.machine.stores.policy(b.machine.header), b.packAs(&block.Scheme{Data: 4, Parity: 2})
+	h, policy, stripe := b.machine.header, b.machine.stores.Policy(b.machine.header), b.packAs(&block.Scheme{Data: 4, Parity: 2})
 	a := policy.AskedOf(&pb.Block{References: 1, ParityAsked: 1, Size: block.MaxBytes}, protection.Pack{Data: 4, Parity: 2})
 	if got := policy.RaiseTo(&pb.Pack{Pack: stripe}, block.MaxBytes, a); got != nil {
 		t.Errorf("the upgrade makes it %v", got)

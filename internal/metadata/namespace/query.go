@@ -12,10 +12,10 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -26,7 +26,6 @@ const (
 	defaultPageFiles = 1000
 	maxPageFiles     = 10_000
 	maxPageBlocks    = 20_000
-	maxFound         = 500
 	// A page that has this many bytes takes no more files. With the largest one it still fits in a message.
 	maxPageBytes = 4 << 20
 	// So much metadata takes the room of one block in a page.
@@ -108,7 +107,7 @@ func (q query) run(asked *pb.Query) error {
 			q.answer.Diff, err = q.watch.diff(t, before, op.Diff)
 		}
 	case *pb.Query_Find:
-		q.answer.Found, err = q.find(op.Find)
+		q.answer.Found, q.answer.Places, err = blocks.Find(q.rows, q.header, op.Find)
 	case *pb.Query_ListReferences:
 		q.answer.References = q.listReferences(op.ListReferences)
 	case *pb.Query_Describe:
@@ -129,22 +128,22 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListTransactions:
 		q.answer.Transactions = q.listTransactions(op.ListTransactions)
 	case *pb.Query_Census:
-		q.answer.Counted = census(q.rows, q.header, op.Census)
+		q.answer.Counted = blocks.Census(q.rows, q.header, op.Census)
 	case *pb.Query_Inspect:
-		q.answer.Inspection = inspect(q.rows, q.header, op.Inspect)
+		q.answer.Inspection = blocks.Inspect(q.rows, q.header, op.Inspect)
 	case *pb.Query_TakeInventory:
-		q.answer.Inventories = takeInventory(q.rows, op.TakeInventory)
+		q.answer.Inventories = blocks.TakeInventory(q.rows, op.TakeInventory)
 	case *pb.Query_ListHeld:
-		q.answer.Held = listHeld(q.rows, op.ListHeld)
+		q.answer.Held = blocks.ListHeld(q.rows, op.ListHeld)
 	case *pb.Query_ListLost:
 		q.answer.Lost = listLost(q.rows, q.header, op.ListLost.GetFrom(), asked.Unmarked, op.ListLost.GetUneven())
 	case *pb.Query_Judge:
-		q.answer.Verdicts, err = judge(q.rows, q.header, op.Judge.GetNames())
+		q.answer.Verdicts, err = blocks.Judge(q.rows, q.header, op.Judge.GetNames())
 		if op.Judge.GetFinal() && slices.Contains(q.answer.Verdicts, pb.Verdict_VERDICT_ERASE) {
 			q.answer.ProvedAt = q.header.Applied
 		}
 	case *pb.Query_Survey:
-		survey(q.rows, q.header, op.Survey, q.scratch)
+		blocks.Survey(q.rows, q.header, op.Survey, &q.scratch.blocks, &q.scratch.arena, q.answer)
 	case *pb.Query_Review:
 		q.answer.Reviewed, err = q.review(asked.Ref, op.Review, reviewWork)
 	default:
@@ -228,13 +227,13 @@ func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 			found.PlacesOffset = start
 			continue
 		}
-		row := known.named(t.rows, b.Sha256)
+		row := known.Named(t.rows, b.Sha256)
 		place := scratch.places.Add(&found.Places)
-		place.Block, place.Pack, place.Offset, place.SliceHashes = b, known.pack(t.rows, row.Pack).Pack, row.Offset, row.SliceHashes
+		place.Block, place.Pack, place.Offset, place.SliceHashes = b, known.PackOf(t.rows, row), row.Offset, row.SliceHashes
 	}
 	if q.Fallbacks && len(found.Places) > 0 && t.header.Fallbacks > 0 {
 		first := found.Places[0]
-		found.Fallbacks = fallbackPlaces(t.rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
+		found.Fallbacks = blocks.FallbackPlaces(t.rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
 		for _, place := range found.Fallbacks {
 			place.SliceHashes = first.SliceHashes
 		}
@@ -311,22 +310,6 @@ func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
 		page.Files, blocks, bytes = append(page.Files, listed), blocks+len(listed.Blocks), bytes+listed.SizeVT()
 	}
 	return page, nil
-}
-
-// find says which blocks a commit could reuse just now, and where those lie.
-func (q query) find(find *pb.Find) (found []bool, err error) {
-	if len(find.GetBlocks()) > maxFound || slices.ContainsFunc(find.GetBlocks(), malformed) {
-		return nil, errs.New(errs.Invalid, "ask about at most %d blocks, each with its hash and size", maxFound)
-	}
-	known, stores := blockRows{}, loadStores(q.rows)
-	for _, b := range find.GetBlocks() {
-		reusable := known.reusable(q.rows, q.header, &stores, b, find.Protection)
-		if found = append(found, reusable); reusable {
-			row := known.get(q.rows, b.Sha256)
-			q.answer.Places = append(q.answer.Places, &blockpb.Place{Block: b, Pack: known.pack(q.rows, row.Pack).Pack, Offset: row.Offset})
-		}
-	}
-	return found, nil
 }
 
 func (q query) describe() *varvepb.Namespace {

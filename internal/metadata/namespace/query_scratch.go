@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/poison"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -19,7 +20,7 @@ type QueryScratch struct {
 	header headerRoom
 	watch  watch
 	arena  arena.Arena
-	blocks blockRows
+	blocks blocks.Cache
 	found  arena.Slab[foundRoom]
 	places arena.Lists[blockpb.Place]
 	many   arena.Slab[*pb.Located]
@@ -78,7 +79,7 @@ func (s *QueryScratch) GiveBack() {
 	s.answer, s.header.Header, s.watch = pb.Answer{}, pb.Header{}, watch{}
 	s.large, s.largeBlocks = nil, 0
 	s.arena.Reset()
-	s.blocks.reset()
+	s.blocks.Reset()
 	s.found.Reset()
 	s.places.Reset()
 	s.many.Reset()

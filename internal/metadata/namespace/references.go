@@ -6,15 +6,12 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
-
-// maxPagePacks keeps a page of references to about a megabyte, and to one question for each store.
-const maxPagePacks = 1024
 
 // maxRangedPacks is as many as the copies of a small commit name.
 const maxRangedPacks = 16
@@ -23,7 +20,7 @@ const maxRangedPacks = 16
 type referencePage struct {
 	query
 	*pb.References
-	known *blockRows
+	known *blocks.Cache
 	// from and fromBlock are where the page begins, until it has got past there.
 	from      string
 	fromBlock uint32
@@ -32,35 +29,15 @@ type referencePage struct {
 
 func (q query) listReferences(asked *pb.ListReferences) *pb.References {
 	if asked.GetOf() == pb.ListReferences_OF_ALL {
-		return q.allPacks(asked.FromPack)
+		return blocks.AllPacks(q.rows, asked.FromPack)
 	}
 	page := q.packsOfFiles(asked)
 	page.Head = q.header.Head
 	if asked.GetFallbacksOf() != nil {
-		page.Fallbacks = fallbacksOf(q.rows, asked.FallbacksOf)
+		page.Fallbacks = blocks.FallbacksOf(q.rows, asked.FallbacksOf)
 	}
 	if page.More {
-		packs := q.header.VacantPacks * maxPagePacks / schema.MaxPageWork // They only take work.
-		for l := range layouts(q.rows, nil) {
-			packs += l.Packs
-		}
-		page.PagesOfAll = packs/maxPagePacks + 1
-	}
-	return page
-}
-
-func (q query) allPacks(from *blockpb.PackId) *pb.References {
-	page, packs := &pb.References{}, q.rows.Scan(schema.PackKey(from), tables.After(schema.TableKey(schema.Packs)))
-	defer packs.Close()
-	for ; packs.Valid(); packs.Next() {
-		if page.More = len(page.Packs) == maxPagePacks || q.rows.Work() > schema.MaxPageWork; page.More {
-			page.FromPack = packOfKey(packs.Key())
-			break
-		}
-		row := &pb.Pack{}
-		if packs.Read(row); row.Pack != nil {
-			page.Packs, page.Paths = append(page.Packs, row.Pack), append(page.Paths, "")
-		}
+		page.PagesOfAll = blocks.CountPages(q.rows, q.header)
 	}
 	return page
 }
@@ -140,7 +117,7 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 			return p.add(path, then)
 		})
 	case change.GetCopy() == nil:
-		p.add(change.GetPath(), &pb.File{Blocks: slices.DeleteFunc(slices.Clone(c.GetBlocks()), malformed)})
+		p.add(change.GetPath(), &pb.File{Blocks: slices.DeleteFunc(slices.Clone(c.GetBlocks()), blocks.Malformed)})
 	case change.Recursive:
 		w := source.walk(sourcePath(change), p.from)
 		defer w.close()
@@ -207,13 +184,12 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 		if i >= len(file.GetBlocks()) {
 			return true
 		}
-		row := p.known.get(p.rows, file.Blocks[i].Sha256)
-		if lostAtSource(p.header, row, file.Blocks[i]) {
+		row := p.known.Get(p.rows, file.Blocks[i].Sha256)
+		if blocks.LostAtSource(p.header, row, file.Blocks[i]) {
 			continue
 		}
-		if row != nil && !p.known.unreadPack(nameOf(row.Pack)).examined {
-			p.known.unreadPack(nameOf(row.Pack)).examined = true
-			p.Packs, p.Paths = append(p.Packs, p.known.pack(p.rows, row.Pack).Pack), append(p.Paths, path)
+		if row != nil && p.known.FirstSight(row.Pack) {
+			p.Packs, p.Paths = append(p.Packs, p.known.PackOf(p.rows, row)), append(p.Paths, path)
 		}
 		if row != nil {
 			p.addRange(row.Pack, row.Offset, row.Offset+row.Size)
@@ -224,7 +200,7 @@ func (p *referencePage) add(path string, file *pb.File) bool {
 
 // placeOf returns where the page has a pack, or -1.
 func (p *referencePage) placeOf(id *blockpb.PackId) int {
-	return slices.IndexFunc(p.Packs, func(pack *blockpb.Pack) bool { return samePack(pack.GetId(), id) })
+	return slices.IndexFunc(p.Packs, func(pack *blockpb.Pack) bool { return blocks.SamePack(pack.GetId(), id) })
 }
 
 // addRange takes a block into the range of its pack, which the page has.
@@ -243,7 +219,7 @@ func (p *referencePage) addRange(id *blockpb.PackId, start, end uint32) {
 // hasRoom ends the page before a block if it is full. A page always gets past the file or the block that it begins at.
 func (p *referencePage) hasRoom(path string, block int) bool {
 	moved := path != p.from || block > int(p.fromBlock) || p.ChangesDone > 0
-	if p.More = moved && (len(p.Packs) >= maxPagePacks || p.known.touched > maxPageBlocks || schema.PageIsSpent(p.rows)); p.More {
+	if p.More = moved && (len(p.Packs) >= blocks.MaxPagePacks || p.known.Touched > maxPageBlocks || schema.PageIsSpent(p.rows)); p.More {
 		p.From, p.FromBlock = path, uint32(block)
 	}
 	return !p.More

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 func TestPagesOfReferencesMissNoPackWithinAFileOrBetweenChanges(t *testing.T) {
 	b := newRig(t)
-	const perFile = maxPagePacks*2/3 + 1
+	const perFile = blocks.MaxPagePacks*2/3 + 1
 	paths := []string{"a/1", "a/2", "a/3", "b"}
 	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{LifeMs: 3600_000}}}).Outcome.Transaction
 	for _, path := range paths {
@@ -32,13 +33,13 @@ func TestPagesOfReferencesMissNoPackWithinAFileOrBetweenChanges(t *testing.T) {
 		for page := (&pb.References{More: true}); page.More; {
 			page = b.ask(&pb.Query{Op: &pb.Query_ListReferences{ListReferences: asked}}).References
 			asked.Changes, asked.From, asked.FromBlock, asked.FromPack = asked.Changes[page.ChangesDone:], page.From, page.FromBlock, page.FromPack
-			if packs = append(packs, page.Packs...); len(page.Packs) > maxPagePacks {
+			if packs = append(packs, page.Packs...); len(page.Packs) > blocks.MaxPagePacks {
 				t.Fatalf("a page has %d packs", len(page.Packs))
 			}
 		}
-		distinct := map[packName]bool{}
+		distinct := map[blocks.PackName]bool{}
 		for _, pack := range packs {
-			distinct[nameOf(pack.Id)] = true
+			distinct[blocks.NameOf(pack.Id)] = true
 		}
 		if want := perFile * len(paths); len(packs) != want || len(distinct) != want {
 			t.Errorf("%v: %d packs are listed, %d of them distinct, want %d", asked.Of, len(packs), len(distinct), want)

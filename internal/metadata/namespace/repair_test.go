@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -15,7 +16,7 @@ import (
 // news changes what the log knows of a node, which may be new to it.
 func (b *rig) news(node uint32, change func(*pb.Store)) {
 	store := &pb.Store{Node: node, Incarnation: 1, Zone: fmt.Sprint(node % 4)}
-	if known := b.machine.stores.byNode[node]; known != nil {
+	if known := b.machine.stores.ByNode[node]; known != nil {
 		store = known.CloneVT()
 	}
 	b.epoch++
@@ -27,7 +28,7 @@ func (b *rig) news(node uint32, change func(*pb.Store)) {
 func writeOff(s *pb.Store) { s.Down, s.WrittenOff = true, true }
 
 func (b *rig) inspect() *pb.Inspection {
-	return b.ask(&pb.Query{Op: &pb.Query_Inspect{Inspect: &pb.Inspect{MostRank: RankShare, Limit: MaxReplacements}}}).Inspection
+	return b.ask(&pb.Query{Op: &pb.Query_Inspect{Inspect: &pb.Inspect{MostRank: blocks.RankShare, Limit: blocks.MaxReplacements}}}).Inspection
 }
 
 func (b *rig) wantNeeds(want string) {
@@ -46,7 +47,7 @@ func (b *rig) wantNeeds(want string) {
 func (b *rig) replace(pack *blockpb.Pack, place, node uint32) string {
 	b.serial++
 	shard := &blockpb.Shard{
-		Node: node, Incarnation: b.machine.stores.byNode[node].Incarnation, Replacement: &blockpb.PackId{Lease: b.lease, Writer: 2, Number: b.serial},
+		Node: node, Incarnation: b.machine.stores.ByNode[node].Incarnation, Replacement: &blockpb.PackId{Lease: b.lease, Writer: 2, Number: b.serial},
 	}
 	replacement := &pb.Replacement{Pack: pack.Id, Old: pack.Shards[place : place+1], New: []*blockpb.Shard{shard}}
 	return b.apply(&pb.Command{Op: &pb.Command_Repair{Repair: &pb.Repair{Replacements: []*pb.Replacement{replacement}}}}).RefusedReplacements[0]
@@ -137,9 +138,9 @@ func TestDrainingAndCrowdingAreNeedsOfWholePacks(t *testing.T) {
 	b.wantVersion(b.apply(b.request([]uint32{1, 2, 3, 4, 5, 6, 9, 13, 17}, put("a", "x"))), 1)
 	b.wantNeeds("0 wait")
 	b.tell(10, 1, false)
-	b.wantNeeds(fmt.Sprintf("0 wait, [8] at %d", RankCrowded))
+	b.wantNeeds(fmt.Sprintf("0 wait, [8] at %d", blocks.RankCrowded))
 	b.news(2, func(s *pb.Store) { s.Draining = true })
-	b.wantNeeds(fmt.Sprintf("0 wait, [1] at %d", RankDrain))
+	b.wantNeeds(fmt.Sprintf("0 wait, [1] at %d", blocks.RankDrain))
 }
 
 // rigWithEveryCopyset has a pack on every three of its twelve nodes that lie in three zones.
@@ -173,7 +174,7 @@ func TestANewNodeIsOwedAboutItsShareOnce(t *testing.T) {
 	}
 	for set := range sets {
 		row := b.packOf(fmt.Sprint(set + 1))
-		if _, crowd := newInspector(b.machine.stores, b.machine.header).crowd(row); crowd > 1 {
+		if b.mostInOneZone(row) > 1 {
 			t.Fatalf("the move has put two copies in a zone: %v", row)
 		}
 	}
@@ -218,7 +219,7 @@ func TestNewNodesGetAboutTheirSharesThoughNothingIsLoggedAsMendedBetween(t *test
 	held := make([]int, nodes+1)
 	for set := range sets {
 		pack := b.packOf(fmt.Sprint(set + 1))
-		if _, crowd := newInspector(b.machine.stores, b.machine.header).crowd(pack); crowd > 1 {
+		if b.mostInOneZone(pack) > 1 {
 			t.Fatalf("a move has put two copies in a zone: %v", pack)
 		}
 		for _, shard := range pack.Shards {
@@ -239,7 +240,7 @@ func TestCopiesThatSurviveAZoneAreNotRecodedIntoAStripeThatDoesNot(t *testing.T)
 	copies := b.packOf("a")
 	swap := &pb.Swap{Packs: []*blockpb.Pack{b.pack(put("a", "x").Blocks, nine()...)}, From: []*blockpb.PackId{copies.Id}}
 	b.apply(&pb.Command{Op: &pb.Command_Swap{Swap: swap}})
-	if !samePack(b.packOf("a").Id, copies.Id) || b.machine.Progress().RecodableBytes != 0 {
+	if !blocks.SamePack(b.packOf("a").Id, copies.Id) || b.machine.Progress().RecodableBytes != 0 {
 		t.Fatalf("with two zones the block lies in %v", b.packOf("a"))
 	}
 }
@@ -310,4 +311,14 @@ func TestOnlyCopiesThatAutoChoseAreRecoded(t *testing.T) {
 	if due := survey(200); len(due.Places) != 1 || due.Places[0].Block.Size != 1 || b.machine.Progress().RecodableBytes != 1 {
 		t.Fatalf("when it is due: %v", due)
 	}
+}
+
+func (b *rig) mostInOneZone(pack *blockpb.Pack) (most int) {
+	inZone := map[string]int{}
+	for _, shard := range pack.Shards {
+		zone := b.machine.stores.ByNode[shard.Node].Zone
+		inZone[zone]++
+		most = max(most, inZone[zone])
+	}
+	return most
 }

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -56,7 +57,7 @@ func TestReplacementsLoseNoPackUnlessMoreStoresFailThanItsParity(t *testing.T) {
 				}
 			},
 			"": func(t *rapid.T) {
-				if pack := b.packOf("a"); beyondParity(pack, func(shard *blockpb.Shard) bool { return sound[shard.String()] == 0 }) {
+				if pack := b.packOf("a"); blocks.BeyondParity(pack, func(shard *blockpb.Shard) bool { return sound[shard.String()] == 0 }) {
 					t.Fatalf("only %v have failed, and %v cannot be read", failed, pack)
 				}
 			},

@@ -178,7 +178,7 @@ func (s step) wrote(lease uint64, changeID []byte, path string) bool {
 // takeBack removes the file that a change wrote at the target, and the deletion of a source that has gone by itself.
 func (s step) takeBack(lease *pb.Lease, changeID []byte, source, target string) {
 	if old := intentAt(s.Rows, lease.Id, target); old.GetFile() != nil && bytes.Equal(old.ChangeId, changeID) {
-		s.release(old.File)
+		s.blocks.Release(old.File)
 		s.replaceIntent(lease, target, old, unlessVoid(&pb.Intent{Deletes: old.Deletes}))
 	}
 	if old := intentAt(s.Rows, lease.Id, source); old.GetDeletes() && s.head().file(source) == nil {

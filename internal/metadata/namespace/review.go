@@ -32,8 +32,8 @@ func (q query) review(ref string, from *pb.Review, work int) (*pb.Reviewed, erro
 	}
 	r, l := &review{guards: from.CloneVT().GetGuards()}, cmp.Or(from.GetCheck().CloneVT(), &pb.StagedCommit{})
 	lease.Transaction.OnConflict, l.Lease = "", lease.Id
-	s := step{Machine: &Machine{header: q.header}, scratch: &scratch{applying: applying{blocks: &q.scratch.blocks, review: r}}}
-	s.Context = apply.Context{Header: q.header, Rows: q.rows, Arena: &s.arena, PieceWork: work, TouchedBlocks: &s.blocks.touched}
+	reviewer := &Machine{header: q.header, pieceWork: work}
+	s := reviewer.newStep(&scratch{applying: applying{review: r}}, apply.Context{Rows: q.rows})
 	b, checkedBefore := s.Budget(), l.ClaimsChecked
 	if s.check(l, lease, b) {
 		for first := checkedBefore; len(r.guards) > 0 && (first || !b.Spent()); first = false {

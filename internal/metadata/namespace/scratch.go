@@ -2,10 +2,9 @@ package namespace
 
 import (
 	"github.com/tidewater-imaging/varve/internal/base/arena"
-	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -15,15 +14,12 @@ type scratch struct {
 	applying
 	arena   arena.Arena
 	decoded decoded
-	touched blockRows
+	blocks  blocks.Step
 	// The entry has yet to write these.
 	unsaved  pb.History
 	answered unsavedOutcomes
-	// These are for the gate.
-	uploadedSizes sets.RowSet[block.Hash, uint32]
-	spentBytes    sets.RowSet[uint64, uint64]
-	packsSeen     sets.RowSet[packName, bool]
-	key           []byte
+	// key is for the rows that are expected.
+	key []byte
 	// small is the plan of the commit that is being made.
 	small plan
 	made  success
@@ -32,9 +28,6 @@ type scratch struct {
 // applying is what holds throughout an entry.
 type applying struct {
 	apply.Context
-	blocks *blockRows
-	// unentered are the blocks that a batch brought, and whose rows still point to older copies, which no store has vouched for.
-	unentered map[block.Hash]bool
 	guardsMet []guardMet
 	// review is set in place of the batch if a query runs a commit's check.
 	review *review
@@ -44,7 +37,7 @@ type applying struct {
 var scratches = poison.Pool{New: func() any { return &scratch{arena: arena.Arena{Brief: true}} }}
 
 func (s *scratch) giveBack() {
-	s.touched.reset()
+	s.blocks.Reset()
 	s.arena.Reset()
 	s.answered.reset()
 	s.small.reset()

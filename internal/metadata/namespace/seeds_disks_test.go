@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
@@ -61,8 +62,8 @@ func (s *sim) packHolding(b *blockpb.Block) *blockpb.Pack {
 	if s.batch.Get(schema.TextKey(schema.Blocks, b.Sha256), row) {
 		s.batch.Get(schema.PackKey(row.Pack), pack)
 	}
-	if stripe, _, sliced := followSlices(pack.Slices, row.Offset); sliced {
-		pack, s.reached["sliced"] = readPack(&s.batch.Reader, stripe.into(&blockpb.PackId{})), true
+	if stripe, _, sliced := blocks.FollowSlices(pack.Slices, row.Offset); sliced {
+		pack, s.reached["sliced"] = blocks.ReadPack(&s.batch.Reader, stripe.Into(&blockpb.PackId{})), true
 	}
 	return pack.Pack
 }
@@ -192,7 +193,7 @@ func (s *sim) relieving(mostBytes uint64) *pb.Command {
 			// At level 0 a pack that has been repaired has a row for each ID in its shards' names, and the others may have ended.
 			own := place.CloneVT()
 			own.Pack.Shards = slices.DeleteFunc(own.Pack.Shards, func(shard *blockpb.Shard) bool {
-				return len(found.Key) == fallbackKeyBytes && !bytes.HasPrefix(found.Key, schema.IDKey(schema.Fallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
+				return len(found.Key) == blocks.FallbackKeyBytes && !bytes.HasPrefix(found.Key, schema.IDKey(schema.Fallbacks, cmp.Or(shard.Replacement, own.Pack.Id)))
 			})
 			s.checkOnDisks(own)
 			s.reachIf(slices.ContainsFunc(place.Pack.Shards, func(shard *blockpb.Shard) bool { return shard.Replacement != nil }), "fallback was repaired")
@@ -213,7 +214,7 @@ func (s *sim) relieveSome() {
 	}
 }
 
-func (s *sim) orderGarbage(shards []Shard) {
+func (s *sim) orderGarbage(shards []blocks.Shard) {
 	for _, shard := range shards {
 		shard.Name.Namespace = s.group
 		s.order(shard.Name)
@@ -239,7 +240,7 @@ func (s *sim) eraseSome() {
 // askVerdicts asks one replica about every shard on the disks, and reports whether any is to be erased.
 func (s *sim) askVerdicts(rows *tables.Reader) (erase bool) {
 	s.disks.written = slices.DeleteFunc(s.disks.written, func(name block.ShardName) bool { return s.disks.shards[name] == nil })
-	for asked := range slices.Chunk(s.disks.written, MaxJudged) {
+	for asked := range slices.Chunk(s.disks.written, blocks.MaxJudged) {
 		judge := &pb.Judge{}
 		for _, name := range asked {
 			judge.Names = name.Append(judge.Names)
@@ -420,21 +421,21 @@ func (s *sim) checkNothingRemains() {
 	s.checkAll()
 	head, references, shards := s.history[s.newest()], map[string]uint64{}, map[string]int{}
 	replacements, recodable, layouts := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	packRows := map[packName]bool{}
+	packRows := map[blocks.PackName]bool{}
 	for _, file := range head.files {
 		for _, b := range file.blocks {
 			pack := s.packHolding(b)
 			references[string(b.Sha256)]++
 			row := &pb.Block{}
 			s.batch.Get(schema.TextKey(schema.Blocks, b.Sha256), row)
-			packRows[nameOf(row.Pack)], packRows[nameOf(pack.Id)] = true, true
-			shards[string(schema.PackKey(pack.Id))], layouts[string(layoutKey(pack))] = len(pack.Shards), true
+			packRows[blocks.NameOf(row.Pack)], packRows[blocks.NameOf(pack.Id)] = true, true
+			shards[string(schema.PackKey(pack.Id))], layouts[string(blocks.LayoutKey(pack))] = len(pack.Shards), true
 			for _, shard := range pack.Shards {
 				if shard.Replacement != nil {
 					replacements[string(schema.PackKey(shard.Replacement))] = true
 				}
 			}
-			if readPack(&s.batch.Reader, pack.Id).RecodableMs != 0 && pack.Scheme.Data == 1 {
+			if blocks.ReadPack(&s.batch.Reader, pack.Id).RecodableMs != 0 && pack.Scheme.Data == 1 {
 				recodable[string(schema.PackKey(pack.Id))] = true
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -272,7 +273,7 @@ func (s *sim) foreseeGate(commit *pb.Commit, held map[string]bool) (g gateForeca
 				old := s.packHolding(b)
 				strong := old != nil && old.Scheme.Parity >= simScheme(commit.Protection, b).Parity
 				if strong && commit.Protection == "" && old.Scheme.Data == 1 && old.Scheme.Parity <= 2 {
-					strong = readPack(&s.batch.Reader, old.Id).RecodableMs != 0 // Under auto, copies must be on their way to a stripe.
+					strong = blocks.ReadPack(&s.batch.Reader, old.Id).RecodableMs != 0 // Under auto, copies must be on their way to a stripe.
 				}
 				g.skips, g.mustSendBytes = true, g.mustSendBytes || !strong || !s.isWhole(old) && !held[string(b.Sha256)]
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -24,7 +25,7 @@ func (s *sim) inspection(q *pb.Inspect) *pb.Inspection {
 
 // repairing does what a planner and its workers do with one inspection. It is nil if all that is left must wait.
 func (s *sim) repairing(faulty bool) *pb.Command {
-	found, repair := s.inspection(&pb.Inspect{Faulty: faulty, MostRank: RankShare, Limit: oneOf[uint32](s, 1, 3, 100)}), &pb.Repair{}
+	found, repair := s.inspection(&pb.Inspect{Faulty: faulty, MostRank: blocks.RankShare, Limit: oneOf[uint32](s, 1, 3, 100)}), &pb.Repair{}
 	if !faulty && len(found.Needs) == 0 && found.Waiting == 0 {
 		return &pb.Command{Op: &pb.Command_Mended{Mended: &pb.Mended{TroubleIndex: found.TroubleIndex}}}
 	}
@@ -74,7 +75,7 @@ func (s *sim) reportSome() {
 		return
 	}
 	name := oneOf(s, s.disks.written...)
-	if written := s.disks.shards[name]; written != nil && placeOf(s.packRow(written.Id), name) == 0 {
+	if written := s.disks.shards[name]; written != nil && blocks.PlaceOf(s.packRow(written.Id), name) == 0 {
 		s.reported = true
 		s.send(&pb.Command{Op: &pb.Command_Report{Report: &pb.Report{Names: name.Append(nil)}}})
 		s.reachIf(s.machine.header.FaultyPacks > 0, "shard faulty")

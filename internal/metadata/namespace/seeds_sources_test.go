@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -150,7 +151,7 @@ func (s *sim) askAboutVersion() {
 	for path, file := range s.history[version].files {
 		for i := 0; i < len(file.blocks) && s.retained(version) && covers(source, path); i++ {
 			want := s.packHolding(file.blocks[i])
-			if !slices.ContainsFunc(got, func(pack *blockpb.Pack) bool { return samePack(pack.Id, want.Id) }) {
+			if !slices.ContainsFunc(got, func(pack *blockpb.Pack) bool { return blocks.SamePack(pack.Id, want.Id) }) {
 				breakf("%q of version %d is not among the references of %q", path, version, source)
 			}
 		}

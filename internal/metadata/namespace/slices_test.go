@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -61,7 +62,7 @@ func (b slicingRig) table(table byte) map[string][]byte {
 
 func (b slicingRig) wantAt(file string, pack *blockpb.Pack, offset uint32) {
 	b.t.Helper()
-	if got := b.locate("", file).Located.Places[0]; !alike(got.Pack, withoutBlocks(pack)) || got.Offset != offset {
+	if got := b.locate("", file).Located.Places[0]; !alike(got.Pack, blocks.WithoutBlocks(pack)) || got.Offset != offset {
 		b.t.Fatalf("%s lies at %v, want offset %d of %v", file, got, offset, pack.Id)
 	}
 }
@@ -136,7 +137,7 @@ func TestAnUploadOfEqualBytesTakesOverFromASlice(t *testing.T) {
 	b.apply(upload)
 	b.audit()
 	b.wantAt("c", upload.GetCommit().Packs[0], 0)
-	if was := b.previousCopies(false)[1].Places[0]; !alike(was.Pack, withoutBlocks(stripe)) || was.Offset != 2 {
+	if was := b.previousCopies(false)[1].Places[0]; !alike(was.Pack, blocks.WithoutBlocks(stripe)) || was.Offset != 2 {
 		t.Fatalf("its previous copy is %v", was)
 	}
 }

@@ -98,10 +98,10 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		if refused := s.refuseLate(lease, commit, id, p, jobs); refused != nil {
 			return refused
 		}
-		if refused := s.gateCommit(commit, lease.Id); refused != nil {
+		if refused := s.blocks.GateCommit(commit, lease.Id); refused != nil {
 			return refused
 		}
-		s.enterCommit(commit)
+		s.blocks.EnterCommit(commit)
 		s.hold(lease, commit)
 		if s.addJobs(lease, jobs); t.Branch && len(jobs) > 0 {
 			jobs[0].CopiesHead = commit.CopiesHead
@@ -293,7 +293,7 @@ func (s step) hold(lease *pb.Lease, commit *pb.Commit) {
 		for _, b := range pack.Blocks {
 			if key := schema.NumberTextKey(schema.Holds, lease.Id, b.Sha256); len(commit.Changes) == 0 && !schema.Marked(s.Rows, key) {
 				s.Batch.Put(key, &pb.Mark{})
-				s.changeBlock(b.Sha256).References++
+				s.blocks.ReferenceBlock(b.Sha256)
 			}
 		}
 	}
@@ -327,7 +327,7 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 		}
 		switch {
 		case t.Kind == pb.Transaction_KIND_LONG:
-			s.release(old.GetFile())
+			s.blocks.Release(old.GetFile())
 			if old.GetSummed() {
 				s.addFile(t, -1, path, old.File)
 			}
@@ -348,7 +348,7 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 			intent = old
 		}
 		intent.Deletes = t.Kind == pb.Transaction_KIND_SPILL && (e.deletes || old.GetDeletes())
-		s.reference(e.after)
+		s.blocks.Reference(e.after)
 		s.replaceIntent(lease, path, old, intent)
 	}
 	return nil
@@ -378,7 +378,7 @@ func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent
 		file := s.head().file(path)
 		tally(l, -1, old, file)
 		tally(l, 1, intent, file)
-		s.noteLate(l, intent)
+		s.blocks.NoteLate(l, intent)
 	}
 }
 

@@ -16,7 +16,6 @@ const (
 	maxCommitting = 256
 	// A commit waits this long for upkeep to mend its packs, and names at most so many at a time.
 	mendPatienceMs = 15_000
-	maxPacksToMend = 256
 	// workPerIntent is about what one costs to check and to fold.
 	workPerIntent = 16
 )
@@ -266,7 +265,7 @@ func (s step) advanceStagedCommit() {
 func (s step) fold(l *pb.StagedCommit, path string, intent *pb.Intent) {
 	s.Batch.Delete(schema.NumberTextKey(schema.Intents, l.Lease, path))
 	if intent.Yields {
-		s.release(intent.File)
+		s.blocks.Release(intent.File)
 		return
 	}
 	before := &pb.File{}

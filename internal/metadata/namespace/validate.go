@@ -2,14 +2,13 @@ package namespace
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
-	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -27,16 +26,6 @@ func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) (done b
 		l.Lease, done = lease.Id, false
 	}
 	return done
-}
-
-// noteLate follows the writing of an intent, which may be nil, that the check will not come upon by itself.
-func (s step) noteLate(l *pb.StagedCommit, intent *pb.Intent) {
-	if s.stores.down > 0 || s.stores.anyReplaced || s.Header.FaultyPacks > 0 {
-		s.packsOf(intent.GetFile(), func(pack *blockpb.Pack) bool {
-			l.Recheck = l.Recheck || beyondParity(pack, s.stores.missing)
-			return !l.Recheck
-		})
-	}
 }
 
 func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) (done bool) {
@@ -67,13 +56,13 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) 
 	}
 	// A commit that is made in this entry, on the newest version, has met no other.
 	arrays, heedsArrays := s.arraysOf(lease), s.heedsArrays(t) && (staged || t.Base != s.Header.Head)
-	for n := 0; intents.Valid() && (n == 0 || !b.Spent()) && len(l.Mend) < maxPacksToMend; n++ {
+	for n := 0; intents.Valid() && (n == 0 || !b.Spent()) && len(l.Mend) < blocks.MaxPacksToMend; n++ {
 		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
 		intents.Next()
 		// A commit that has lost waits for no mending.
 		if s.review == nil && (len(l.Conflicts) == 0 || s.Header.Level < level.Two) {
-			s.findDegraded(l, intent)
+			s.blocks.FindDegraded(l, intent)
 		}
 		// Past a degraded pack it only gathers more to mend, and will come this way again.
 		if len(l.Mend) > 0 {
@@ -119,21 +108,6 @@ func tally(l *pb.StagedCommit, sign int64, intent *pb.Intent, file *pb.File) {
 		l.Bytes += sign * int64(intent.File.GetSize()-file.GetSize())
 		l.Changes += uint64(sign * max(countOf(intent.File), countOf(file)))
 	}
-}
-
-// findDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3), and a copy's that cannot
-// be read (rule 4).
-func (s step) findDegraded(l *pb.StagedCommit, intent *pb.Intent) {
-	if s.stores.down == 0 && !s.stores.anyReplaced && s.Header.FaultyPacks == 0 {
-		return
-	}
-	s.packsOf(intent.File, func(pack *blockpb.Pack) bool {
-		wanting := intent.Uploaded && !s.stores.whole(pack) || beyondParity(pack, s.stores.missing)
-		if wanting && !neverStored(s.Header, pack.Id) && !slices.ContainsFunc(l.Mend, func(id *blockpb.PackId) bool { return samePack(id, pack.Id) }) {
-			l.Mend = append(l.Mend, pack.Id.CloneVT())
-		}
-		return len(l.Mend) < maxPacksToMend
-	})
 }
 
 // checkClaim looks under a claimed folder for a file that has come, changed or gone since the base. One that

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	machine "github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -16,7 +16,7 @@ import (
 
 const (
 	// A fault that does not fit is left to the next read of its shard, or to scrubbing.
-	maxWaitingFaults     = 4 * machine.MaxReported
+	maxWaitingFaults     = 4 * blocks.MaxReported
 	maxFaultyNamespaces  = 64
 	maxRememberedFaults  = 16 << 10
 	faultMemory          = 10 * time.Second
@@ -100,7 +100,7 @@ func (p *Packs) Report(ctx context.Context, group uint64, names []block.ShardNam
 	if ns.Tombstone != nil {
 		return reported, nil
 	}
-	for some := range slices.Chunk(names, machine.MaxReported) {
+	for some := range slices.Chunk(names, blocks.MaxReported) {
 		var asked, needed []byte
 		for _, name := range some {
 			asked = name.Append(asked)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -136,7 +137,7 @@ func (r *rewriter) surveyPacks(ns *clusterpb.Namespace, plan *pb.Survey) (places
 		if bytesOf(places) >= plan.MostBytes/2 || len(places) >= maxMovedBlocks {
 			break
 		}
-		if !namespace.FillsSwap(len(found), bytesOf(found)) {
+		if !blocks.FillsSwap(len(found), bytesOf(found)) {
 			return places, false, nil
 		}
 		for i, place := range found {

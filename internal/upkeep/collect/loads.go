@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -90,7 +90,7 @@ func gather(places []*blockpb.Place, settings *varvepb.Settings, schemeOf func(i
 		scheme, size := schemeOf(i), int(place.Block.GetSize())
 		key, large := [2]uint32{scheme.GetData(), scheme.GetParity()}, block.IsLarge(settings, size)
 		l := filling[key]
-		if l == nil || large || l.bytes+size > packBytes(settings) || namespace.FillsSwap(len(l.places), uint64(l.bytes)) {
+		if l == nil || large || l.bytes+size > packBytes(settings) || blocks.FillsSwap(len(l.places), uint64(l.bytes)) {
 			l = &load{scheme: scheme}
 			if loads = append(loads, l); !large {
 				filling[key] = l

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -142,12 +142,12 @@ func (m *mover) carry(ctx context.Context, ns *clusterpb.Namespace, loads []*loa
 
 // firstPart returns the loads that are written together, and swapped in by one entry.
 func firstPart(loads []*load) []*load {
-	bytes, blocks := 0, 0
+	bytes, count := 0, 0
 	for i, l := range loads {
-		if i > 0 && (bytes+l.bytes > batchBytes || namespace.FillsSwap(blocks+len(l.places)-1, uint64(bytes))) {
+		if i > 0 && (bytes+l.bytes > batchBytes || blocks.FillsSwap(count+len(l.places)-1, uint64(bytes))) {
 			return loads[:i]
 		}
-		bytes, blocks = bytes+l.bytes, blocks+len(l.places)
+		bytes, count = bytes+l.bytes, count+len(l.places)
 	}
 	return loads
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
 
@@ -65,7 +65,7 @@ func (b *outbox) add(to address, names []byte, tallies ...*upkeeppb.Tally) {
 	b.waiting += len(names)/block.ShardNameBytes + len(tallies)
 }
 
-func (b *outbox) addShards(shards []namespace.Shard, provedIn uint32) {
+func (b *outbox) addShards(shards []blocks.Shard, provedIn uint32) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var name [block.ShardNameBytes]byte

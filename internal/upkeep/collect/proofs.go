@@ -6,7 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
 )
 
@@ -20,7 +20,7 @@ const proofLife = 10 * time.Minute
 type proof struct {
 	group, index uint64
 	since        time.Time
-	garbage      []namespace.Shard
+	garbage      []blocks.Shard
 	// tallies count that garbage as dealt with, and so go with it.
 	tallies []storeTally
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/upkeeppb"
@@ -45,12 +46,12 @@ type pusher struct {
 	slice       background.Slice
 
 	// These save allocations.
-	gathered namespace.Garbage
+	gathered blocks.Garbage
 	judge    pb.Judge
 }
 
 type earlyShards struct {
-	shards []namespace.Shard
+	shards []blocks.Shard
 	since  time.Time
 }
 
@@ -96,7 +97,7 @@ func (p *pusher) speakers(group uint64) (nodes []uint32) {
 	return nodes
 }
 
-func (p *pusher) push(group uint64, parts []namespace.Garbage) {
+func (p *pusher) push(group uint64, parts []blocks.Garbage) {
 	speakers, self := p.speakers(group), p.Net.Self().Node
 	if !slices.Contains(speakers, self) {
 		return
@@ -111,7 +112,7 @@ func (p *pusher) push(group uint64, parts []namespace.Garbage) {
 	applied, _ := consensus.AppliedIn(rows)
 	shown := &proof{group: group, index: applied, since: time.Now()}
 	p.proofs = append(p.proofs, shown)
-	erased := map[uint64][]namespace.Shard{}
+	erased := map[uint64][]blocks.Shard{}
 	for _, shard := range p.order(rows, shown, garbage.Dropped) {
 		if slices.Contains(garbage.Ended, shard.Name.Lease) {
 			erased[shard.Name.Lease] = append(erased[shard.Name.Lease], shard)
@@ -126,18 +127,18 @@ func (p *pusher) push(group uint64, parts []namespace.Garbage) {
 	}
 }
 
-func holderOf(shard namespace.Shard) transport.Peer {
+func holderOf(shard blocks.Shard) transport.Peer {
 	return transport.Peer{Node: shard.Node, Incarnation: shard.Incarnation}
 }
 
 // gather joins what a group's entries have let go, and completes the names. It is good until the next call.
-func (p *pusher) gather(group uint64, parts []namespace.Garbage) *namespace.Garbage {
+func (p *pusher) gather(group uint64, parts []blocks.Garbage) *blocks.Garbage {
 	g := &p.gathered
 	g.Dropped, g.Early, g.Ended = g.Dropped[:0], g.Early[:0], g.Ended[:0]
 	for _, part := range parts {
 		g.Dropped, g.Early, g.Ended = append(g.Dropped, part.Dropped...), append(g.Early, part.Early...), append(g.Ended, part.Ended...)
 	}
-	for _, shards := range [...][]namespace.Shard{g.Dropped, g.Early} {
+	for _, shards := range [...][]blocks.Shard{g.Dropped, g.Early} {
 		for i := range shards {
 			shards[i].Name.Namespace = group
 		}
@@ -146,7 +147,7 @@ func (p *pusher) gather(group uint64, parts []namespace.Garbage) *namespace.Garb
 }
 
 // order has those shards erased that the rows prove to be garbage, and returns them in the same memory.
-func (p *pusher) order(rows *tables.Reader, shown *proof, shards []namespace.Shard) (erased []namespace.Shard) {
+func (p *pusher) order(rows *tables.Reader, shown *proof, shards []blocks.Shard) (erased []blocks.Shard) {
 	erased, judge := shards[:0], &p.judge
 	for some := range slices.Chunk(shards, namesPerQuestion) {
 		p.slice.GiveWay()
@@ -170,13 +171,13 @@ func (p *pusher) order(rows *tables.Reader, shown *proof, shards []namespace.Sha
 }
 
 // tally tells each store how many shards of an ended lease are accounted for.
-func (p *pusher) tally(rows *tables.Reader, shown *proof, lease block.ShardName, erased []namespace.Shard) {
+func (p *pusher) tally(rows *tables.Reader, shown *proof, lease block.ShardName, erased []blocks.Shard) {
 	counts := map[transport.Peer]uint32{}
 	for _, shard := range erased {
 		counts[holderOf(shard)]++
 	}
 	seen := 0
-	for shard := range namespace.ShardsUnder(rows, lease.Lease) {
+	for shard := range blocks.ShardsUnder(rows, lease.Lease) {
 		if seen++; seen%namesPerQuestion == 0 {
 			p.slice.GiveWay()
 		}
@@ -187,7 +188,7 @@ func (p *pusher) tally(rows *tables.Reader, shown *proof, lease block.ShardName,
 	}
 }
 
-func (p *pusher) keepEarly(shards []namespace.Shard) {
+func (p *pusher) keepEarly(shards []blocks.Shard) {
 	for _, shard := range shards[:min(len(shards), maxEarlyShards-p.earlyShards)] {
 		waiting := p.early[leaseOf(shard.Name)]
 		if waiting == nil {
@@ -200,14 +201,14 @@ func (p *pusher) keepEarly(shards []namespace.Shard) {
 }
 
 // takeEarly returns each shard once, though a command that is sent again lets it go again.
-func (p *pusher) takeEarly(lease block.ShardName) []namespace.Shard {
+func (p *pusher) takeEarly(lease block.ShardName) []blocks.Shard {
 	waiting := p.early[lease]
 	if waiting == nil {
 		return nil
 	}
 	delete(p.early, lease)
 	p.earlyShards -= len(waiting.shards)
-	slices.SortFunc(waiting.shards, func(a, b namespace.Shard) int { return a.Name.Compare(b.Name) })
+	slices.SortFunc(waiting.shards, func(a, b blocks.Shard) int { return a.Name.Compare(b.Name) })
 	return slices.Compact(waiting.shards)
 }
 

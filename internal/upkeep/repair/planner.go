@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/storage/leases"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -182,7 +182,7 @@ func (p *planner) mostUrgent(now time.Time) (of *search, first *pass) {
 	return of, first
 }
 
-func ofOutage(rank uint32) bool { return rank >= namespace.RankOutage && rank < namespace.RankDrain }
+func ofOutage(rank uint32) bool { return rank >= blocks.RankOutage && rank < blocks.RankDrain }
 
 func (p *planner) inspect(ctx context.Context, group uint64, query *pb.Inspect) (*pb.Inspection, error) {
 	answer, err := p.ask(ctx, group, &pb.Query{Op: &pb.Query_Inspect{Inspect: query}})

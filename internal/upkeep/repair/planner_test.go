@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -155,7 +155,7 @@ func TestANewStoreGetsTheShardsThatItIsOwed(t *testing.T) {
 	r.startLeader(time.Hour)
 	r.awaitMended(ns)
 	r.wantWhole(ns)
-	if got, owed := r.heldBy(ns, newcomer), answer.Inspection.Counts[namespace.RankShare]; uint64(got) != owed {
+	if got, owed := r.heldBy(ns, newcomer), answer.Inspection.Counts[blocks.RankShare]; uint64(got) != owed {
 		t.Errorf("it has %d shards, and was owed %d", got, owed)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
@@ -205,7 +206,7 @@ func (r *rig) awaitTold() {
 			must(r.t, err)
 			defer rows.Close()
 			// Rows that are ahead of the progress would make the news seem old.
-			return namespace.Concerns(rows, news) || namespace.Answer(rows, &pb.Query{Op: &pb.Query_Census{}}, 0).Counted.NodesEpoch != led.NodesEpoch
+			return blocks.Concerns(rows, news) || namespace.Answer(rows, &pb.Query{Op: &pb.Query_Census{}}, 0).Counted.NodesEpoch != led.NodesEpoch
 		})
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -151,7 +151,7 @@ func (s *search) takeTally(p *pass, t tally, now time.Time) (stuck bool) {
 }
 
 // optional reports whether needs of a rank count as done if they cannot be placed.
-func optional(rank uint32) bool { return rank == namespace.RankShare }
+func optional(rank uint32) bool { return rank == blocks.RankShare }
 
 func (s *search) needs() (sum uint64) {
 	for _, needs := range s.outstanding {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -96,7 +96,7 @@ func TestAPassKeepsItsPlaceThroughNewsAndThenGoesRoundAgain(t *testing.T) {
 }
 
 func TestOnlyOptionalMovesCountAsDoneWhenTheyHaveNoPlace(t *testing.T) {
-	for rank, want := range map[uint32]bool{1: false, namespace.RankDrain: false, namespace.RankCrowded: false, namespace.RankShare: true} {
+	for rank, want := range map[uint32]bool{1: false, blocks.RankDrain: false, blocks.RankCrowded: false, blocks.RankShare: true} {
 		s := newStory()
 		s.counts(&pb.Inspection{Counts: map[uint32]uint64{rank: 1}})
 		s.finishes(tally{})
@@ -108,13 +108,13 @@ func TestOnlyOptionalMovesCountAsDoneWhenTheyHaveNoPlace(t *testing.T) {
 
 func TestWhatAnUrgentPassLeftIsFoundWhileALessUrgentOneWaitsForItsTurn(t *testing.T) {
 	s := newStory()
-	s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 100, namespace.RankShare: 5000}})
+	s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 100, blocks.RankShare: 5000}})
 	// It passes over 10 packs that a batch of the other pass has taken, and those are no failures.
 	s.finishes(tally{made: 90})
 	if !s.wantsCount(s.now) {
 		t.Fatal("no count follows until the new node has its share")
 	}
-	if s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 10, namespace.RankShare: 5000}}); s.mostUrgent(s.now).rank != 2 {
+	if s.counts(&pb.Inspection{Counts: map[uint32]uint64{2: 10, blocks.RankShare: 5000}}); s.mostUrgent(s.now).rank != 2 {
 		t.Error("the packs that were left do not go first")
 	}
 }
@@ -159,7 +159,7 @@ func TestAnOutageThatHasUsedItsShareHoldsUpNoLossAndIsCalledOffByOneCount(t *tes
 	s, p := newStory(), newPlanner(Config{LeaseLife: leaseLife})
 	defer p.leases.Close()
 	p.turns = []*search{s.search}
-	s.counts(&pb.Inspection{Counts: map[uint32]uint64{namespace.RankOutage: 150_000}})
+	s.counts(&pb.Inspection{Counts: map[uint32]uint64{blocks.RankOutage: 150_000}})
 	pages := 0
 	for end := s.now.Add(time.Minute); s.now.Before(end); s.now = s.now.Add(time.Millisecond) {
 		if _, next := p.mostUrgent(s.now); next != nil {
@@ -171,8 +171,8 @@ func TestAnOutageThatHasUsedItsShareHoldsUpNoLossAndIsCalledOffByOneCount(t *tes
 		t.Errorf("an outage is repaired at %d packs a second", perSecond)
 	}
 	s.news.troubleIndex++
-	s.counts(&pb.Inspection{Counts: map[uint32]uint64{namespace.RankOutage: 150_000, 2: 1}})
-	p.charge(s.now, namespace.RankOutage, time.Second)
+	s.counts(&pb.Inspection{Counts: map[uint32]uint64{blocks.RankOutage: 150_000, 2: 1}})
+	p.charge(s.now, blocks.RankOutage, time.Second)
 	if _, next := p.mostUrgent(s.now); next == nil || next.rank != 2 {
 		t.Errorf("the next page is of %+v", next)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -195,7 +195,7 @@ func (w *worker) dispatch(ctx context.Context) (waiting, broke bool) {
 	w.waiting = slices.DeleteFunc(w.waiting, func(b *request) bool {
 		expired := now.After(b.expiresAt)
 		for !blocked && !expired && b.started < len(b.Jobs) {
-			broke = w.budget.wait(now) > 0 || b.Rank >= namespace.RankOutage && w.moveBudget.wait(now) > 0
+			broke = w.budget.wait(now) > 0 || b.Rank >= blocks.RankOutage && w.moveBudget.wait(now) > 0
 			if blocked = broke || !w.hasRoom(b); !blocked {
 				w.start(ctx, b, now)
 			}
@@ -292,7 +292,7 @@ func (w *worker) start(ctx context.Context, b *request, now time.Time) {
 			float64(cost) < w.budget.perSecond*handfulTime.Seconds()
 	}
 	w.budget.spend(now, float64(cost))
-	if b.Rank >= namespace.RankOutage {
+	if b.Rank >= blocks.RankOutage {
 		w.moveBudget.spend(now, float64(cost))
 	}
 	jobs := b.Jobs[first:b.started]

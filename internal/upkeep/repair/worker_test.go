@@ -10,7 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -85,10 +85,10 @@ func ranksWaiting(w *worker) (ranks []uint32) {
 func TestAWorkerSpendsItsBudgetOnTheLowestRankWheneverItCame(t *testing.T) {
 	d := newDesk(t)
 	w := d.idleWorker()
-	for _, rank := range []uint32{2, namespace.RankDrain, 1, 0, 2} {
+	for _, rank := range []uint32{2, blocks.RankDrain, 1, 0, 2} {
 		d.hand(w, d.batch(rank, 1))
 	}
-	for want := []uint32{1, 2, 2, namespace.RankDrain}; len(want) > 0; want = want[1:] {
+	for want := []uint32{1, 2, 2, blocks.RankDrain}; len(want) > 0; want = want[1:] {
 		w.budget = allowance{perSecond: 1}
 		if w.dispatch(t.Context()); !slices.Equal(ranksWaiting(w), want) {
 			t.Fatalf("with budget for one job, ranks %v are left, want %v", ranksWaiting(w), want)
@@ -138,7 +138,7 @@ func TestSmallShardsArePacedAndWhatMissesItsTurnComesBackUnwritten(t *testing.T)
 	for name, c := range map[string]struct {
 		rank      uint32
 		perSecond int
-	}{"repairs": {1, 4}, "moves": {namespace.RankDrain, 4 / moveShare}} {
+	}{"repairs": {1, 4}, "moves": {blocks.RankDrain, 4 / moveShare}} {
 		t.Run(name, func(t *testing.T) {
 			d := newDesk(t)
 			b := d.batch(c.rank, 50)

@@ -5,7 +5,10 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// DataFormat is that of the leader which logged an entry. Level 0 has entries of formats 2.10, 3.10 and 4.10.
+// Format 4.10 took over the directories of 2.10 and 3.10 as they were. So level 0 has their rows, and until a replica's first
+// checkpoint also their entries. This file, OldTimes and each use of LoggedBefore can go when level 0 does.
+
+// DataFormat is that of the leader which logged an entry.
 type DataFormat int
 
 const (

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
@@ -9,24 +9,24 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// swap is how upkeep moves blocks: by compare-and-swap, through the same gate (rule 6).
-func (s step) swap(swap *pb.Swap) *pb.Result {
-	if err := s.checkPacks(swap.GetPacks()); err != nil {
+// Swap is how upkeep moves blocks: by compare-and-swap, through the same gate (rule 6).
+func (s *Step) Swap(swap *pb.Swap) *pb.Result {
+	if err := s.CheckPacks(swap.GetPacks()); err != nil {
 		return apply.Failed(err)
 	}
 	for _, pack := range swap.GetPacks() {
 		for _, b := range pack.Blocks {
-			n := len(s.blocks.sources)
+			n := len(s.known.sources)
 			if n == len(swap.From) {
 				return apply.Failed(errs.New(errs.Invalid, "a swap must say where each block was read"))
 			}
-			s.blocks.sources = append(s.blocks.sources, source{block: b, from: nameOf(swap.From[n])})
+			s.known.sources = append(s.known.sources, source{block: b, from: NameOf(swap.From[n])})
 		}
 	}
 	if refused := s.gate(swap.GetPacks(), func(pack *blockpb.Pack) (*block.Scheme, error) { return pack.Scheme, nil }); refused != nil {
 		return refused
 	}
-	result, sources := &pb.Result{}, s.blocks.sources
+	result, sources := &pb.Result{}, s.known.sources
 	s.readSources(sources)
 	for _, pack := range swap.GetPacks() {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
@@ -41,27 +41,27 @@ func (s step) swap(swap *pb.Swap) *pb.Result {
 }
 
 // readSources reads the rows that say whether blocks still lie where they were read: their packs', or failing that their own.
-func (s step) readSources(sources []source) {
+func (s *Step) readSources(sources []source) {
 	if s.Header.Level >= level.One {
 		s.proveSources(sources)
 	}
 	for _, each := range sources {
 		if each.pack == nil {
-			s.blocks.unread(each.block.Sha256)
+			s.known.unread(each.block.Sha256)
 		}
 	}
-	s.blocks.readAll(s.Rows)
+	s.known.readAll(s.Rows)
 }
 
 // swapBlock moves a block to an offset in a new pack, and returns the row of the pack that it leaves, or nil if it stays.
-func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *pb.Result) (old *packRow) {
+func (s *Step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *pb.Result) (old *packRow) {
 	b := from.block
 	// A row that this entry has read already would not learn of a slice.
-	bySlice := from.pack != nil && pack.Scheme.Data > 1 && s.blocks.blocks.Find(block.Hash(b.Sha256)) == nil
+	bySlice := from.pack != nil && pack.Scheme.Data > 1 && s.known.blocks.Find(block.Hash(b.Sha256)) == nil
 	if bySlice {
 		old = from.pack
-	} else if row := s.blocks.get(s.Rows, b.Sha256); row != nil && !samePack(row.Pack, pack.Id) && row.Size == b.Size {
-		old = s.blocks.namedPack(s.Rows, nameOf(row.Pack))
+	} else if row := s.known.Get(s.Rows, b.Sha256); row != nil && !SamePack(row.Pack, pack.Id) && row.Size == b.Size {
+		old = s.known.namedPack(s.Rows, NameOf(row.Pack))
 	}
 	switch {
 	case old == nil || !old.living() || old.name != from.from || old.parity > pack.Scheme.Parity:
@@ -70,9 +70,9 @@ func (s step) swapBlock(from source, pack *blockpb.Pack, offset uint32, result *
 		result.HeldBack = true
 		return nil
 	case bySlice:
-		s.blocks.addSlice(old, slice{offset: from.offset, length: b.Size, stripe: nameOf(pack.Id), stripeOffset: offset})
-		s.blocks.take(from.pack, b.Size, 0)
-		s.blocks.noteMove(b, from.pack, from.offset, nameOf(pack.Id))
+		s.known.addSlice(old, slice{offset: from.offset, length: b.Size, stripe: NameOf(pack.Id), stripeOffset: offset})
+		s.known.take(from.pack, b.Size, 0)
+		s.known.noteMove(b, from.pack, from.offset, NameOf(pack.Id))
 	default:
 		s.point(b, pack, offset)
 	}

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"cmp"
@@ -39,14 +39,15 @@ func appendShards(to []Shard, id *blockpb.PackId, shards []*blockpb.Shard) []Sha
 	return to
 }
 
-func (g *Garbage) addEarly(packs ...*blockpb.Pack) {
+// AddEarly takes packs that have failed to enter.
+func (g *Garbage) AddEarly(packs ...*blockpb.Pack) {
 	for _, pack := range packs {
 		g.Early = appendShards(g.Early, pack.GetId(), pack.GetShards())
 	}
 }
 
 // unname follows a pack's row ceasing to name some shards, while it keeps others.
-func (s step) unname(dropped, kept []flatShard) {
+func (s *Step) unname(dropped, kept []flatShard) {
 	for _, shard := range dropped {
 		sibling := func(other flatShard) bool { return other.replaced && other.namedBy == shard.namedBy }
 		if shard.replaced && !slices.ContainsFunc(kept, sibling) {
@@ -57,7 +58,7 @@ func (s step) unname(dropped, kept []flatShard) {
 }
 
 // addGarbage makes garbage of some shards that their pack's row does not name, unless a fallback keeps them.
-func (s step) addGarbage(shards []flatShard) {
+func (s *Step) addGarbage(shards []flatShard) {
 	fallbacks, open := fallbackFinder{rows: s.Rows, header: s.Header}, false
 	for i := range shards {
 		shard := Shard{shards[i].name(), shards[i].node, shards[i].incarnation}
@@ -74,16 +75,9 @@ func (s step) addGarbage(shards []flatShard) {
 	}
 }
 
-// TakeGarbage returns what has been let go since the last call.
-func (m *Machine) TakeGarbage() Garbage {
-	garbage := m.garbage
-	m.garbage = Garbage{}
-	return garbage
-}
-
-// judge gives rule 5's verdicts, from one applied state. A lease's ID is the index that opened it, so one
+// Judge gives rule 5's verdicts, from one applied state. A lease's ID is the index that opened it, so one
 // at or below the applied index that is not open has ended, and nothing written under it can enter again.
-func judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error) {
+func Judge(rows *tables.Reader, h *pb.Header, names []byte) ([]pb.Verdict, error) {
 	if len(names)%block.ShardNameBytes != 0 || len(names) > MaxJudged*block.ShardNameBytes {
 		return nil, errs.New(errs.Invalid, "a verdict is given on at most %d whole names", MaxJudged)
 	}
@@ -122,8 +116,8 @@ func findShard(rows *tables.Reader, name block.ShardName) (*pb.Pack, *blockpb.Sh
 }
 
 // packNameOf returns the ID, of a pack or a replacement, that a shard is named by.
-func packNameOf(name block.ShardName) packName {
-	return packName{name.Lease, name.Writer, name.Serial / block.MaxSends}
+func packNameOf(name block.ShardName) PackName {
+	return PackName{name.Lease, name.Writer, name.Serial / block.MaxSends}
 }
 
 // shardFinder reads the rows once for neighbouring shards of one ID. What it finds is good until the next call.
@@ -142,7 +136,7 @@ type namingPack struct {
 	shards []flatShard
 }
 
-func (f *shardFinder) read(p *namingPack, name packName) (found bool) {
+func (f *shardFinder) read(p *namingPack, name PackName) (found bool) {
 	f.key = name.appendTo(append(f.key[:0], schema.Packs))
 	row, found := f.rows.Value(f.key)
 	p.row = append(p.row[:0], row...)
@@ -175,12 +169,12 @@ func (f *shardFinder) find(name block.ShardName) (*flatPack, int) {
 	return nil, -1
 }
 
-func (f *shardFinder) seekHost(id packName) {
+func (f *shardFinder) seekHost(id PackName) {
 	f.key, f.sought = id.appendTo(append(f.key[:0], schema.Replacements)), true
 	if row, found := f.rows.Value(f.key); found {
 		var host blockpb.PackId
-		if f.rows.Fail(host.UnmarshalVT(row)); !f.read(&f.host, nameOf(&host)) {
-			f.rows.Fail(errNoPackRow(nameOf(&host)))
+		if f.rows.Fail(host.UnmarshalVT(row)); !f.read(&f.host, NameOf(&host)) {
+			f.rows.Fail(errNoPackRow(NameOf(&host)))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"bytes"
@@ -18,14 +18,14 @@ import (
 // slice is a range of a pack that lies in a stripe.
 type slice struct {
 	offset, length uint32
-	stripe         packName
+	stripe         PackName
 	stripeOffset   uint32
 }
 
 const sliceBytes = 3*4 + schema.PackIDBytes
 
-func parsePackName(b []byte) packName {
-	return packName{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
+func parsePackName(b []byte) PackName {
+	return PackName{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:]), binary.BigEndian.Uint64(b[16:])}
 }
 
 func sliceAt(all []byte, i int) slice {
@@ -45,22 +45,22 @@ func slicesUpTo(all []byte, offset uint32) int {
 	return sort.Search(len(all)/sliceBytes, func(i int) bool { return binary.BigEndian.Uint32(all[i*sliceBytes:]) > offset })
 }
 
-// followSlices returns where a byte of a pack lies, if it has been re-coded.
-func followSlices(all []byte, offset uint32) (stripe packName, stripeOffset uint32, sliced bool) {
+// FollowSlices returns where a byte of a pack lies, if it has been re-coded.
+func FollowSlices(all []byte, offset uint32) (stripe PackName, stripeOffset uint32, sliced bool) {
 	if n := slicesUpTo(all, offset); n > 0 {
 		s := sliceAt(all, n-1)
 		return s.stripe, s.stripeOffset + offset - s.offset, offset-s.offset < s.length
 	}
-	return packName{}, 0, false
+	return PackName{}, 0, false
 }
 
 func isSliced(row *packRow, offset uint32) bool {
-	_, _, sliced := followSlices(row.slices, offset)
+	_, _, sliced := FollowSlices(row.slices, offset)
 	return sliced
 }
 
 // addSlice keeps them in order, and joins one to its neighbour where the two lie end to end in a stripe too.
-func (known *blockRows) addSlice(row *packRow, s slice) {
+func (known *Cache) addSlice(row *packRow, s slice) {
 	row.slicedBytes += s.length
 	n := slicesUpTo(row.slices, s.offset)
 	if n > 0 {
@@ -77,7 +77,7 @@ func (known *blockRows) addSlice(row *packRow, s slice) {
 }
 
 // unslice follows blocks' rows ceasing to lead through a pack's slices.
-func (s step) unslice(row *packRow, blockBytes uint32) {
+func (s *Step) unslice(row *packRow, blockBytes uint32) {
 	if blockBytes > row.slicedBytes {
 		s.Rows.Fail(errors.New("the slices of a pack lose more than they had"))
 	} else if row.slicedBytes -= blockBytes; row.slicedBytes == 0 {
@@ -97,7 +97,7 @@ func noneIsDead(row *packRow) bool {
 // source is where one of a swap's blocks was read. Its pack is set if the block is sure to lie there still, and may be sliced.
 type source struct {
 	block  *blockpb.Block
-	from   packName
+	from   PackName
 	pack   *packRow
 	offset uint32
 	// next is the place of the next that was read in the same pack, or 0.
@@ -105,24 +105,24 @@ type source struct {
 }
 
 // proveSources goes through the packs that a swap's blocks were read in.
-func (s step) proveSources(sources []source) {
+func (s *Step) proveSources(sources []source) {
 	for i, each := range sources {
-		from := s.blocks.unreadPack(each.from)
+		from := s.known.unreadPack(each.from)
 		if from.lastSource == 0 {
-			s.Rows.Expect(s.blocks.packKey(each.from))
+			s.Rows.Expect(s.known.packKey(each.from))
 		} else {
 			sources[from.lastSource-1].next = uint32(i)
 		}
 		from.lastSource = uint32(i + 1)
 	}
 	for i, each := range sources {
-		if from := s.blocks.unreadPack(each.from); !from.examined {
-			run := append(s.blocks.memory.run[:0], &sources[i])
+		if from := s.known.unreadPack(each.from); !from.examined {
+			run := append(s.known.memory.run[:0], &sources[i])
 			for next := each.next; next != 0; next = sources[next].next {
 				run = append(run, &sources[next])
 			}
-			from.examined, s.blocks.memory.run = true, run
-			if s.blocks.loadPack(s.Rows, from); from.recodableMs != 0 && s.proveLive(from, run) {
+			from.examined, s.known.memory.run = true, run
+			if s.known.loadPack(s.Rows, from); from.recodableMs != 0 && s.proveLive(from, run) {
 				for _, proven := range run {
 					proven.pack = from
 				}
@@ -134,7 +134,7 @@ func (s step) proveSources(sources []source) {
 // proveLive is the comparison of rule 6 for the blocks that were read in one pack, without their own rows. No block ever
 // joins a pack that has a row. So they all lie there still if none of its blocks is dead, or if they add up to its live
 // bytes and all its other blocks are dead.
-func (s step) proveLive(from *packRow, run []*source) bool {
+func (s *Step) proveLive(from *packRow, run []*source) bool {
 	runBytes, allLive := uint64(0), noneIsDead(from)
 	for _, each := range run {
 		runBytes += uint64(each.block.Size)
@@ -142,14 +142,14 @@ func (s step) proveLive(from *packRow, run []*source) bool {
 	if !allLive && runBytes != uint64(from.liveBytes) {
 		return false
 	}
-	unsliced := s.blocks.memory.listed[:0]
-	for b := range blocksIn(s.Rows, s.blocks.readContents(s.Rows, from)) {
+	unsliced := s.known.memory.listed[:0]
+	for b := range blocksIn(s.Rows, s.known.readContents(s.Rows, from)) {
 		if !isSliced(from, b.offset) {
 			unsliced = append(unsliced, b)
 		}
 	}
-	s.blocks.memory.listed = unsliced
-	isLeft := func(b listedBlock) bool { return b.hash != nil && s.blocks.liesAt(s.Rows, b.hash, from.name, b.offset) }
+	s.known.memory.listed = unsliced
+	isLeft := func(b listedBlock) bool { return b.hash != nil && s.known.liesAt(s.Rows, b.hash, from.name, b.offset) }
 	return strikeOff(unsliced, run) && (allLive || !slices.ContainsFunc(unsliced, isLeft))
 }
 

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"cmp"
@@ -50,7 +50,7 @@ func (states storeStates) search(node uint32) storeState {
 	return storeState{}
 }
 
-func (s step) checkReceipts(pack *blockpb.Pack) error {
+func (s *Step) checkReceipts(pack *blockpb.Pack) error {
 	if len(pack.Shards) != block.Width(pack.Scheme) {
 		return fmt.Errorf("a pack has %d of its %d shards", len(pack.Shards), block.Width(pack.Scheme))
 	}
@@ -64,7 +64,7 @@ func (s step) checkReceipts(pack *blockpb.Pack) error {
 }
 
 // checkReceipt reports why a shard cannot join some others of its pack.
-func (s *stores) checkReceipt(shard *blockpb.Shard, others []*blockpb.Shard, zoneLimit int) error {
+func (s *Stores) checkReceipt(shard *blockpb.Shard, others []*blockpb.Shard, zoneLimit int) error {
 	store := s.states.of(shard.Node)
 	switch {
 	case !store.serves:
@@ -91,7 +91,7 @@ func (s *stores) checkReceipt(shard *blockpb.Shard, others []*blockpb.Shard, zon
 		}
 	}
 	if inZone > zoneLimit {
-		return fmt.Errorf("zone %s has more than %d shards of a pack", s.byNode[shard.Node].Zone, zoneLimit)
+		return fmt.Errorf("zone %s has more than %d shards of a pack", s.ByNode[shard.Node].Zone, zoneLimit)
 	}
 	return nil
 }

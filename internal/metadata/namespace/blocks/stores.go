@@ -1,6 +1,7 @@
-package namespace
+package blocks
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
@@ -10,29 +11,30 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// stores is what the log has been told of nodes. The gate goes by this and never by the map, so that
+// Stores is what the log has been told of nodes. The gate goes by this and never by the map, so that
 // a pack and the loss of one of its nodes have one order (rule 3).
-type stores struct {
-	byNode map[uint32]*pb.Store
+type Stores struct {
+	ByNode map[uint32]*pb.Store
 	states storeStates
 	protection.Spread
 	// anyReplaced is set once some node has come back without its disk.
 	anyReplaced bool
 	down        int
-	// crashIndex is the newest of the stores that are up.
-	crashIndex uint64
+	// CrashIndex is the newest of the stores that are up.
+	CrashIndex uint64
 }
 
-func newStores(told []*pb.Store) stores {
-	s := stores{byNode: map[uint32]*pb.Store{}}
+func newStores(told []*pb.Store) Stores {
+	s := Stores{ByNode: map[uint32]*pb.Store{}}
 	for _, store := range told {
-		s.byNode[store.Node] = store
+		s.ByNode[store.Node] = store
 	}
 	s.count()
 	return s
 }
 
-func loadStores(rows *tables.Reader) stores {
+// LoadStores resumes from the rows.
+func LoadStores(rows *tables.Reader) Stores {
 	var told []*pb.Store
 	cursor := rows.ScanPrefix(schema.TableKey(schema.Stores))
 	defer cursor.Close()
@@ -43,20 +45,20 @@ func loadStores(rows *tables.Reader) stores {
 	return newStores(told)
 }
 
-// count brings all else up to date with byNode.
-func (s *stores) count() {
+// count brings all else up to date with ByNode.
+func (s *Stores) count() {
 	type machine struct {
 		zone, name string
 		node       uint32
 	}
-	*s = stores{byNode: s.byNode, states: statesOf(s.byNode), Spread: protection.Spread{ByZone: map[string]int{}}}
+	*s = Stores{ByNode: s.ByNode, states: statesOf(s.ByNode), Spread: protection.Spread{ByZone: map[string]int{}}}
 	machines := map[machine]bool{}
-	for _, store := range s.byNode {
+	for _, store := range s.ByNode {
 		s.anyReplaced = s.anyReplaced || store.Incarnation > 1
 		if store.Down {
 			s.down++
 		} else {
-			s.crashIndex = max(s.crashIndex, store.CrashIndex)
+			s.CrashIndex = max(s.CrashIndex, store.CrashIndex)
 		}
 		m := machine{zone: store.Zone, name: store.Machine}
 		if m.name == "" {
@@ -76,8 +78,8 @@ func (s *stores) count() {
 
 func staying(store *pb.Store) bool { return !store.Absent && !store.WrittenOff && !store.Draining }
 
-func (s *stores) stayingBeside(newcomer *pb.Store) (count uint64) {
-	for _, store := range s.byNode {
+func (s *Stores) stayingBeside(newcomer *pb.Store) (count uint64) {
+	for _, store := range s.ByNode {
 		if store.Node != newcomer.Node && store.Cell == newcomer.Cell && staying(store) {
 			count++
 		}
@@ -89,9 +91,10 @@ func sameMachine(a, b *pb.Store) bool {
 	return a.Node == b.Node || a.Machine != "" && a.Machine == b.Machine
 }
 
-func (s step) tellStores(tell *pb.TellStores) *pb.Result {
+// TellStores takes news of nodes from the map. What is older than the rows is passed over.
+func (s *Step) TellStores(tell *pb.TellStores) *pb.Result {
 	for _, store := range tell.GetStores() {
-		if old := s.stores.byNode[store.Node]; (old == nil || old.Epoch < store.Epoch) && mayFollow(old, store) {
+		if old := s.stores.ByNode[store.Node]; (old == nil || old.Epoch < store.Epoch) && mayFollow(old, store) {
 			s.learn(old, store)
 		}
 	}
@@ -108,7 +111,7 @@ func mayFollow(old, store *pb.Store) bool {
 }
 
 // learn takes news of a node, and notes what it may call for. Being noted here is what queues repair.
-func (s step) learn(old, store *pb.Store) {
+func (s *Step) learn(old, store *pb.Store) {
 	h := s.Header
 	if old.GetIncarnation() != store.Incarnation {
 		// A new disk inherits nothing.
@@ -129,7 +132,7 @@ func (s step) learn(old, store *pb.Store) {
 		h.TroubleIndex = s.Index
 	}
 	if moved && store.Layouts > 0 && (store.Down || store.Incarnation > 1) {
-		s.recheckStagedCommit()
+		s.RecheckStagedCommit()
 	}
 	s.putStore(store)
 }
@@ -157,37 +160,31 @@ func Concerns(rows *tables.Reader, news []*pb.Store) bool {
 	})
 }
 
-func (s step) putStore(store *pb.Store) {
-	s.stores.byNode[store.Node] = store
+func (s *Step) putStore(store *pb.Store) {
+	s.stores.ByNode[store.Node] = store
 	s.Batch.Put(schema.NumberKey(schema.Stores, uint64(store.Node)), store)
 }
 
-// recheckStagedCommit follows a loss, after which packs that a commit has already found whole may be so no longer.
-func (s step) recheckStagedCommit() {
-	if l := s.Header.StagedCommit; l != nil && l.Version == 0 {
-		s.Header.StagedCommit = &pb.StagedCommit{Lease: l.Lease, Stale: l.Stale}
-	}
-}
-
 // gone reports whether a shard's disk is known never to come back.
-func (s *stores) gone(shard *blockpb.Shard) bool {
+func (s *Stores) gone(shard *blockpb.Shard) bool {
 	return s.states.of(shard.Node).incarnation > shard.Incarnation
 }
 
 // lost reports whether a shard is gone or faulty.
-func (s *stores) lost(shard *blockpb.Shard) bool { return shard.Faulty || s.gone(shard) }
+func (s *Stores) lost(shard *blockpb.Shard) bool { return shard.Faulty || s.gone(shard) }
 
 // missing reports whether a shard is lost, or on a node that is down.
-func (s *stores) missing(shard *blockpb.Shard) bool {
+func (s *Stores) missing(shard *blockpb.Shard) bool {
 	return s.lost(shard) || s.states.of(shard.Node).down
 }
 
-func (s *stores) whole(pack *blockpb.Pack) bool {
+// Whole reports whether no shard of a pack is missing.
+func (s *Stores) Whole(pack *blockpb.Pack) bool {
 	return !slices.ContainsFunc(pack.GetShards(), s.missing)
 }
 
-// beyondParity reports whether the pack has more such shards than it can do without.
-func beyondParity(pack *blockpb.Pack, such func(*blockpb.Shard) bool) bool {
+// BeyondParity reports whether the pack has more such shards than it can do without.
+func BeyondParity(pack *blockpb.Pack, such func(*blockpb.Shard) bool) bool {
 	return countShards(pack, such) > pack.GetScheme().GetParity()
 }
 
@@ -198,4 +195,16 @@ func countShards(pack *blockpb.Pack, such func(*blockpb.Shard) bool) (count uint
 		}
 	}
 	return count
+}
+
+// DoubtStores has the rows checked against every store, as after its crash: they may name shards that the lost log has had erased.
+func (s *Step) DoubtStores() {
+	for _, node := range slices.Sorted(maps.Keys(s.stores.ByNode)) {
+		if store := s.stores.ByNode[node]; store.Layouts > 0 && !store.Absent {
+			store.CrashIndex = s.Index
+			s.putStore(store)
+		}
+	}
+	s.stores.count()
+	s.RecheckStagedCommit()
 }

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/protection"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -15,22 +16,22 @@ import (
 
 // This is the leader's pass through all packs after a raise (protection.NoteRaise).
 
-// mayBeWeak reports whether a pass is called for.
-func mayBeWeak(h *pb.Header) bool { return h.RaisedIndex != 0 || doubtsOldRaise(h) }
+// MayBeWeak reports whether a pass is called for.
+func MayBeWeak(h *pb.Header) bool { return h.RaisedIndex != 0 || doubtsOldRaise(h) }
 
 // weak goes through a page of the packs, and keeps those of their live blocks that should be stronger.
 // It does not get past a pack that only stores which are written off keep from that, since no pass would follow their return.
 func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
-	stores, from := loadStores(s.rows), s.Weak
+	stores, from := LoadStores(s.rows), s.Weak
 	allBack := stores.withNoneWrittenOff()
-	policy, withAllBack := stores.policy(h), allBack.policy(h)
+	policy, withAllBack := stores.Policy(h), allBack.Policy(h)
 	found := &pb.Weak{Settings: h.Settings, RaisedIndex: h.RaisedIndex, TroubleIndex: h.TroubleIndex}
 	found.AwaitsZones = slices.ContainsFunc(storedSchemes(s.rows), policy.AwaitsZones)
 	packs := s.rows.Scan(schema.PackKey(from.Pack), tables.After(schema.TableKey(schema.Packs)))
 	defer packs.Close()
 	for ; packs.Valid() && found.Next == nil; packs.Next() {
 		row, start := &pb.Pack{}, &pb.PackOffset{Pack: packOfKey(packs.Key())}
-		if packs.Read(row); samePack(start.Pack, from.Pack) {
+		if packs.Read(row); SamePack(start.Pack, from.Pack) {
 			start.Offset = from.Offset
 		}
 		schemeFor := func(bytes uint32, asked protection.Asked) *block.Scheme { return policy.RaiseInPass(row, bytes, asked) }
@@ -48,7 +49,7 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 				scheme := schemeFor(b.Size, 0)
 				// A block's own row is dear to find, and seldom has anything to add.
 				if schemeFor(b.Size, protection.AskedAll).GetParity() > scheme.GetParity() {
-					scheme = schemeFor(b.Size, policy.AskedOf(s.known.named(s.rows, b.Sha256), s.known.namedPack(s.rows, nameOf(start.Pack)).facts()))
+					scheme = schemeFor(b.Size, policy.AskedOf(s.known.Named(s.rows, b.Sha256), s.known.namedPack(s.rows, NameOf(start.Pack)).facts()))
 				}
 				return scheme
 			})
@@ -58,14 +59,14 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 }
 
 // withNoneWrittenOff is for asking what would be if those stores came back.
-func (s *stores) withNoneWrittenOff() stores {
-	back := stores{byNode: map[uint32]*pb.Store{}}
-	for node, store := range s.byNode {
+func (s *Stores) withNoneWrittenOff() Stores {
+	back := Stores{ByNode: map[uint32]*pb.Store{}}
+	for node, store := range s.ByNode {
 		if store.WrittenOff {
 			store = store.CloneVT()
 			store.WrittenOff = false
 		}
-		back.byNode[node] = store
+		back.ByNode[node] = store
 	}
 	back.count()
 	return back
@@ -74,7 +75,7 @@ func (s *stores) withNoneWrittenOff() stores {
 // addWeak returns where to go on if the pack's blocks did not all fit.
 func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(*blockpb.Block) *block.Scheme) (next *pb.PackOffset) {
 	before := len(s.places)
-	if !s.add(s.known.namedPack(s.rows, nameOf(start.Pack)), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
+	if !s.add(s.known.namedPack(s.rows, NameOf(start.Pack)), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
 		if next = start; len(s.places) > before {
 			next.Offset = s.places[len(s.places)-1].Offset + 1
 		}
@@ -92,21 +93,38 @@ func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(
 }
 
 // noteWeak follows a swap. Compaction may have put a weak block where the leader's pass has been already.
-func (s step) noteWeak(pack *blockpb.Pack) {
+func (s *Step) noteWeak(pack *blockpb.Pack) {
 	policy, row := s.policy(), &pb.Pack{}
 	weak := func(b *blockpb.Block) bool {
-		return policy.IsWeak(row, b.Size, func() protection.Asked { return s.askedOf(s.blocks.get(s.Rows, b.Sha256)) })
+		return policy.IsWeak(row, b.Size, func() protection.Asked { return s.askedOf(s.known.Get(s.Rows, b.Sha256)) })
 	}
 	if policy.MayBeWeak(pack.Scheme) && s.Rows.Get(schema.PackKey(pack.Id), row) && slices.ContainsFunc(pack.Blocks, weak) {
 		s.Header.RaisedIndex = s.Index
 	}
 }
 
-func (s step) raised(raised *pb.Raised) *pb.Result {
+// Raised takes the leader's word that its pass is done, unless another has been called for since.
+func (s *Step) Raised(raised *pb.Raised) *pb.Result {
 	if raised.GetRaisedIndex() == s.Header.RaisedIndex {
 		if s.Header.RaisedIndex = 0; s.Header.Level < level.Two {
 			s.Header.RaisesCopies, s.Header.RaisesStripes = false, false
 		}
 	}
 	return &pb.Result{}
+}
+
+// doubtsOldRaise holds if a build of format 2.10 may have ended a raise early. It left no trace but that the settings have changed.
+func doubtsOldRaise(h *pb.Header) bool {
+	return !h.RaisesRechecked && h.SettingsIndex != 0 && h.PackBytes > 0
+}
+
+// RecheckRaises makes one more raise of that doubt. In a new namespace it comes with the first entry, and finds none.
+func (s *Step) RecheckRaises() {
+	if s.LoggedBefore(apply.Format3) {
+		return
+	}
+	if doubtsOldRaise(s.Header) {
+		s.Header.RaisedIndex = s.Index
+	}
+	s.Header.RaisesRechecked = true
 }

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"cmp"
@@ -15,21 +15,21 @@ import (
 // At level 0 a previous copy is a row of its own, a Fallback, for each pack and entry. This is how its entries write those,
 // and how the ones that it has left keep their shards and end.
 
-const fallbackKeyBytes = 1 + schema.PackIDBytes + 8
+const FallbackKeyBytes = 1 + schema.PackIDBytes + 8
 
 // addFallback writes a row for each ID that the pack's shards are named by, since a verdict has only the name to go by.
-func (s step) addFallback(row *pb.Fallback) {
+func (s *Step) addFallback(row *pb.Fallback) {
 	pack := row.Pack
 	for i, shard := range pack.Shards {
 		id := cmp.Or(shard.Replacement, pack.Id)
-		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return samePack(cmp.Or(other.Replacement, pack.Id), id) }) {
+		if !slices.ContainsFunc(pack.Shards[:i], func(other *blockpb.Shard) bool { return SamePack(cmp.Or(other.Replacement, pack.Id), id) }) {
 			s.Batch.Put(binary.BigEndian.AppendUint64(schema.IDKey(schema.Fallbacks, id), s.Index), row)
 			s.Header.Fallbacks++
 		}
 	}
 }
 
-func (s step) endFallback(key []byte) {
+func (s *Step) endFallback(key []byte) {
 	row, living := &pb.Fallback{}, &pb.Pack{}
 	if !s.Rows.Get(key, row) {
 		return
@@ -39,7 +39,7 @@ func (s step) endFallback(key []byte) {
 	pack, id := row.Pack, packOfKey(key[:1+schema.PackIDBytes])
 	s.Rows.Get(schema.PackKey(pack.GetId()), living)
 	s.addGarbage(flatten(nil, pack.GetId(), slices.DeleteFunc(pack.GetShards(), func(shard *blockpb.Shard) bool {
-		return !samePack(cmp.Or(shard.Replacement, pack.Id), id) || placeOf(namedShards(living), block.NameOf(0, pack, shard)) >= 0
+		return !SamePack(cmp.Or(shard.Replacement, pack.Id), id) || PlaceOf(namedShards(living), block.NameOf(0, pack, shard)) >= 0
 	})))
 }
 
@@ -47,7 +47,7 @@ func (s step) endFallback(key []byte) {
 type fallbackFinder struct {
 	rows   *tables.Reader
 	header *pb.Header
-	name   packName
+	name   PackName
 	packs  []*blockpb.Pack
 }
 
@@ -65,5 +65,5 @@ func (f *fallbackFinder) keeps(name block.ShardName) bool {
 			f.packs = append(f.packs, row.Pack)
 		}
 	}
-	return slices.ContainsFunc(f.packs, func(pack *blockpb.Pack) bool { return placeOf(pack, name) >= 0 })
+	return slices.ContainsFunc(f.packs, func(pack *blockpb.Pack) bool { return PlaceOf(pack, name) >= 0 })
 }

@@ -1,7 +1,8 @@
-package namespace
+package blocks
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -16,28 +17,28 @@ import (
 
 const (
 	// A page is a millisecond or two of a leader's time, and less of any store's.
-	packsPerInventoryPage = 256
+	PacksPerInventoryPage = 256
 	// Reading a pack by its ID costs as much as scanning this many.
 	packsPerLookup = 8
 
 	// The first byte of a page's `from` says how the check goes. A pack's place in a layout, or its ID, follows.
-	byTable, byLayouts = 't', 'l'
+	ByTable, byLayouts = 't', 'l'
 	// A list of what a node holds goes on from a pack's lane and ID, or from this byte, which is no lane, and a fallback's key.
 	amongFallbacks = 0xff
 )
 
-// takeInventory lists what stores should have. After a crash a store's disk may be older than it looks (rule 8), and a
+// TakeInventory lists what stores should have. After a crash a store's disk may be older than it looks (rule 8), and a
 // receipt from before it can enter for as long as a lease from before it is open.
-func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
-	stores, oldestLease := loadStores(rows), uint64(schema.Never)
+func TakeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
+	stores, oldestLease := LoadStores(rows), uint64(schema.Never)
 	for _, lease := range leases.ReadOpen(rows) {
 		if lease.Transaction == nil {
 			oldestLease = min(oldestLease, lease.Id)
 		}
 	}
 	page, inventories := &pb.Inventories{}, map[uint32]*pb.Inventory{}
-	for _, node := range slices.Sorted(maps.Keys(stores.byNode)) {
-		store := stores.byNode[node]
+	for _, node := range slices.Sorted(maps.Keys(stores.ByNode)) {
+		store := stores.ByNode[node]
 		inventory := &pb.Inventory{Node: node, Incarnation: store.Incarnation, CrashIndex: store.CrashIndex, Final: oldestLease > store.CrashIndex}
 		due := store.CrashIndex != 0 && (inventory.Final || q.GetChecked()[node] != store.CrashIndex)
 		if store.Absent || store.Down || !due && (!q.GetAll() || store.Layouts == 0) {
@@ -73,7 +74,8 @@ func takeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 // FromFallbacks is the `from` of a list of what a node holds that leaves out its packs.
 func FromFallbacks() []byte { return []byte{amongFallbacks} }
 
-func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
+// ListHeld returns a page of the packs, and then of the previous copies, that have a shard on some nodes.
+func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	page := &pb.Held{}
 	held := func(shard *blockpb.Shard) bool {
 		return shard.Node == q.GetNode() || slices.Contains(q.GetMoreNodes(), shard.Node)
@@ -81,41 +83,40 @@ func listHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 	from, pastPacks := bytes.CutPrefix(q.GetFrom(), []byte{amongFallbacks})
 	if !pastPacks {
 		next := pageByLayouts(rows, from, held, func(pack *blockpb.Pack) {
-			page.Packs = append(page.Packs, withoutBlocks(pack))
+			page.Packs = append(page.Packs, WithoutBlocks(pack))
 		})
 		if page.Next, from = bytes.TrimPrefix(next, []byte{byLayouts}), nil; len(page.Next) > 0 {
 			return page
 		}
 	}
-	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows, known: &blockRows{}}
+	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows, known: &Cache{}}
 	if page.Fallbacks = s.fallbacks(nil, held); len(page.Fallbacks.Next) > 0 {
 		page.Next = schema.TextKey(amongFallbacks, page.Fallbacks.Next)
 	}
 	return page
 }
 
-func withoutBlocks(pack *blockpb.Pack) *blockpb.Pack {
+func WithoutBlocks(pack *blockpb.Pack) *blockpb.Pack {
 	return &blockpb.Pack{Id: pack.GetId(), Scheme: pack.GetScheme(), Size: pack.GetSize(), Shards: pack.GetShards()}
 }
 
-// HeldInLog lists the packs that would have a shard on a node if entries were applied, and the gate refused nothing of them.
-func HeldInLog(rows *tables.Reader, entries [][]byte, node uint32) *pb.Held {
+// HeldAfter lists the packs that some commands would give a shard on a node, if the gate refused nothing of them.
+func HeldAfter(rows *tables.Reader, commands iter.Seq[*pb.Command], node uint32) *pb.Held {
 	var packs []*blockpb.Pack
-	for _, entry := range entries {
-		command := &decode(entry).command
+	for command := range commands {
 		for _, pack := range slices.Concat(command.GetCommit().GetPacks(), command.GetBatch().GetPacks(), command.GetSwap().GetPacks()) {
-			packs = append(packs, withoutBlocks(pack))
+			packs = append(packs, WithoutBlocks(pack))
 		}
 		for _, replacement := range command.GetRepair().GetReplacements() {
 			if !wellFormedReplacement(replacement) {
 				continue
 			}
-			i := slices.IndexFunc(packs, func(pack *blockpb.Pack) bool { return samePack(pack.Id, replacement.Pack) })
+			i := slices.IndexFunc(packs, func(pack *blockpb.Pack) bool { return SamePack(pack.Id, replacement.Pack) })
 			if row := (&pb.Pack{}); i < 0 && rows.Get(schema.PackKey(replacement.Pack), row) {
-				i, packs = len(packs), append(packs, withoutBlocks(row.Pack))
+				i, packs = len(packs), append(packs, WithoutBlocks(row.Pack))
 			}
 			for n := 0; i >= 0 && n < len(replacement.Old); n++ {
-				if place := placeOf(packs[i], block.NameOf(0, packs[i], replacement.Old[n])); place >= 0 {
+				if place := PlaceOf(packs[i], block.NameOf(0, packs[i], replacement.Old[n])); place >= 0 {
 					packs[i].Shards[place] = replacement.New[n]
 				}
 			}
@@ -136,15 +137,15 @@ func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
 	if wanted*packsPerLookup < all {
 		return byLayouts
 	}
-	return byTable
+	return ByTable
 }
 
 func pageByTable(rows *tables.Reader, from []byte, visit func(*blockpb.Pack)) (next []byte) {
 	cursor := rows.Scan(schema.TextKey(schema.Packs, from), tables.After(schema.TableKey(schema.Packs)))
 	defer cursor.Close()
 	for seen := 0; cursor.Valid(); cursor.Next() {
-		if seen++; seen > 2*packsPerInventoryPage || seen > 1 && rows.Overdue() {
-			return schema.TextKey(byTable, cursor.Key()[1:])
+		if seen++; seen > 2*PacksPerInventoryPage || seen > 1 && rows.Overdue() {
+			return schema.TextKey(ByTable, cursor.Key()[1:])
 		}
 		row := &pb.Pack{}
 		cursor.Read(row)
@@ -164,20 +165,50 @@ func pageByLayouts(rows *tables.Reader, from []byte, asked func(*blockpb.Shard) 
 		for key := range l.members(rows, slices.Concat(l.prefix[1:], from)) {
 			place := key[len(l.prefix)-1:]
 			at, _ := slices.BinarySearchFunc(first, place, bytes.Compare)
-			if at > packsPerInventoryPage {
+			if at > PacksPerInventoryPage {
 				break
 			}
-			first = slices.Insert(first[:min(len(first), packsPerInventoryPage)], at, bytes.Clone(place))
+			first = slices.Insert(first[:min(len(first), PacksPerInventoryPage)], at, bytes.Clone(place))
 		}
 	}
-	if len(first) > packsPerInventoryPage {
-		first, next = first[:packsPerInventoryPage], schema.TextKey(byLayouts, first[packsPerInventoryPage])
+	if len(first) > PacksPerInventoryPage {
+		first, next = first[:PacksPerInventoryPage], schema.TextKey(byLayouts, first[PacksPerInventoryPage])
 	}
 	for i, place := range first {
 		if i > 0 && rows.Overdue() {
 			return schema.TextKey(byLayouts, place)
 		}
-		visit(readPack(rows, packOfKey(place)).Pack)
+		visit(ReadPack(rows, packOfKey(place)).Pack)
 	}
 	return next
 }
+
+// AllPacks returns a page of the packs that have living blocks.
+func AllPacks(rows *tables.Reader, from *blockpb.PackId) *pb.References {
+	page, packs := &pb.References{}, rows.Scan(schema.PackKey(from), tables.After(schema.TableKey(schema.Packs)))
+	defer packs.Close()
+	for ; packs.Valid(); packs.Next() {
+		page.More = len(page.Packs) == MaxPagePacks || rows.Work() > schema.MaxPageWork
+		if page.More {
+			page.FromPack = packOfKey(packs.Key())
+			break
+		}
+		row := &pb.Pack{}
+		if packs.Read(row); row.Pack != nil {
+			page.Packs, page.Paths = append(page.Packs, row.Pack), append(page.Paths, "")
+		}
+	}
+	return page
+}
+
+// CountPages returns about how many pages AllPacks has.
+func CountPages(rows *tables.Reader, h *pb.Header) uint64 {
+	packs := h.VacantPacks * MaxPagePacks / schema.MaxPageWork // They only take work.
+	for l := range layouts(rows, nil) {
+		packs += l.Packs
+	}
+	return packs/MaxPagePacks + 1
+}
+
+// MaxPagePacks keeps a page of references to about a megabyte, and to one question for each store.
+const MaxPagePacks = 1024

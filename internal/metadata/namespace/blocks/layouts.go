@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"bytes"
@@ -17,14 +17,14 @@ import (
 // A pack's layout is its scheme and the set of disks that it lies on, with any marks of faults. Packs of one layout are in the
 // same danger, and copysets keep layouts few. So the loss of a node is judged a layout at a time, and only packs in need are read.
 
-// layoutKey is varints: the scheme, and then each disk's node and its incarnation, doubled, plus 1 if the shard is faulty.
-func layoutKey(pack *blockpb.Pack) []byte {
+// LayoutKey is varints: the scheme, and then each disk's node and its incarnation, doubled, plus 1 if the shard is faulty.
+func LayoutKey(pack *blockpb.Pack) []byte {
 	return appendLayout(schema.TableKey(schema.Layouts), shapeOf(pack), flatten(nil, pack.GetId(), pack.GetShards()))
 }
 
 // shapeOf has all that a layout needs of a pack, but for its shards.
 func shapeOf(pack *blockpb.Pack) *flatPack {
-	return &flatPack{name: nameOf(pack.Id), size: pack.Size, data: pack.Scheme.Data, parity: pack.Scheme.Parity}
+	return &flatPack{name: NameOf(pack.Id), size: pack.Size, data: pack.Scheme.Data, parity: pack.Scheme.Parity}
 }
 
 // appendLayout sorts the shards by insertion, since they are few.
@@ -50,42 +50,42 @@ func appendLayout(key []byte, pack *flatPack, shards []flatShard) []byte {
 }
 
 // memberKey turns a layout's key, in place, into that of one of its packs. A lane's packs lie together, since one store rebuilds them.
-func memberKey(layoutKey []byte, name packName) []byte {
+func memberKey(layoutKey []byte, name PackName) []byte {
 	layoutKey[0] = schema.Members
-	return name.appendTo(append(layoutKey, byte(block.Lane(name.into(&blockpb.PackId{})))))
+	return name.appendTo(append(layoutKey, byte(block.Lane(name.Into(&blockpb.PackId{})))))
 }
 
 // layoutOf returns a pack's key in the table of layouts, and an empty row. Both are good until the next key is made.
-func (known *blockRows) layoutOf(pack *blockpb.Pack) ([]byte, *pb.Layout) {
+func (known *Cache) layoutOf(pack *blockpb.Pack) ([]byte, *pb.Layout) {
 	known.memory.shards = flatten(known.memory.shards[:0], pack.Id, pack.Shards)
 	return known.flatLayoutOf(&flatPack{data: pack.Scheme.Data, parity: pack.Scheme.Parity}, known.memory.shards)
 }
 
-func (known *blockRows) flatLayoutOf(pack *flatPack, shards []flatShard) ([]byte, *pb.Layout) {
+func (known *Cache) flatLayoutOf(pack *flatPack, shards []flatShard) ([]byte, *pb.Layout) {
 	row := &known.memory.layout
 	row.Packs, row.ShardBytes = 0, 0
 	return known.keep(appendLayout(known.newKey(schema.Layouts), pack, shards)), row
 }
 
 // addToLayout follows the writing of a pack's row with new shards, or new marks on them.
-func (s step) addToLayout(pack *blockpb.Pack) {
-	key, row := s.blocks.layoutOf(pack)
+func (s *Step) addToLayout(pack *blockpb.Pack) {
+	key, row := s.known.layoutOf(pack)
 	if !s.Rows.Get(key, row) {
 		s.countLayout(flatten(nil, pack.Id, pack.Shards), 1)
 	}
 	row.Packs++
 	row.ShardBytes += uint64(block.ShardBytes(pack.Scheme, int(pack.Size)))
 	s.Batch.Put(key, row)
-	s.Batch.PutValue(memberKey(key, nameOf(pack.Id)), nil)
+	s.Batch.PutValue(memberKey(key, NameOf(pack.Id)), nil)
 }
 
 // removeFromLayout takes the pack as it was when it was added.
-func (s step) removeFromLayout(pack *blockpb.Pack) {
+func (s *Step) removeFromLayout(pack *blockpb.Pack) {
 	s.leaveLayout(shapeOf(pack), flatten(nil, pack.Id, pack.Shards))
 }
 
-func (s step) leaveLayout(pack *flatPack, shards []flatShard) {
-	key, row := s.blocks.flatLayoutOf(pack, shards)
+func (s *Step) leaveLayout(pack *flatPack, shards []flatShard) {
+	key, row := s.known.flatLayoutOf(pack, shards)
 	if !s.Rows.Get(key, row) {
 		s.Rows.Fail(fmt.Errorf("the layout of pack %v has no row", pack.name))
 		return
@@ -100,9 +100,9 @@ func (s step) leaveLayout(pack *flatPack, shards []flatShard) {
 	s.Batch.Delete(memberKey(key, pack.name))
 }
 
-func (s step) countLayout(shards []flatShard, change int64) {
+func (s *Step) countLayout(shards []flatShard, change int64) {
 	for _, shard := range shards {
-		store := s.stores.byNode[shard.node]
+		store := s.stores.ByNode[shard.node]
 		if store == nil {
 			s.Rows.Fail(fmt.Errorf("pack %v lies on a node that the log does not know", shard.namedBy))
 			return
@@ -150,8 +150,8 @@ func storedSchemes(rows *tables.Reader) (schemes []*block.Scheme) {
 			return nil
 		}
 		schemes = append(schemes, l.sample.Scheme)
-		cursor.Next() // So it moves on, even from a key that is not as layoutKey would write it.
-		if prefix := layoutKey(&blockpb.Pack{Scheme: l.sample.Scheme}); cursor.Valid() && bytes.HasPrefix(cursor.Key(), prefix) {
+		cursor.Next() // So it moves on, even from a key that is not as LayoutKey would write it.
+		if prefix := LayoutKey(&blockpb.Pack{Scheme: l.sample.Scheme}); cursor.Valid() && bytes.HasPrefix(cursor.Key(), prefix) {
 			cursor.Seek(tables.After(prefix))
 		}
 	}

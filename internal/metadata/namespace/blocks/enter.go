@@ -1,39 +1,44 @@
-package namespace
+package blocks
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
 // changeBlock returns a named block's row, to be changed.
-func (s step) changeBlock(hash []byte) *pb.Block {
-	entry := s.blocks.entry(s.Rows, hash)
+func (s *Step) changeBlock(hash []byte) *pb.Block {
+	entry := s.known.entry(s.Rows, hash)
 	if entry.changed = true; entry.row != nil {
 		return entry.row
 	}
-	return s.blocks.named(s.Rows, hash)
+	return s.known.Named(s.Rows, hash)
 }
 
-func (s step) reference(file *pb.File) {
+// ReferenceBlock counts one more file or hold that names a block.
+func (s *Step) ReferenceBlock(hash []byte) { s.changeBlock(hash).References++ }
+
+// Reference does so for each block of a file, which may be nil.
+func (s *Step) Reference(file *pb.File) {
 	for _, b := range file.GetBlocks() {
-		s.changeBlock(b.Sha256).References++
+		s.ReferenceBlock(b.Sha256)
 	}
 }
 
-func (s step) release(file *pb.File) {
+// Release undoes Reference.
+func (s *Step) Release(file *pb.File) {
 	for _, b := range file.GetBlocks() {
-		s.releaseBlock(b.Sha256)
+		s.ReleaseBlock(b.Sha256)
 	}
 }
 
-func (s step) releaseBlock(hash []byte) { s.blocks.unread(hash).released++ }
+// ReleaseBlock undoes ReferenceBlock, at the end of the entry.
+func (s *Step) ReleaseBlock(hash []byte) { s.known.unread(hash).released++ }
 
 // enter takes in a pack that has passed the gate. take is called for each of its blocks, and says whether it has made the
 // block lie there. The pack gets a row only if some block does. If it is copies, it is re-coded later if any of those is recodable.
-func (s step) enter(pack *blockpb.Pack, take func(i int, offset uint32) (moved, recodable bool)) {
+func (s *Step) enter(pack *blockpb.Pack, take func(i int, offset uint32) (moved, recodable bool)) {
 	s.leases.Spend(pack.Id.Lease, uint64(pack.Size), s.Header.LoggedMs)
 	s.garbage.Early = appendShards(s.garbage.Early, pack.Id, pack.PassedOver)
 	var offset, liveBytes uint32
@@ -45,18 +50,18 @@ func (s step) enter(pack *blockpb.Pack, take func(i int, offset uint32) (moved, 
 		offset += b.Size
 	}
 	if liveBytes == 0 {
-		s.garbage.addEarly(pack)
+		s.garbage.AddEarly(pack)
 	} else {
 		s.addPack(pack, liveBytes, queued)
 	}
 }
 
 // point makes a block's row, which it may not have yet, name a place in a new pack.
-func (s step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
-	entry := s.blocks.entry(s.Rows, b.Sha256)
+func (s *Step) point(b *blockpb.Block, pack *blockpb.Pack, offset uint32) {
+	entry := s.known.entry(s.Rows, b.Sha256)
 	if entry.row != nil {
 		entry.row.Asked = uint32(s.askedOf(entry.row))
-		s.blocks.noteMove(b, s.blocks.vacate(entry), entry.row.Offset, nameOf(pack.Id))
+		s.known.noteMove(b, s.known.vacate(entry), entry.row.Offset, NameOf(pack.Id))
 	} else {
 		entry.row, entry.room.Size = &entry.room, b.Size
 	}
@@ -70,10 +75,11 @@ func comparePacks(a, b *blockpb.PackId) int {
 	return cmp.Or(cmp.Compare(a.GetLease(), b.GetLease()), cmp.Compare(a.GetWriter(), b.GetWriter()), cmp.Compare(a.GetNumber(), b.GetNumber()))
 }
 
-func samePack(a, b *blockpb.PackId) bool { return comparePacks(a, b) == 0 }
+// SamePack compares two IDs.
+func SamePack(a, b *blockpb.PackId) bool { return comparePacks(a, b) == 0 }
 
-// enterCommit takes in a commit's packs, and notes what it asks of their blocks and of those that it has skipped.
-func (s step) enterCommit(commit *pb.Commit) {
+// EnterCommit takes in a commit's packs, and notes what it asks of their blocks and of those that it has skipped.
+func (s *Step) EnterCommit(commit *pb.Commit) {
 	s.enterPacks(commit)
 	ask := func(b *blockpb.Block) {
 		row := s.changeBlock(b.Sha256)
@@ -97,7 +103,7 @@ func (s step) enterCommit(commit *pb.Commit) {
 // enterPacks takes in those of a commit or a batch. Where the namespace has a block already, the old copy gives way:
 // the stores have just vouched for the new one, while the old may have rotted without anyone knowing.
 // Only for a batch's pack does the gate leave an old copy that is stronger and whole, and that stays.
-func (s step) enterPacks(commit *pb.Commit) {
+func (s *Step) enterPacks(commit *pb.Commit) {
 	auto := s.policy().IsAuto(commit.Protection)
 	for _, pack := range commit.Packs {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
@@ -110,43 +116,26 @@ func (s step) enterPacks(commit *pb.Commit) {
 	}
 }
 
-func (s step) takesOver(pack *blockpb.Pack, b *blockpb.Block) bool {
-	row := s.blocks.get(s.Rows, b.Sha256)
-	if row == nil || samePack(row.Pack, pack.Id) {
+func (s *Step) takesOver(pack *blockpb.Pack, b *blockpb.Block) bool {
+	row := s.known.Get(s.Rows, b.Sha256)
+	if row == nil || SamePack(row.Pack, pack.Id) {
 		return row == nil
 	}
-	old := s.blocks.pack(s.Rows, row.Pack).Pack
-	return old == nil || s.stores.Covers(pack.Scheme, old.Scheme) || !s.stores.whole(old)
+	old := s.known.pack(s.Rows, row.Pack).Pack
+	return old == nil || s.stores.Covers(pack.Scheme, old.Scheme) || !s.stores.Whole(old)
 }
 
-// resumeStagedCommit follows work on some packs. If a commit waits for one of them that is progress, and
-// whatever is still degraded, the next piece of its check finds again.
-func (s step) resumeStagedCommit(packs ...*blockpb.PackId) {
-	l := s.Header.StagedCommit
-	for _, awaited := range l.GetMend() {
-		if slices.ContainsFunc(packs, func(id *blockpb.PackId) bool { return samePack(id, awaited) }) {
-			l.Mend, l.StalledMs = nil, s.Header.LoggedMs
-			return
-		}
-	}
+// Locate returns the row of a named block, and the pack that it lies in.
+func (s *Step) Locate(hash []byte) (*pb.Block, *blockpb.Pack) {
+	row := s.known.Named(s.Rows, hash)
+	return row, s.known.PackOf(s.Rows, row)
 }
 
 // packsOf calls visit with the pack of each of a file's blocks, for as long as that returns true.
-func (s step) packsOf(file *pb.File, visit func(*blockpb.Pack) bool) {
+func (s *Step) packsOf(file *pb.File, visit func(*blockpb.Pack) bool) {
 	for _, b := range file.GetBlocks() {
-		if !visit(s.blocks.pack(s.Rows, s.blocks.named(s.Rows, b.Sha256).Pack).Pack) {
+		if _, pack := s.Locate(b.Sha256); !visit(pack) {
 			return
 		}
 	}
-}
-
-// knownLost reports whether a block of the file is gone for good. A node that is only down may return.
-func (s step) knownLost(file *pb.File) (lost bool) {
-	if s.stores.anyReplaced || s.Header.FaultyPacks > 0 {
-		s.packsOf(file, func(pack *blockpb.Pack) bool {
-			lost = beyondParity(pack, s.stores.lost)
-			return !lost
-		})
-	}
-	return lost
 }

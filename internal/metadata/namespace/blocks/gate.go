@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
@@ -19,7 +20,7 @@ import (
 
 // gate decides whether packs may enter the state (rules 2 to 4). It writes nothing. Its result is nil if
 // they may, and else names each pack that must be written again. owed says what a pack should be, and if it is not.
-func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Scheme, error)) *pb.Result {
+func (s *Step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Scheme, error)) *pb.Result {
 	if len(packs) == 0 {
 		return nil
 	}
@@ -46,9 +47,9 @@ func (s step) gate(packs []*blockpb.Pack, owed func(*blockpb.Pack) (*block.Schem
 	return refused
 }
 
-// gateCommit is the gate for a commit's packs, and for the blocks that it did not upload. Those must
+// GateCommit is the gate for a commit's packs, and for the blocks that it did not upload. Those must
 // have rows that are as strong as asked, and whole or else held for its transaction (rule 4).
-func (s step) gateCommit(commit *pb.Commit, holder uint64) *pb.Result {
+func (s *Step) GateCommit(commit *pb.Commit, holder uint64) *pb.Result {
 	if commit.Unconfirmed != nil {
 		return apply.Failed(commit.Unconfirmed)
 	}
@@ -60,8 +61,20 @@ func (s step) gateCommit(commit *pb.Commit, holder uint64) *pb.Result {
 	})
 }
 
+// EnterShared takes in a batch's packs, if they pass the gate.
+func (s *Step) EnterShared(batch *pb.Batch) {
+	switch shared := (&pb.Commit{Packs: batch.GetPacks(), Protection: batch.GetProtection()}); {
+	case s.gateShared(shared) != nil:
+	case s.Header.Level >= level.Two:
+		s.enterPacks(shared) // Only a commit that succeeds asks anything of a block.
+	default:
+		s.EnterCommit(shared)
+	}
+	s.unentered = s.leftOut(batch.GetPacks())
+}
+
 // gateShared is the gate for a batch's packs.
-func (s step) gateShared(shared *pb.Commit) *pb.Result {
+func (s *Step) gateShared(shared *pb.Commit) *pb.Result {
 	if refused := s.gateBlocks(shared, 0); refused != nil {
 		return refused
 	}
@@ -70,14 +83,14 @@ func (s step) gateShared(shared *pb.Commit) *pb.Result {
 	})
 }
 
-func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
+func (s *Step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 	uploaded := &s.uploadedSizes
 	defer uploaded.Reset(keptBlocks)
 	for _, pack := range commit.Packs {
 		for _, b := range pack.Blocks {
 			// A row keeps one size. To move it by another would spoil its packs' counts, and later stop every replica.
 			size := uploaded.Ensure(block.Hash(b.Sha256))
-			if cmp.Or(*size, s.blocks.get(s.Rows, b.Sha256).GetSize(), b.Size) != b.Size {
+			if cmp.Or(*size, s.known.Get(s.Rows, b.Sha256).GetSize(), b.Size) != b.Size {
 				return apply.Failed(errs.New(errs.Invalid, "block %x has two sizes", b.Sha256))
 			}
 			*size = b.Size
@@ -94,10 +107,10 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 			if size := uploaded.Find(block.Hash(b.Sha256)); size != nil && *size == b.Size {
 				continue
 			}
-			row := s.blocks.get(s.Rows, b.Sha256)
+			row := s.known.Get(s.Rows, b.Sha256)
 			held := holder != 0 && row.GetSize() == b.Size && schema.Marked(s.Rows, schema.NumberTextKey(schema.Holds, holder, b.Sha256)) &&
-				s.policy().Serves(s.blocks.pack(s.Rows, row.Pack).facts(), commit.Protection, b.Size)
-			if s.unentered[block.Hash(b.Sha256)] || !held && !s.blocks.reusable(s.Rows, s.Header, &s.stores, b, commit.Protection) && !lostAtSource(s.Header, row, b) {
+				s.policy().Serves(s.known.pack(s.Rows, row.Pack).facts(), commit.Protection, b.Size)
+			if s.unentered[block.Hash(b.Sha256)] || !held && !s.known.reusable(s.Rows, s.Header, s.stores, b, commit.Protection) && !LostAtSource(s.Header, row, b) {
 				err := errs.New(errs.Unavailable, "%q has a block that was not uploaded, and that the namespace cannot vouch for; nothing was applied", change.Change.Path)
 				err.SendBytes = true
 				return apply.Failed(err)
@@ -108,37 +121,37 @@ func (s step) gateBlocks(commit *pb.Commit, holder uint64) *pb.Result {
 }
 
 // reusable reports whether a block has a row that can stand in for an upload.
-func (known *blockRows) reusable(rows *tables.Reader, h *pb.Header, stores *stores, b *blockpb.Block, choice string) bool {
-	row := known.get(rows, b.Sha256)
+func (known *Cache) reusable(rows *tables.Reader, h *pb.Header, stores *Stores, b *blockpb.Block, choice string) bool {
+	row := known.Get(rows, b.Sha256)
 	if row.GetSize() != b.GetSize() || row == nil {
 		return false
 	}
 	pack := known.pack(rows, row.Pack)
-	return stores.policy(h).Serves(pack.facts(), choice, b.Size) && stores.whole(pack.Pack)
+	return stores.Policy(h).Serves(pack.facts(), choice, b.Size) && stores.Whole(pack.Pack)
 }
 
 // checkLease goes by the lease in the shards' own names, since that is the one that rule 5 erases by.
-func (s step) checkLease(id *blockpb.PackId, spentBytes uint64) error {
+func (s *Step) checkLease(id *blockpb.PackId, spentBytes uint64) error {
 	lease := s.leases.Open[id.Lease]
 	switch {
 	case lease == nil || lease.Transaction != nil:
 		return errors.New("their lease has ended")
 	case spentBytes > leases.StagedBytes(lease):
 		return errors.New("they exceed their lease's budget")
-	case schema.Marked(s.Rows, s.blocks.packKey(nameOf(id))):
+	case schema.Marked(s.Rows, s.known.packKey(NameOf(id))):
 		return errors.New("a pack's name has been used before")
 	}
 	return nil
 }
 
-// checkPacks makes sure that packs are well formed, and are distinct.
-func (s step) checkPacks(packs []*blockpb.Pack) error {
+// CheckPacks makes sure that packs are well formed, and are distinct.
+func (s *Step) CheckPacks(packs []*blockpb.Pack) error {
 	if len(packs) == 0 {
 		return nil
 	}
 	defer s.packsSeen.Reset(keptPacks)
 	for _, pack := range packs {
-		seen := s.packsSeen.Ensure(nameOf(pack.GetId()))
+		seen := s.packsSeen.Ensure(NameOf(pack.GetId()))
 		if *seen || !wellFormed(pack) || pack.Size > s.Header.Settings.GetBlockSize() {
 			return errs.New(errs.Invalid, "malformed pack")
 		}
@@ -148,7 +161,7 @@ func (s step) checkPacks(packs []*blockpb.Pack) error {
 }
 
 func wellFormed(pack *blockpb.Pack) bool {
-	if pack.GetId() == nil || !block.ValidScheme(pack.Scheme) || slices.ContainsFunc(pack.Blocks, malformed) {
+	if pack.GetId() == nil || !block.ValidScheme(pack.Scheme) || slices.ContainsFunc(pack.Blocks, Malformed) {
 		return false
 	}
 	size := uint64(0)
@@ -172,4 +185,50 @@ func wellNamed(id *blockpb.PackId, shards []*blockpb.Shard) bool {
 	return id.GetNumber() <= math.MaxUint64/block.MaxSends
 }
 
-func malformed(b *blockpb.Block) bool { return len(b.GetSha256()) != sha256.Size || b.GetSize() == 0 }
+// Malformed reports whether a block lacks its hash or its size.
+func Malformed(b *blockpb.Block) bool { return len(b.GetSha256()) != sha256.Size || b.GetSize() == 0 }
+
+// ExpectPacks names the rows that packs will need on their way in.
+func (s *Step) ExpectPacks(packs []*blockpb.Pack) {
+	for _, pack := range packs {
+		layout, _ := s.known.layoutOf(pack)
+		s.Rows.Expect(layout)
+		s.Rows.Expect(s.known.packKey(NameOf(pack.Id)))
+	}
+}
+
+// gateReuse is the gate for a put whose blocks another file has.
+func (s *Step) gateReuse(change *pb.Change, inTransaction bool) *pb.Result {
+	gone := func(b *blockpb.Block) bool { return s.known.Get(s.Rows, b.Sha256).GetSize() != b.Size }
+	degraded := func(b *blockpb.Block) bool {
+		return !s.stores.Whole(ReadPack(s.Rows, s.known.Get(s.Rows, b.Sha256).Pack).Pack)
+	}
+	switch path := change.Change.Path; {
+	case slices.ContainsFunc(change.Blocks, gone):
+		err := errs.New(errs.Unavailable, "the source of %q is gone; nothing was applied", path)
+		err.SendBytes = true
+		return apply.Failed(err)
+	case s.KnownLost(&pb.File{Blocks: change.Blocks}):
+		return apply.Failed(s.ErrLost(&pb.File{Blocks: change.Blocks}, "the source of %q", path, false))
+	case change.Reuse == pb.Reuse_REUSE_STAGED && !inTransaction && slices.ContainsFunc(change.Blocks, degraded):
+		// Only a transaction can wait for its packs to be mended, and this answer has the gateway make one.
+		return &pb.Result{TooLarge: true, Error: errs.New(errs.Unavailable, "%q has to be mended first; nothing was applied", path)}
+	}
+	return nil
+}
+
+// leftOut returns the blocks that came in some packs, and lie in none of them.
+func (s *Step) leftOut(packs []*blockpb.Pack) (blocks map[block.Hash]bool) {
+	for _, pack := range packs {
+		for _, b := range pack.Blocks {
+			at := s.known.Get(s.Rows, b.Sha256).GetPack()
+			if at != nil && !slices.ContainsFunc(packs, func(each *blockpb.Pack) bool { return SamePack(each.Id, at) }) {
+				if blocks == nil {
+					blocks = map[block.Hash]bool{}
+				}
+				blocks[block.Hash(b.Sha256)] = true
+			}
+		}
+	}
+	return blocks
+}

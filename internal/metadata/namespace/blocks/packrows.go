@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"cmp"
@@ -35,29 +35,29 @@ const (
 	fieldHash, fieldBlockSize = 1, 2
 )
 
-type packName struct{ lease, writer, number uint64 }
+type PackName struct{ lease, writer, number uint64 }
 
-func nameOf(id *blockpb.PackId) packName {
-	return packName{id.GetLease(), id.GetWriter(), id.GetNumber()}
+func NameOf(id *blockpb.PackId) PackName {
+	return PackName{id.GetLease(), id.GetWriter(), id.GetNumber()}
 }
 
-func (n packName) appendTo(key []byte) []byte {
+func (n PackName) appendTo(key []byte) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, n.lease), n.writer), n.number)
 }
 
-func (n packName) into(id *blockpb.PackId) *blockpb.PackId {
+func (n PackName) Into(id *blockpb.PackId) *blockpb.PackId {
 	id.Lease, id.Writer, id.Number = n.lease, n.writer, n.number
 	return id
 }
 
 // shard returns the name of a send, but for its namespace.
-func (n packName) shard(send uint32) block.ShardName {
-	return block.NameShard(0, n.into(&blockpb.PackId{}), send)
+func (n PackName) shard(send uint32) block.ShardName {
+	return block.NameShard(0, n.Into(&blockpb.PackId{}), send)
 }
 
 // flatPack is a pb.Pack.
 type flatPack struct {
-	name packName
+	name PackName
 	// encoded is its Pack or, if it is only `previous`, its Previous. It is empty if the row names no shards.
 	encoded, slices                     []byte
 	recodableMs                         uint64
@@ -67,7 +67,7 @@ type flatPack struct {
 }
 
 // parse points into the row.
-func (p *flatPack) parse(rows *tables.Reader, name packName, row []byte) {
+func (p *flatPack) parse(rows *tables.Reader, name PackName, row []byte) {
 	*p = flatPack{name: name}
 	f := schema.Fields{Rest: row}
 	for f.Next() {
@@ -133,7 +133,7 @@ func (p *flatPack) shardBytes() uint64 { return uint64(block.ShardBytes(p.scheme
 
 // flatShard is a blockpb.Shard. namedBy is the ID of its pack, or that of its replacement.
 type flatShard struct {
-	namedBy                 packName
+	namedBy                 PackName
 	node, incarnation, send uint32
 	replaced, faulty        bool
 }
@@ -169,7 +169,7 @@ func (s *flatShard) parse(encoded []byte) (sound bool) {
 			if id.UnmarshalVT(f.Payload) != nil {
 				return false
 			}
-			s.namedBy, s.replaced = nameOf(&id), true
+			s.namedBy, s.replaced = NameOf(&id), true
 		case fieldFaulty:
 			s.faulty = f.Value != 0
 		}
@@ -180,7 +180,7 @@ func (s *flatShard) parse(encoded []byte) (sound bool) {
 // flatten appends some shards of the pack with that ID.
 func flatten(to []flatShard, id *blockpb.PackId, shards []*blockpb.Shard) []flatShard {
 	for _, s := range shards {
-		to = append(to, flatShard{nameOf(cmp.Or(s.GetReplacement(), id)), s.GetNode(), s.GetIncarnation(), s.GetSend(), s.GetReplacement() != nil, s.GetFaulty()})
+		to = append(to, flatShard{NameOf(cmp.Or(s.GetReplacement(), id)), s.GetNode(), s.GetIncarnation(), s.GetSend(), s.GetReplacement() != nil, s.GetFaulty()})
 	}
 	return to
 }
@@ -209,30 +209,30 @@ func (m *packMessages) decode(rows *tables.Reader, row *flatPack) *blockpb.Pack 
 	}
 	flat, p := row.appendShards(rows, make([]flatShard, 0, usualShards)), m.packs.New()
 	p.scheme.Data, p.scheme.Parity = row.data, row.parity
-	p.Id, p.Scheme, p.Size, p.Shards = row.name.into(&p.id), &p.scheme, row.size, m.lists.Take(len(flat))
+	p.Id, p.Scheme, p.Size, p.Shards = row.name.Into(&p.id), &p.scheme, row.size, m.lists.Take(len(flat))
 	for i, each := range flat {
 		shard := m.shards.New()
 		p.Shards[i], shard.Node, shard.Incarnation, shard.Send, shard.Faulty = shard, each.node, each.incarnation, each.send, each.faulty
 		if each.replaced {
-			shard.Replacement = each.namedBy.into(&blockpb.PackId{})
+			shard.Replacement = each.namedBy.Into(&blockpb.PackId{})
 		}
 	}
 	return &p.Pack
 }
 
-// readPack returns the row of a pack that something points to, and so must have one.
-func readPack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
+// ReadPack returns the row of a pack that something points to, and so must have one.
+func ReadPack(rows *tables.Reader, id *blockpb.PackId) *pb.Pack {
 	row := &pb.Pack{}
 	if !rows.Get(schema.PackKey(id), row) {
-		rows.Fail(errNoPackRow(nameOf(id)))
+		rows.Fail(errNoPackRow(NameOf(id)))
 		return &pb.Pack{}
 	}
 	return row
 }
 
-func errNoPackRow(name packName) error { return fmt.Errorf("pack %v is named and has no row", name) }
+func errNoPackRow(name PackName) error { return fmt.Errorf("pack %v is named and has no row", name) }
 
-func errMalformedPack(name packName) error {
+func errMalformedPack(name PackName) error {
 	return fmt.Errorf("the row of pack %v is malformed", name)
 }
 
@@ -272,7 +272,7 @@ func (b *listedBlock) parse(encoded []byte) (sound bool) {
 }
 
 // appendContentsKey gives the pack's place in the queue if it waits to be re-coded, which saves a row.
-func appendContentsKey(key []byte, pack packName, recodableMs uint64) []byte {
+func appendContentsKey(key []byte, pack PackName, recodableMs uint64) []byte {
 	if recodableMs != 0 {
 		return pack.appendTo(binary.BigEndian.AppendUint64(append(key, schema.Recodable), recodableMs))
 	}
@@ -295,6 +295,6 @@ func sparseClass(row *packRow) uint64 {
 }
 
 // nameInKey returns the ID that a key ends with.
-func nameInKey(key []byte) packName { return parsePackName(key[len(key)-schema.PackIDBytes:]) }
+func nameInKey(key []byte) PackName { return parsePackName(key[len(key)-schema.PackIDBytes:]) }
 
-func packOfKey(key []byte) *blockpb.PackId { return nameInKey(key).into(&blockpb.PackId{}) }
+func packOfKey(key []byte) *blockpb.PackId { return nameInKey(key).Into(&blockpb.PackId{}) }

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"errors"
@@ -18,8 +18,8 @@ const (
 	MaxReported     = 1000
 )
 
-// repair replaces single shards, where a swap would move every block. Packs keep their IDs, so no block's row changes.
-func (s step) repair(repair *pb.Repair) *pb.Result {
+// Repair replaces single shards, where a swap would move every block. Packs keep their IDs, so no block's row changes.
+func (s *Step) Repair(repair *pb.Repair) *pb.Result {
 	if len(repair.GetReplacements()) > MaxReplacements {
 		return apply.Failed(errs.New(errs.Invalid, "one entry holds at most %d replacements", MaxReplacements))
 	}
@@ -33,7 +33,7 @@ func (s step) repair(repair *pb.Repair) *pb.Result {
 }
 
 // replace is the gate and the compare-and-swap of rule 6. A late copy of it finds nothing to replace.
-func (s step) replace(replacement *pb.Replacement) error {
+func (s *Step) replace(replacement *pb.Replacement) error {
 	if !wellFormedReplacement(replacement) {
 		return errors.New("the replacement is malformed")
 	}
@@ -45,7 +45,7 @@ func (s step) replace(replacement *pb.Replacement) error {
 	before, after := pack.Shards, slices.Clone(pack.Shards)
 	places := make([]int, len(replacement.Old))
 	for i, old := range replacement.Old {
-		if places[i] = placeOf(pack, block.NameOf(0, pack, old)); places[i] < 0 || after[places[i]] != before[places[i]] {
+		if places[i] = PlaceOf(pack, block.NameOf(0, pack, old)); places[i] < 0 || after[places[i]] != before[places[i]] {
 			return errors.New("a shard has been replaced already")
 		}
 		after[places[i]] = replacement.New[i]
@@ -85,7 +85,7 @@ func wellFormedReplacement(replacement *pb.Replacement) bool {
 		return false
 	}
 	for _, shard := range replacement.New {
-		if shard.GetReplacement() == nil || !samePack(shard.Replacement, replacement.New[0].Replacement) || shard.Faulty {
+		if shard.GetReplacement() == nil || !SamePack(shard.Replacement, replacement.New[0].Replacement) || shard.Faulty {
 			return false
 		}
 	}
@@ -94,13 +94,13 @@ func wellFormedReplacement(replacement *pb.Replacement) bool {
 
 func faulty(shard *blockpb.Shard) bool { return shard.Faulty }
 
-// placeOf returns which of a pack's shards has a name, whatever namespace that says, or -1.
-func placeOf(pack *blockpb.Pack, name block.ShardName) int {
+// PlaceOf returns which of a pack's shards has a name, whatever namespace that says, or -1.
+func PlaceOf(pack *blockpb.Pack, name block.ShardName) int {
 	return slices.IndexFunc(pack.GetShards(), func(shard *blockpb.Shard) bool { return block.NameOf(name.Namespace, pack, shard) == name })
 }
 
-// report marks shards as faulty. The word of anyone will do, since a false one only costs a repair.
-func (s step) report(names []byte) *pb.Result {
+// Report marks shards as faulty. The word of anyone will do, since a false one only costs a repair.
+func (s *Step) Report(names []byte) *pb.Result {
 	if len(names)%block.ShardNameBytes != 0 || len(names) > MaxReported*block.ShardNameBytes {
 		return apply.Failed(errs.New(errs.Invalid, "a report holds at most %d whole names", MaxReported))
 	}
@@ -117,22 +117,23 @@ func (s step) report(names []byte) *pb.Result {
 		shard.Faulty = true
 		s.addToLayout(row.Pack)
 		s.Batch.Put(schema.PackKey(row.Pack.Id), row)
-		s.recheckStagedCommit()
+		s.RecheckStagedCommit()
 	}
 	return &pb.Result{}
 }
 
-// mended takes a planner's word only if no news has come since. The gate lets no pack in that is in need already.
-func (s step) mended(mended *pb.Mended) *pb.Result {
+// Mended takes a planner's word only if no news has come since. The gate lets no pack in that is in need already.
+func (s *Step) Mended(mended *pb.Mended) *pb.Result {
 	if mended.GetTroubleIndex() == s.Header.TroubleIndex {
 		s.Header.MendedIndex = s.Header.TroubleIndex
 	}
 	return &pb.Result{}
 }
 
-func (s step) checked(checked *pb.Checked) *pb.Result {
+// Checked takes the word that stores which had crashed have been compared with the rows.
+func (s *Step) Checked(checked *pb.Checked) *pb.Result {
 	for _, inventory := range checked.GetStores() {
-		if store := s.stores.byNode[inventory.GetNode()]; store != nil && inventory.Final && store.CrashIndex == inventory.CrashIndex {
+		if store := s.stores.ByNode[inventory.GetNode()]; store != nil && inventory.Final && store.CrashIndex == inventory.CrashIndex {
 			store.CrashIndex = 0
 			s.putStore(store)
 		}

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"bytes"
@@ -24,16 +24,16 @@ import (
 // One row, a Moves, lists all that an entry has moved. Each pack's row counts the lists that hold it.
 
 const (
-	// maxRelieved bounds the keys of one Relieve, and so a page of previous copies.
-	maxRelieved = 1000
+	// MaxRelieved bounds the keys of one Relieve, and so a page of previous copies.
+	MaxRelieved = 1000
 	// The key of a Moves releases all its packs. With a place in its list, it releases one.
-	movesKeyBytes, previousKeyBytes = schema.NumberedBytes, schema.NumberedBytes + 4
+	MovesKeyBytes, previousKeyBytes = schema.NumberedBytes, schema.NumberedBytes + 4
 	// movedBlockBytes are a hash, the place of its pack in the list, its offset there and its size.
 	movedBlockBytes = len(block.Hash{}) + 3*4
 )
 
 // noteMove lists a block that has left a pack and lives on in another.
-func (known *blockRows) noteMove(b *blockpb.Block, from *packRow, offset uint32, to packName) {
+func (known *Cache) noteMove(b *blockpb.Block, from *packRow, offset uint32, to PackName) {
 	m := &known.moves
 	if n := len(m.Successors); n == 0 || parsePackName(m.Successors[n-schema.PackIDBytes:]) != to {
 		m.Successors = to.appendTo(m.Successors)
@@ -49,17 +49,17 @@ func (known *blockRows) noteMove(b *blockpb.Block, from *packRow, offset uint32,
 }
 
 // keepPreviousCopies comes before the packs lose the blocks that the entry has moved.
-func (s step) keepPreviousCopies() {
-	switch moves := &s.blocks.moves; {
+func (s *Step) keepPreviousCopies() {
+	switch moves := &s.known.moves; {
 	case len(moves.Packs) == 0:
 	case s.Header.Level == level.Zero:
-		for _, row := range s.blocks.previousCopies(s.Rows, moves) {
+		for _, row := range s.known.previousCopies(s.Rows, moves) {
 			s.addFallback(row)
 		}
 	default:
-		for _, row := range s.blocks.vacated {
+		for _, row := range s.known.vacated {
 			if row.gave != 0 {
-				s.blocks.loadPack(s.Rows, row)
+				s.known.loadPack(s.Rows, row)
 				row.holds++
 			}
 		}
@@ -86,11 +86,11 @@ func namedShards(row *pb.Pack) *blockpb.Pack {
 }
 
 // previousCopies returns each pack of the list with the blocks that it gave up, or nil in the place of one that has been released.
-func (known *blockRows) previousCopies(rows *tables.Reader, moves *pb.Moves) (copies []*pb.Fallback) {
+func (known *Cache) previousCopies(rows *tables.Reader, moves *pb.Moves) (copies []*pb.Fallback) {
 	for id := range slices.Chunk(moves.Packs, schema.PackIDBytes) {
 		var previous *pb.Fallback
-		if name := parsePackName(id); name != (packName{}) {
-			previous = &pb.Fallback{Pack: withoutBlocks(known.memory.messages.decode(rows, &known.namedPack(rows, name).flatPack))}
+		if name := parsePackName(id); name != (PackName{}) {
+			previous = &pb.Fallback{Pack: WithoutBlocks(known.memory.messages.decode(rows, &known.namedPack(rows, name).flatPack))}
 		}
 		copies = append(copies, previous)
 	}
@@ -104,21 +104,21 @@ func (known *blockRows) previousCopies(rows *tables.Reader, moves *pb.Moves) (co
 	return copies
 }
 
-// relieve does nothing the second time, since a key names the entry that made it.
-func (s step) relieve(keys [][]byte) *pb.Result {
+// Relieve does nothing the second time, since a key names the entry that made it.
+func (s *Step) Relieve(keys [][]byte) *pb.Result {
 	malformedKey := func(key []byte) bool {
-		listed := s.Header.Level >= level.One && (len(key) == movesKeyBytes || len(key) == previousKeyBytes)
-		return !listed && len(key) != fallbackKeyBytes || key[0] != schema.Fallbacks
+		listed := s.Header.Level >= level.One && (len(key) == MovesKeyBytes || len(key) == previousKeyBytes)
+		return !listed && len(key) != FallbackKeyBytes || key[0] != schema.Fallbacks
 	}
-	if len(keys) > maxRelieved || slices.ContainsFunc(keys, malformedKey) {
-		return apply.Failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", maxRelieved))
+	if len(keys) > MaxRelieved || slices.ContainsFunc(keys, malformedKey) {
+		return apply.Failed(errs.New(errs.Invalid, "one entry ends at most %d fallbacks, by their keys", MaxRelieved))
 	}
-	for released := 0; len(keys) > 0 && released < maxRelieved; {
+	for released := 0; len(keys) > 0 && released < MaxRelieved; {
 		n := 1
-		if len(keys[0]) == fallbackKeyBytes {
+		if len(keys[0]) == FallbackKeyBytes {
 			s.endFallback(keys[0])
 		} else {
-			for n < len(keys) && len(keys[n]) == previousKeyBytes && bytes.HasPrefix(keys[n], keys[0][:movesKeyBytes]) {
+			for n < len(keys) && len(keys[n]) == previousKeyBytes && bytes.HasPrefix(keys[n], keys[0][:MovesKeyBytes]) {
 				n++
 			}
 			released += s.releaseListed(keys[:n])
@@ -129,8 +129,8 @@ func (s step) relieve(keys [][]byte) *pb.Result {
 }
 
 // releaseListed takes keys of one list, and returns how many packs it has released.
-func (s step) releaseListed(keys [][]byte) (released int) {
-	rowKey, moves := keys[0][:movesKeyBytes], &s.blocks.memory.moves
+func (s *Step) releaseListed(keys [][]byte) (released int) {
+	rowKey, moves := keys[0][:MovesKeyBytes], &s.known.memory.moves
 	moves.Successors, moves.Packs, moves.Blocks = moves.Successors[:0], moves.Packs[:0], moves.Blocks[:0]
 	if !s.Rows.Get(rowKey, moves) {
 		return 0
@@ -139,12 +139,12 @@ func (s step) releaseListed(keys [][]byte) (released int) {
 	for _, key := range keys {
 		ids := moves.Packs
 		if len(key) == previousKeyBytes {
-			ids = ids[min(len(ids), int(binary.BigEndian.Uint32(key[movesKeyBytes:]))*schema.PackIDBytes):]
+			ids = ids[min(len(ids), int(binary.BigEndian.Uint32(key[MovesKeyBytes:]))*schema.PackIDBytes):]
 			ids = ids[:min(len(ids), schema.PackIDBytes)]
 		}
 		s.expectReleases(ids)
 		for id := range slices.Chunk(ids, schema.PackIDBytes) {
-			if name := parsePackName(id); name != (packName{}) {
+			if name := parsePackName(id); name != (PackName{}) {
 				s.releasePack(name)
 				released++
 			}
@@ -162,21 +162,21 @@ func (s step) releaseListed(keys [][]byte) (released int) {
 }
 
 // expectReleases makes ready for some packs, most of which are copies.
-func (s step) expectReleases(ids []byte) {
+func (s *Step) expectReleases(ids []byte) {
 	s.garbage.Dropped = slices.Grow(s.garbage.Dropped, len(ids)/schema.PackIDBytes*block.Width(s.Header.Settings.GetCopies()))
 	for id := range slices.Chunk(ids, schema.PackIDBytes) {
-		s.Rows.Expect(s.blocks.packKey(parsePackName(id)))
+		s.Rows.Expect(s.known.packKey(parsePackName(id)))
 	}
 }
 
-func (s step) releasePack(name packName) {
-	row := s.blocks.namedPack(s.Rows, name)
+func (s *Step) releasePack(name PackName) {
+	row := s.known.namedPack(s.Rows, name)
 	if row.holds == 0 {
 		s.Rows.Fail(errors.New("a previous copy is released more often than it was held"))
 		return
 	}
 	if row.holds--; row.holds == 0 && row.previous {
-		s.unname(s.blocks.shardsOf(s.Rows, row), nil)
+		s.unname(s.known.shardsOf(s.Rows, row), nil)
 		row.encoded = nil
 	}
 	s.savePack(row)

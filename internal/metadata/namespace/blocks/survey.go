@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"math"
@@ -28,12 +28,12 @@ func FillsSwap(blocks int, bytes uint64) bool {
 type surveyor struct {
 	*pb.Survey
 	rows   *tables.Reader
-	known  *blockRows
+	known  *Cache
 	places []*blockpb.Place
 	bytes  uint64
 	// arena and known are the query's, and have the places. probe is for the rows of one pack's blocks at a time.
 	arena *arena.Arena
-	probe blockRows
+	probe Cache
 }
 
 // blocks returns a list that is good until the next call.
@@ -44,8 +44,9 @@ func (s *surveyor) blocks(row *packRow) []*blockpb.Block {
 	return contents.Blocks
 }
 
-func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, scratch *QueryScratch) {
-	s, answer := &surveyor{Survey: q, rows: rows, known: &scratch.blocks, arena: &scratch.arena}, &scratch.answer
+// Survey answers with the blocks that upkeep should move. They lie in the cache and the arena.
+func Survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, known *Cache, memory *arena.Arena, answer *pb.Answer) {
+	s := &surveyor{Survey: q, rows: rows, known: known, arena: memory}
 	switch {
 	case q.GetRecodable() != nil:
 		answer.Recodables = s.recodable(h)
@@ -62,7 +63,7 @@ func survey(rows *tables.Reader, h *pb.Header, q *pb.Survey, scratch *QueryScrat
 // rewritable takes the packs that a commit waits for, or else the emptiest.
 func (s *surveyor) rewritable(h *pb.Header) {
 	for _, id := range h.StagedCommit.GetMend() {
-		if !s.addWhole(nameOf(id)) {
+		if !s.addWhole(NameOf(id)) {
 			break
 		}
 	}
@@ -82,9 +83,9 @@ func (s *surveyor) sparse(half uint64) (more bool) {
 }
 
 // addWhole takes a pack if all its live bytes fit, since a part would free nothing.
-func (s *surveyor) addWhole(name packName) (more bool) {
+func (s *surveyor) addWhole(name PackName) (more bool) {
 	row := s.known.findPack(s.rows, name)
-	if !row.living() || slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return nameOf(skip) == name }) {
+	if !row.living() || slices.ContainsFunc(s.GetSkip(), func(skip *blockpb.PackId) bool { return NameOf(skip) == name }) {
 		return true
 	}
 	fits := s.bytes+uint64(row.liveBytes) <= s.GetMostBytes() && !FillsSwap(len(s.places), s.bytes)
@@ -93,7 +94,7 @@ func (s *surveyor) addWhole(name packName) (more bool) {
 
 // add takes a pack's live blocks from an offset on, and reports whether all of them fitted.
 func (s *surveyor) add(row *packRow, from uint32, mostBytes uint64) bool {
-	defer s.probe.reset()
+	defer s.probe.Reset()
 	end := uint32(0)
 	// Where no byte is dead, the blocks' own rows have nothing to add, and they are the dearest to find.
 	allLive, blocks := noneIsDead(row), s.blocks(row)
@@ -126,7 +127,7 @@ func (s *surveyor) recodable(h *pb.Header) *pb.Recodables {
 		return found
 	}
 	if span.Runt != nil {
-		s.add(s.known.findPack(s.rows, nameOf(span.Runt)), 0, s.MostBytes)
+		s.add(s.known.findPack(s.rows, NameOf(span.Runt)), 0, s.MostBytes)
 		found.EnteredMs = make([]uint64, len(s.places))
 	}
 	runtBlocks, from := len(s.places), span.FromPack
@@ -141,7 +142,7 @@ func (s *surveyor) recodable(h *pb.Header) *pb.Recodables {
 		if row.recodableMs != enteredMs {
 			s.rows.Fail(errNoPackRow(nameInKey(queue.Key())))
 		}
-		if row.name == nameOf(from) {
+		if row.name == NameOf(from) {
 			offset = span.FromOffset
 		}
 		// Copies from the time of other settings may be stronger than the stripe, and then stay.

@@ -1,12 +1,10 @@
-package namespace
+package blocks
 
 import (
 	"bytes"
 	"encoding/binary"
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -17,8 +15,8 @@ import (
 // These are the questions about previous copies, whichever level has made them.
 
 // eachCopyIn visits the previous copies that a row of the table has, each with the key that releases it.
-func (known *blockRows) eachCopyIn(rows *tables.Reader, cursor *tables.Cursor, visit func(key []byte, row *pb.Fallback)) {
-	if len(cursor.Key()) != movesKeyBytes {
+func (known *Cache) eachCopyIn(rows *tables.Reader, cursor *tables.Cursor, visit func(key []byte, row *pb.Fallback)) {
+	if len(cursor.Key()) != MovesKeyBytes {
 		row := &pb.Fallback{}
 		cursor.Read(row)
 		visit(bytes.Clone(cursor.Key()), row)
@@ -41,7 +39,7 @@ func readMoves(rows *tables.Reader, cursor *tables.Cursor) *pb.Moves {
 // eachFallback visits each once, although at level 0 one that has been repaired has several rows.
 func eachFallback(rows *tables.Reader, visit func(*pb.Fallback)) {
 	type made struct {
-		pack  packName
+		pack  PackName
 		entry string
 	}
 	seen := map[made]bool{}
@@ -49,8 +47,8 @@ func eachFallback(rows *tables.Reader, visit func(*pb.Fallback)) {
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
 		entry := string(cursor.Key()[max(0, len(cursor.Key())-8):])
-		new(blockRows).eachCopyIn(rows, cursor, func(_ []byte, row *pb.Fallback) {
-			if this := (made{nameOf(row.Pack.GetId()), entry}); !seen[this] {
+		new(Cache).eachCopyIn(rows, cursor, func(_ []byte, row *pb.Fallback) {
+			if this := (made{NameOf(row.Pack.GetId()), entry}); !seen[this] {
 				seen[this] = true
 				visit(row)
 			}
@@ -58,67 +56,44 @@ func eachFallback(rows *tables.Reader, visit func(*pb.Fallback)) {
 	}
 }
 
-// fallbackPlaces returns where fallbacks have the blocks that are wanted.
-func fallbackPlaces(rows *tables.Reader, wanted func(hash []byte) bool) (places []*blockpb.Place) {
+// FallbackPlaces returns where fallbacks have the blocks that are wanted.
+func FallbackPlaces(rows *tables.Reader, wanted func(hash []byte) bool) (places []*blockpb.Place) {
 	eachFallback(rows, func(row *pb.Fallback) {
 		for i, b := range row.Pack.GetBlocks() {
 			if wanted(b.Sha256) {
-				places = append(places, &blockpb.Place{Block: b, Pack: withoutBlocks(row.Pack), Offset: row.Offsets[i]})
+				places = append(places, &blockpb.Place{Block: b, Pack: WithoutBlocks(row.Pack), Offset: row.Offsets[i]})
 			}
 		}
 	})
 	return places
 }
 
-// fallbacksOf returns the fallbacks that have blocks which now lie in a pack.
-func fallbacksOf(rows *tables.Reader, id *blockpb.PackId) (packs []*blockpb.Pack) {
-	known := &blockRows{}
+// FallbacksOf returns the fallbacks that have blocks which now lie in a pack.
+func FallbacksOf(rows *tables.Reader, id *blockpb.PackId) (packs []*blockpb.Pack) {
+	known := &Cache{}
 	lies := func(b *blockpb.Block) bool {
-		row := known.get(rows, b.Sha256)
-		return row != nil && samePack(row.Pack, id)
+		row := known.Get(rows, b.Sha256)
+		return row != nil && SamePack(row.Pack, id)
 	}
 	eachFallback(rows, func(row *pb.Fallback) {
 		if slices.ContainsFunc(row.Pack.GetBlocks(), lies) {
-			packs = append(packs, withoutBlocks(row.Pack))
+			packs = append(packs, WithoutBlocks(row.Pack))
 		}
 	})
 	return packs
 }
 
-// errLost refuses a file that is knownLost. It is not damaged if fallbacks have all that it has lost, since the leader moves that again.
-func (s step) errLost(file *pb.File, subject, path string) *errs.Error {
-	damaged := errs.New(errs.Damaged, subject+" has lost more than its protection covers; nothing was applied", path)
-	if s.fallbacksAsked || s.LoggedBefore(apply.Format4) || s.Header.Fallbacks == 0 {
-		return damaged
-	}
-	lost := map[string]bool{}
-	for _, b := range file.Blocks {
-		if s.knownLost(&pb.File{Blocks: []*blockpb.Block{b}}) {
-			lost[string(b.Sha256)] = true
-		}
-	}
-	for _, place := range fallbackPlaces(s.Rows, func(hash []byte) bool { return lost[string(hash)] }) {
-		if !beyondParity(place.Pack, s.stores.lost) {
-			delete(lost, string(place.Block.Sha256))
-		}
-	}
-	if len(lost) > 0 {
-		return damaged
-	}
-	return errs.New(errs.Unavailable, subject+" has first to be mended from an older copy; nothing was applied", path)
-}
-
 // countHeldFallbacks counts all that have a living block, since the rows cannot tell which have its only copy. No layout has them.
-func countHeldFallbacks(rows *tables.Reader, counted *pb.Counted, holder uint32, said *stores) {
-	known := &blockRows{}
-	living := func(b *blockpb.Block) bool { return known.get(rows, b.Sha256) != nil }
+func countHeldFallbacks(rows *tables.Reader, counted *pb.Counted, holder uint32, said *Stores) {
+	known := &Cache{}
+	living := func(b *blockpb.Block) bool { return known.Get(rows, b.Sha256) != nil }
 	stranded := func(b *blockpb.Block) bool {
-		return living(b) && beyondParity(known.pack(rows, known.get(rows, b.Sha256).Pack).Pack, said.missing)
+		return living(b) && BeyondParity(known.pack(rows, known.Get(rows, b.Sha256).Pack).Pack, said.missing)
 	}
 	held := func(shard *blockpb.Shard) bool { return shard.Node == holder }
 	eachFallback(rows, func(row *pb.Fallback) {
 		if pack := row.Pack; slices.ContainsFunc(pack.GetShards(), held) && slices.ContainsFunc(pack.Blocks, living) {
-			if counted.Held++; beyondParity(pack, said.missing) && slices.ContainsFunc(pack.Blocks, stranded) {
+			if counted.Held++; BeyondParity(pack, said.missing) && slices.ContainsFunc(pack.Blocks, stranded) {
 				counted.HeldLost++
 			}
 		}
@@ -129,7 +104,7 @@ func countHeldFallbacks(rows *tables.Reader, counted *pb.Counted, holder uint32,
 type fallbackPage struct {
 	*surveyor
 	page       *pb.Fallbacks
-	successors map[packName]uint32
+	successors map[PackName]uint32
 	// count is of the blocks that have been looked up, and of the packs in brief lists.
 	count int
 }
@@ -137,15 +112,15 @@ type fallbackPage struct {
 // fallbacks takes previous copies until their blocks are many, or the packs that have those now are large.
 // It passes over those that have no such shard, unless it is brief.
 func (s *surveyor) fallbacks(settings *varvepb.Settings, such func(*blockpb.Shard) bool) *pb.Fallbacks {
-	p, from := &fallbackPage{surveyor: s, page: &pb.Fallbacks{Settings: settings}, successors: map[packName]uint32{}}, schema.TextKey(schema.Fallbacks, s.Fallbacks)
+	p, from := &fallbackPage{surveyor: s, page: &pb.Fallbacks{Settings: settings}, successors: map[PackName]uint32{}}, schema.TextKey(schema.Fallbacks, s.Fallbacks)
 	firstRow := from
 	if len(from) == previousKeyBytes {
-		firstRow = from[:movesKeyBytes]
+		firstRow = from[:MovesKeyBytes]
 	}
 	cursor := s.rows.Scan(firstRow, tables.After(schema.TableKey(schema.Fallbacks)))
 	defer cursor.Close()
 	for ; cursor.Valid() && p.hasRoom(cursor.Key()); cursor.Next() {
-		if s.Brief && len(cursor.Key()) == movesKeyBytes && p.addBrief(cursor.Key(), readMoves(s.rows, cursor)) {
+		if s.Brief && len(cursor.Key()) == MovesKeyBytes && p.addBrief(cursor.Key(), readMoves(s.rows, cursor)) {
 			continue
 		}
 		s.known.eachCopyIn(s.rows, cursor, func(key []byte, row *pb.Fallback) {
@@ -160,7 +135,7 @@ func (s *surveyor) fallbacks(settings *varvepb.Settings, such func(*blockpb.Shar
 
 // hasRoom ends the page before a key if it is full.
 func (p *fallbackPage) hasRoom(key []byte) bool {
-	if p.page.Next == nil && (len(p.page.Found) == maxRelieved || p.count >= maxSurveyed || p.bytes > p.MostBytes) {
+	if p.page.Next == nil && (len(p.page.Found) == MaxRelieved || p.count >= maxSurveyed || p.bytes > p.MostBytes) {
 		p.page.Next = bytes.Clone(key[1:])
 	}
 	return p.page.Next == nil
@@ -183,17 +158,17 @@ func (p *fallbackPage) addBrief(key []byte, moves *pb.Moves) bool {
 }
 
 func (p *fallbackPage) addCopy(key []byte, row *pb.Fallback) {
-	found, layout := &pb.Fallbacks_Found{Key: key}, withoutBlocks(row.Pack)
+	found, layout := &pb.Fallbacks_Found{Key: key}, WithoutBlocks(row.Pack)
 	for i, b := range row.Pack.GetBlocks() {
-		if at := p.known.get(p.rows, b.Sha256); at != nil {
+		if at := p.known.Get(p.rows, b.Sha256); at != nil {
 			found.Places = append(found.Places, &blockpb.Place{Block: b, Pack: layout, Offset: row.Offsets[i]})
-			found.Successors = append(found.Successors, p.successor(nameOf(at.Pack)))
+			found.Successors = append(found.Successors, p.successor(NameOf(at.Pack)))
 		}
 	}
 	p.page.Found, p.count = append(p.page.Found, found), p.count+len(row.Pack.GetBlocks())
 }
 
-func (p *fallbackPage) successor(name packName) uint32 {
+func (p *fallbackPage) successor(name PackName) uint32 {
 	i, known := p.successors[name]
 	if !known {
 		pack := p.known.decodePack(p.rows, p.known.namedPack(p.rows, name))

@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"fmt"
@@ -12,13 +12,13 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// blockRows holds the rows of the blocks and packs that one entry or query touches, so that each is read and written
+// Cache holds the rows of the blocks and packs that one entry or query touches, so that each is read and written
 // once, and so that a block which loses its last reference and gains another in the same entry stays.
-type blockRows struct {
+type Cache struct {
 	blocks sets.RowSet[block.Hash, blockRow]
-	packs  sets.RowSet[packName, packRow]
-	// touched counts the blocks.
-	touched int
+	packs  sets.RowSet[PackName, packRow]
+	// Touched counts the blocks.
+	Touched int
 	vacated []*packRow
 	memory  packMemory
 	// moves lists the blocks that the entry has taken to other packs.
@@ -59,10 +59,10 @@ func (entry *blockRow) load(rows *tables.Reader) {
 // An entry that touches no more than these leaves its memory to the next.
 const keptBlocks, keptPacks = 4096, 1024
 
-// reset ends the life of every row, so nothing that outlasts an entry may point into one.
-func (known *blockRows) reset() {
+// Reset ends the life of every row, so nothing that outlasts an entry may point into one.
+func (known *Cache) Reset() {
 	known.blocks.Reset(keptBlocks)
-	known.touched = 0
+	known.Touched = 0
 	known.packs.Reset(keptPacks)
 	known.memory.reset()
 	known.vacated, known.sources = slices.Delete(known.vacated, 0, len(known.vacated)), slices.Delete(known.sources, 0, len(known.sources))
@@ -70,18 +70,18 @@ func (known *blockRows) reset() {
 	m.Successors, m.Packs, m.Blocks = m.Successors[:0], m.Packs[:0], m.Blocks[:0]
 }
 
-func (known *blockRows) unread(hash []byte) *blockRow {
+func (known *Cache) unread(hash []byte) *blockRow {
 	entry := known.blocks.Find(block.Hash(hash))
 	if entry == nil {
 		entry = known.blocks.Add(block.Hash(hash))
-		known.touched++
+		known.Touched++
 		entry.key[0] = schema.Blocks
 		copy(entry.key[1:], hash)
 	}
 	return entry
 }
 
-func (known *blockRows) entry(rows *tables.Reader, hash []byte) *blockRow {
+func (known *Cache) entry(rows *tables.Reader, hash []byte) *blockRow {
 	entry := known.unread(hash)
 	if !entry.read {
 		entry.load(rows)
@@ -91,19 +91,19 @@ func (known *blockRows) entry(rows *tables.Reader, hash []byte) *blockRow {
 }
 
 // follow makes a row that has just been read say where re-coding has taken its block.
-func (known *blockRows) follow(rows *tables.Reader, entry *blockRow) {
+func (known *Cache) follow(rows *tables.Reader, entry *blockRow) {
 	if entry.row == nil || known.levelZero {
 		return
 	}
-	named := known.findPack(rows, nameOf(entry.row.Pack))
-	if stripe, offset, sliced := followSlices(named.slices, entry.row.Offset); sliced {
+	named := known.findPack(rows, NameOf(entry.row.Pack))
+	if stripe, offset, sliced := FollowSlices(named.slices, entry.row.Offset); sliced {
 		entry.via, entry.viaOffset = named, entry.row.Offset
-		entry.row.Pack, entry.row.Offset = stripe.into(&entry.packRoom), offset
+		entry.row.Pack, entry.row.Offset = stripe.Into(&entry.packRoom), offset
 	}
 }
 
 // readAll reads the rows that have not been read yet, together.
-func (known *blockRows) readAll(rows *tables.Reader) {
+func (known *Cache) readAll(rows *tables.Reader) {
 	unloaded := known.unloaded
 	for _, entry := range known.blocks.Rows {
 		if !entry.read {
@@ -118,7 +118,7 @@ func (known *blockRows) readAll(rows *tables.Reader) {
 	}
 	for _, entry := range unloaded {
 		if entry.row != nil {
-			rows.Expect(known.packKey(nameOf(entry.row.Pack)))
+			rows.Expect(known.packKey(NameOf(entry.row.Pack)))
 		}
 	}
 	for _, entry := range unloaded {
@@ -127,13 +127,14 @@ func (known *blockRows) readAll(rows *tables.Reader) {
 	known.unloaded = slices.Delete(unloaded, 0, len(unloaded))
 }
 
-func (known *blockRows) get(rows *tables.Reader, hash []byte) *pb.Block {
+// Get returns the row of a block, or nil if the namespace does not have it.
+func (known *Cache) Get(rows *tables.Reader, hash []byte) *pb.Block {
 	return known.entry(rows, hash).row
 }
 
-// named returns the row of a block that something names, and so must have one.
-func (known *blockRows) named(rows *tables.Reader, hash []byte) *pb.Block {
-	row := known.get(rows, hash)
+// Named returns the row of a block that something names, and so must have one.
+func (known *Cache) Named(rows *tables.Reader, hash []byte) *pb.Block {
+	row := known.Get(rows, hash)
 	if row == nil {
 		rows.Fail(fmt.Errorf("block %x is named and has no row", block.Hash(hash)))
 		return &pb.Block{}
@@ -141,26 +142,44 @@ func (known *blockRows) named(rows *tables.Reader, hash []byte) *pb.Block {
 	return row
 }
 
+// PackOf returns the pack that a block lies in.
+func (known *Cache) PackOf(rows *tables.Reader, row *pb.Block) *blockpb.Pack {
+	return known.pack(rows, row.Pack).Pack
+}
+
+// SchemeOf returns the scheme of the pack that a named block lies in.
+func (known *Cache) SchemeOf(rows *tables.Reader, hash []byte) *block.Scheme {
+	return known.namedPack(rows, NameOf(known.Named(rows, hash).Pack)).scheme()
+}
+
+// FirstSight is true only once for each pack, so that a page lists none twice.
+func (known *Cache) FirstSight(id *blockpb.PackId) bool {
+	row := known.unreadPack(NameOf(id))
+	first := !row.examined
+	row.examined = true
+	return first
+}
+
 // liesAt reports whether a block lives at just that place.
-func (known *blockRows) liesAt(rows *tables.Reader, hash []byte, pack packName, offset uint32) bool {
-	row := known.get(rows, hash)
-	return row != nil && nameOf(row.Pack) == pack && row.Offset == offset
+func (known *Cache) liesAt(rows *tables.Reader, hash []byte, pack PackName, offset uint32) bool {
+	row := known.Get(rows, hash)
+	return row != nil && NameOf(row.Pack) == pack && row.Offset == offset
 }
 
 // newKey begins a key that is good until the next.
-func (known *blockRows) newKey(table byte) []byte {
+func (known *Cache) newKey(table byte) []byte {
 	const usualBytes = 96
 	return append(slices.Grow(known.key[:0], usualBytes), table)
 }
 
-func (known *blockRows) keep(key []byte) []byte {
+func (known *Cache) keep(key []byte) []byte {
 	known.key = key
 	return key
 }
 
 // vacate notes that a block no longer lies where its row says, and returns that pack.
-func (known *blockRows) vacate(entry *blockRow) *packRow {
-	from := known.unreadPack(nameOf(entry.row.Pack))
+func (known *Cache) vacate(entry *blockRow) *packRow {
+	from := known.unreadPack(NameOf(entry.row.Pack))
 	if known.take(from, entry.row.Size, 0); entry.via != nil {
 		known.take(entry.via, 0, entry.row.Size)
 		entry.via = nil
@@ -168,22 +187,22 @@ func (known *blockRows) vacate(entry *blockRow) *packRow {
 	return from
 }
 
-// saveBlocks ends an entry. A block that nothing names loses its row here, and nowhere else.
-func (s step) saveBlocks() {
-	s.blocks.readAll(s.Rows)
-	for _, entry := range s.blocks.blocks.Rows {
+// Save ends an entry. A block that nothing names loses its row here, and nowhere else.
+func (s *Step) Save() {
+	s.known.readAll(s.Rows)
+	for _, entry := range s.known.blocks.Rows {
 		switch row := entry.row; {
 		case row.GetReferences() < entry.released:
 			s.Rows.Fail(fmt.Errorf("block %x is released more often than it was named", entry.key[1:]))
 		case row == nil || !entry.changed && entry.released == 0:
 		case row.References > entry.released:
 			if row.References -= entry.released; entry.via != nil {
-				row.Pack, row.Offset = entry.via.name.into(&entry.packRoom), entry.viaOffset
+				row.Pack, row.Offset = entry.via.name.Into(&entry.packRoom), entry.viaOffset
 			}
 			s.Batch.Put(entry.key[:], row)
 		default:
 			s.Batch.Delete(entry.key[:])
-			s.blocks.vacate(entry)
+			s.known.vacate(entry)
 		}
 	}
 	s.saveEntered()

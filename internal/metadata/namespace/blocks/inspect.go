@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"bytes"
@@ -34,11 +34,11 @@ const (
 	maxPassedPacks = 2048
 )
 
-// inspect derives what packs need from their layouts and what the log has been told of nodes. No queue is kept, so none can
+// Inspect derives what packs need from their layouts and what the log has been told of nodes. No queue is kept, so none can
 // miss a pack, outlive a node's return, or be lost with a leader.
-func inspect(rows *tables.Reader, h *pb.Header, q *pb.Inspect) *pb.Inspection {
+func Inspect(rows *tables.Reader, h *pb.Header, q *pb.Inspect) *pb.Inspection {
 	found := &pb.Inspection{Counts: map[uint32]uint64{}, TroubleIndex: h.TroubleIndex}
-	in := newInspector(loadStores(rows), h)
+	in := newInspector(LoadStores(rows), h)
 	if len(q.GetFrom()) == 0 {
 		in.countNeeds(rows, q.GetFaulty(), found)
 	}
@@ -56,7 +56,7 @@ func (in *inspector) countNeeds(rows *tables.Reader, onlyFaulty bool, found *pb.
 		}
 		if need := in.layoutNeed(rows, l); need != nil {
 			found.Counts[need.Rank] += l.Packs
-		} else if !in.whole(&l.sample) {
+		} else if !in.Whole(&l.sample) {
 			found.Waiting += l.Packs
 		}
 	}
@@ -96,13 +96,13 @@ func (in *inspector) listNeeds(rows *tables.Reader, q *pb.Inspect, found *pb.Ins
 
 // packNeed has all that a worker must know.
 func (in *inspector) packNeed(rows *tables.Reader, id *blockpb.PackId) *pb.Need {
-	row := readPack(rows, id)
+	row := ReadPack(rows, id)
 	if rows.Err() != nil {
 		return nil
 	}
 	need := in.need(row.Pack)
 	if need != nil {
-		if need.Pack, row.Pack.Blocks = row.Pack, readContents(rows, row).Blocks; need.Lost {
+		if need.Pack, row.Pack.Blocks = row.Pack, ReadContents(rows, row).Blocks; need.Lost {
 			need.Live = liveIn(rows, row.Pack)
 		}
 	}
@@ -110,16 +110,16 @@ func (in *inspector) packNeed(rows *tables.Reader, id *blockpb.PackId) *pb.Need 
 }
 
 func liveIn(rows *tables.Reader, pack *blockpb.Pack) (live []bool) {
-	known, offset := blockRows{}, uint32(0)
+	known, offset := Cache{}, uint32(0)
 	for _, b := range pack.Blocks {
-		row := known.get(rows, b.Sha256)
-		live, offset = append(live, row != nil && samePack(row.Pack, pack.Id) && row.Offset == offset), offset+b.Size
+		row := known.Get(rows, b.Sha256)
+		live, offset = append(live, row != nil && SamePack(row.Pack, pack.Id) && row.Offset == offset), offset+b.Size
 	}
 	return live
 }
 
 type inspector struct {
-	stores
+	Stores
 	// newcomers have joined since all was last mended, and may be owed their shares. The first to join comes first.
 	newcomers  []*pb.Store
 	zoneLimits map[[2]uint32]int
@@ -127,9 +127,9 @@ type inspector struct {
 	awaitedIn map[string]int
 }
 
-func newInspector(s stores, h *pb.Header) *inspector {
-	in := &inspector{stores: s, zoneLimits: map[[2]uint32]int{}, awaitedIn: map[string]int{}}
-	for _, store := range s.byNode {
+func newInspector(s Stores, h *pb.Header) *inspector {
+	in := &inspector{Stores: s, zoneLimits: map[[2]uint32]int{}, awaitedIn: map[string]int{}}
+	for _, store := range s.ByNode {
 		if store.Down && !store.WrittenOff && !store.Absent {
 			in.awaitedIn[store.Zone]++
 		}
@@ -147,7 +147,7 @@ func compareJoins(a, b *pb.Store) int {
 
 // need returns the most urgent thing that can be done for a pack now, or nil.
 func (in *inspector) need(pack *blockpb.Pack) *pb.Need {
-	leaving := placesOf(pack, func(shard *blockpb.Shard) bool { return in.byNode[shard.Node].Draining && !in.missing(shard) })
+	leaving := placesOf(pack, func(shard *blockpb.Shard) bool { return in.ByNode[shard.Node].Draining && !in.missing(shard) })
 	if missing := placesOf(pack, in.missing); len(missing) > 0 {
 		return in.repairNeed(pack, missing, leaving)
 	}
@@ -178,7 +178,7 @@ func (in *inspector) zoneLimit(scheme *block.Scheme) int {
 func (in *inspector) repairNeed(pack *blockpb.Pack, missing, leaving []uint32) *pb.Need {
 	count, parity, first := uint32(len(missing)), pack.Scheme.Parity, pack.Shards[missing[0]]
 	switch {
-	case beyondParity(pack, in.awaited):
+	case BeyondParity(pack, in.awaited):
 		return nil
 	case count > parity:
 		return &pb.Need{Shards: missing, Lost: true}
@@ -196,12 +196,12 @@ func (in *inspector) repairNeed(pack *blockpb.Pack, missing, leaving []uint32) *
 
 // awaited reports whether a shard is on a node that is down, and is still expected back.
 func (in *inspector) awaited(shard *blockpb.Shard) bool {
-	store := in.byNode[shard.Node]
+	store := in.ByNode[shard.Node]
 	return store.Down && !store.WrittenOff && !in.gone(shard)
 }
 
 func (in *inspector) inOutage(shard *blockpb.Shard) bool {
-	return in.awaited(shard) && !shard.Faulty && in.awaitedIn[in.byNode[shard.Node].Zone] >= outageStores
+	return in.awaited(shard) && !shard.Faulty && in.awaitedIn[in.ByNode[shard.Node].Zone] >= outageStores
 }
 
 func placesOf(pack *blockpb.Pack, such func(*blockpb.Shard) bool) (places []uint32) {
@@ -214,14 +214,14 @@ func placesOf(pack *blockpb.Pack, such func(*blockpb.Shard) bool) (places []uint
 }
 
 func (in *inspector) inZone(pack *blockpb.Pack, zone string) int {
-	return int(countShards(pack, func(shard *blockpb.Shard) bool { return in.byNode[shard.Node].Zone == zone }))
+	return int(countShards(pack, func(shard *blockpb.Shard) bool { return in.ByNode[shard.Node].Zone == zone }))
 }
 
 // crowd returns one of the shards in the zone that has most, and how many that has.
 func (in *inspector) crowd(pack *blockpb.Pack) (place uint32, most int) {
 	var zones [block.MaxWidth]string
 	for i, shard := range pack.Shards {
-		zones[i] = in.byNode[shard.Node].Zone
+		zones[i] = in.ByNode[shard.Node].Zone
 		count := 0
 		for _, zone := range zones[:i+1] {
 			if zone == zones[i] {
@@ -239,9 +239,9 @@ func (in *inspector) crowd(pack *blockpb.Pack) (place uint32, most int) {
 // nodes, so packs that lay together move together, and the cluster gets no more copysets by it. Newcomers draw in the order that
 // they joined in, so a pack that has a later one has had its draw, and must not have another. Only the shards in the newcomer's cell count.
 func (in *inspector) share(pack *blockpb.Pack, newcomer *pb.Store, crowd int) (place uint32, owed bool) {
-	lot, near := uint64(0), func(shard *blockpb.Shard) bool { return in.byNode[shard.Node].Cell == newcomer.Cell }
+	lot, near := uint64(0), func(shard *blockpb.Shard) bool { return in.ByNode[shard.Node].Cell == newcomer.Cell }
 	for _, shard := range pack.Shards {
-		if store := in.byNode[shard.Node]; sameMachine(store, newcomer) || store.JoinedAmong > 0 && compareJoins(store, newcomer) > 0 {
+		if store := in.ByNode[shard.Node]; sameMachine(store, newcomer) || store.JoinedAmong > 0 && compareJoins(store, newcomer) > 0 {
 			return 0, false
 		}
 		lot += mix(uint64(shard.Node))
@@ -252,7 +252,7 @@ func (in *inspector) share(pack *blockpb.Pack, newcomer *pb.Store, crowd int) (p
 	}
 	roomy := in.inZone(pack, newcomer.Zone) < crowd
 	givers := placesOf(pack, func(shard *blockpb.Shard) bool {
-		return near(shard) && (roomy || in.byNode[shard.Node].Zone == newcomer.Zone)
+		return near(shard) && (roomy || in.ByNode[shard.Node].Zone == newcomer.Zone)
 	})
 	if len(givers) == 0 {
 		return 0, false

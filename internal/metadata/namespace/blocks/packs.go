@@ -1,4 +1,4 @@
-package namespace
+package blocks
 
 import (
 	"encoding/binary"
@@ -17,7 +17,7 @@ import (
 // packRow is one that an entry or a query has touched.
 type packRow struct {
 	flatPack
-	// Pack is set by blockRows.pack, if some block lies in it.
+	// Pack is set by Cache.pack, if some block lies in it.
 	Pack *blockpb.Pack
 	// These are taken off its live bytes and its sliced bytes at the entry's end.
 	vacatedBytes, unslicedBytes uint32
@@ -63,11 +63,11 @@ func (m *packMemory) room(size int) []byte {
 	return m.bytes[used : used : used+size]
 }
 
-func (known *blockRows) packKey(name packName) []byte {
+func (known *Cache) packKey(name PackName) []byte {
 	return known.keep(name.appendTo(known.newKey(schema.Packs)))
 }
 
-func (known *blockRows) unreadPack(name packName) *packRow {
+func (known *Cache) unreadPack(name PackName) *packRow {
 	entry := known.packs.Find(name)
 	if entry == nil {
 		entry = known.packs.Add(name)
@@ -77,13 +77,13 @@ func (known *blockRows) unreadPack(name packName) *packRow {
 }
 
 // findPack reads a pack's row once, if it has one. Whoever changes a row that has been read here must change this copy of it.
-func (known *blockRows) findPack(rows *tables.Reader, name packName) *packRow {
+func (known *Cache) findPack(rows *tables.Reader, name PackName) *packRow {
 	entry := known.unreadPack(name)
 	known.loadPack(rows, entry)
 	return entry
 }
 
-func (known *blockRows) loadPack(rows *tables.Reader, entry *packRow) {
+func (known *Cache) loadPack(rows *tables.Reader, entry *packRow) {
 	if entry.found {
 		return
 	}
@@ -94,7 +94,7 @@ func (known *blockRows) loadPack(rows *tables.Reader, entry *packRow) {
 }
 
 // namedPack is findPack for one that must have a row.
-func (known *blockRows) namedPack(rows *tables.Reader, name packName) *packRow {
+func (known *Cache) namedPack(rows *tables.Reader, name PackName) *packRow {
 	entry := known.findPack(rows, name)
 	if !entry.found {
 		rows.Fail(errNoPackRow(name))
@@ -103,13 +103,13 @@ func (known *blockRows) namedPack(rows *tables.Reader, name packName) *packRow {
 }
 
 // pack is namedPack, with its Pack.
-func (known *blockRows) pack(rows *tables.Reader, id *blockpb.PackId) *packRow {
-	entry := known.namedPack(rows, nameOf(id))
+func (known *Cache) pack(rows *tables.Reader, id *blockpb.PackId) *packRow {
+	entry := known.namedPack(rows, NameOf(id))
 	known.decodePack(rows, entry)
 	return entry
 }
 
-func (known *blockRows) decodePack(rows *tables.Reader, entry *packRow) *blockpb.Pack {
+func (known *Cache) decodePack(rows *tables.Reader, entry *packRow) *blockpb.Pack {
 	if entry.Pack == nil && entry.living() {
 		entry.Pack = known.memory.messages.decode(rows, &entry.flatPack)
 	}
@@ -117,30 +117,31 @@ func (known *blockRows) decodePack(rows *tables.Reader, entry *packRow) *blockpb
 }
 
 // shardsOf is good until the next call.
-func (known *blockRows) shardsOf(rows *tables.Reader, row *packRow) []flatShard {
+func (known *Cache) shardsOf(rows *tables.Reader, row *packRow) []flatShard {
 	known.memory.shards = row.appendShards(rows, known.memory.shards[:0])
 	return known.memory.shards
 }
 
-func (known *blockRows) contentsKey(row *packRow) []byte {
+func (known *Cache) contentsKey(row *packRow) []byte {
 	return known.keep(appendContentsKey(known.key[:0], row.name, row.recodableMs))
 }
 
 // readContents returns a pack's blocks, encoded, which are good until the next call.
-func (known *blockRows) readContents(rows *tables.Reader, row *packRow) []byte {
+func (known *Cache) readContents(rows *tables.Reader, row *packRow) []byte {
 	contents, _ := rows.Value(known.contentsKey(row))
 	known.memory.value = append(known.memory.value[:0], contents...)
 	return known.memory.value
 }
 
-func readContents(rows *tables.Reader, row *pb.Pack) *pb.Contents {
+// ReadContents returns the blocks that a pack was written with.
+func ReadContents(rows *tables.Reader, row *pb.Pack) *pb.Contents {
 	contents := &pb.Contents{}
-	rows.Get(appendContentsKey(nil, nameOf(row.Pack.GetId()), row.RecodableMs), contents)
+	rows.Get(appendContentsKey(nil, NameOf(row.Pack.GetId()), row.RecodableMs), contents)
 	return contents
 }
 
 // take notes that bytes have left a pack, or its slices.
-func (known *blockRows) take(from *packRow, liveBytes, slicedBytes uint32) {
+func (known *Cache) take(from *packRow, liveBytes, slicedBytes uint32) {
 	if from.vacatedBytes == 0 && from.unslicedBytes == 0 {
 		known.vacated = append(known.vacated, from)
 	}
@@ -148,15 +149,15 @@ func (known *blockRows) take(from *packRow, liveBytes, slicedBytes uint32) {
 }
 
 // saveVacated ends an entry, by taking off their packs the blocks that have died or moved.
-func (s step) saveVacated() {
-	for _, row := range s.blocks.vacated {
+func (s *Step) saveVacated() {
+	for _, row := range s.known.vacated {
 		if !row.found {
-			s.Rows.Expect(s.blocks.packKey(row.name))
+			s.Rows.Expect(s.known.packKey(row.name))
 		}
 	}
 	s.keepPreviousCopies()
-	for _, row := range s.blocks.vacated {
-		if s.blocks.loadPack(s.Rows, row); !row.found {
+	for _, row := range s.known.vacated {
+		if s.known.loadPack(s.Rows, row); !row.found {
 			s.Rows.Fail(errNoPackRow(row.name))
 		}
 		s.shrink(row, row.vacatedBytes)
@@ -165,15 +166,15 @@ func (s step) saveVacated() {
 	}
 }
 
-func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
-	row, m := s.blocks.unreadPack(nameOf(pack.Id)), &s.blocks.memory
+func (s *Step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
+	row, m := s.known.unreadPack(NameOf(pack.Id)), &s.known.memory
 	row.found, row.size, row.liveBytes, row.data, row.parity = true, pack.Size, liveBytes, pack.Scheme.Data, pack.Scheme.Parity
 	if row.encoded = m.encode(s.Rows, pack); recodable {
 		row.recodableMs = s.Header.LoggedMs + 1
 		s.Header.RecodableBytes += uint64(liveBytes)
 		s.Header.RecodablePackBytes += uint64(pack.Size)
 	}
-	if s.savePack(row); s.blocks.levelZero {
+	if s.savePack(row); s.known.levelZero {
 		s.saveContents(pack)
 	} else {
 		m.entered = append(m.entered, pack)
@@ -188,18 +189,18 @@ func (s step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
 	}
 }
 
-// noteOverwrite takes a file that has just been given its references.
-func (s step) noteOverwrite(file *pb.File) {
+// NoteOverwrite takes a file that has just been given its references.
+func (s *Step) NoteOverwrite(file *pb.File) {
 	for _, b := range file.GetBlocks() {
-		s.blocks.unread(b.Sha256).overwrites = true
+		s.known.unread(b.Sha256).overwrites = true
 	}
 }
 
 // saveEntered comes after an entry's commits, which tell what its blocks are for.
-func (s step) saveEntered() {
-	for _, pack := range s.blocks.memory.entered {
+func (s *Step) saveEntered() {
+	for _, pack := range s.known.memory.entered {
 		for _, b := range pack.Blocks {
-			if entry := s.blocks.blocks.Find(block.Hash(b.Sha256)); entry != nil && entry.overwrites {
+			if entry := s.known.blocks.Find(block.Hash(b.Sha256)); entry != nil && entry.overwrites {
 				b.Overwrites = true
 			}
 		}
@@ -207,10 +208,10 @@ func (s step) saveEntered() {
 	}
 }
 
-func (s step) saveContents(pack *blockpb.Pack) {
-	contents := &s.blocks.memory.contents
+func (s *Step) saveContents(pack *blockpb.Pack) {
+	contents := &s.known.memory.contents
 	contents.Blocks = pack.Blocks
-	s.Batch.Put(s.blocks.contentsKey(s.blocks.unreadPack(nameOf(pack.Id))), contents)
+	s.Batch.Put(s.known.contentsKey(s.known.unreadPack(NameOf(pack.Id))), contents)
 	contents.Blocks = nil
 }
 
@@ -225,9 +226,9 @@ func (m *packMemory) encode(rows *tables.Reader, pack *blockpb.Pack) []byte {
 }
 
 // reclassify moves a pack within the table of sparse packs, if it must.
-func (s step) reclassify(row *packRow, before uint64) {
+func (s *Step) reclassify(row *packRow, before uint64) {
 	key := func(class uint64) []byte {
-		return s.blocks.keep(row.name.appendTo(binary.BigEndian.AppendUint64(s.blocks.newKey(schema.Sparse), class)))
+		return s.known.keep(row.name.appendTo(binary.BigEndian.AppendUint64(s.known.newKey(schema.Sparse), class)))
 	}
 	if after := sparseClass(row); after != before {
 		if before != notSparse {
@@ -240,18 +241,18 @@ func (s step) reclassify(row *packRow, before uint64) {
 }
 
 // savePack deletes a row that has nothing left to say.
-func (s step) savePack(row *packRow) {
-	if m := &s.blocks.memory; len(row.encoded) == 0 && row.slicedBytes == 0 {
-		s.Batch.Delete(s.blocks.packKey(row.name))
+func (s *Step) savePack(row *packRow) {
+	if m := &s.known.memory; len(row.encoded) == 0 && row.slicedBytes == 0 {
+		s.Batch.Delete(s.known.packKey(row.name))
 		s.Header.VacantPacks--
 	} else {
 		m.value = row.appendTo(m.value[:0])
-		s.Batch.PutValue(s.blocks.packKey(row.name), m.value)
+		s.Batch.PutValue(s.known.packKey(row.name), m.value)
 	}
 }
 
 // shrink takes the bytes of some blocks out of their pack. One with no block keeps its shards only as a previous copy.
-func (s step) shrink(row *packRow, blockBytes uint32) {
+func (s *Step) shrink(row *packRow, blockBytes uint32) {
 	if blockBytes == 0 {
 		return
 	}
@@ -271,9 +272,9 @@ func (s step) shrink(row *packRow, blockBytes uint32) {
 }
 
 // removePack undoes addPack.
-func (s step) removePack(row *packRow) {
-	shards := s.blocks.shardsOf(s.Rows, row)
-	s.Batch.Delete(s.blocks.contentsKey(row))
+func (s *Step) removePack(row *packRow) {
+	shards := s.known.shardsOf(s.Rows, row)
+	s.Batch.Delete(s.known.contentsKey(row))
 	s.leaveLayout(&row.flatPack, shards)
 	s.Header.VacantPacks++
 	s.Header.PackBytes -= uint64(row.size)
