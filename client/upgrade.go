@@ -38,17 +38,6 @@ func (c *Client) GetUpgrade(ctx context.Context) (Upgrade, error) {
 	return upgradeOf(&out), err
 }
 
-// IsAtLevelTwo needs only the right to read the namespace. It asks for something harmless, which is invalid below that level.
-func (c *Client) IsAtLevelTwo(ctx context.Context, namespace string) (bool, error) {
-	const afterAllNames = "~"
-	in := &varvepb.ListTransactionsRequest{Namespace: namespace, Branches: true, EndedFrom: new(afterAllNames)}
-	err := c.Query(ctx, namespace, "ListTransactions", in, &varvepb.ListTransactionsResponse{})
-	if Code(err) == Invalid {
-		return false, nil
-	}
-	return err == nil, err
-}
-
 // FinishUpgrade raises the cluster's level, after which no node can go back to a build that lacks it. It is a Conflict while any node is waited for.
 func (c *Client) FinishUpgrade(ctx context.Context) (Upgrade, error) {
 	var out varvepb.Upgrade

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/backuppb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -356,7 +355,6 @@ func TestASnapshotIsShownOnlyOnceTwoKeepersHaveIt(t *testing.T) {
 	}
 	r.mesh.Stop(r.ranked[2])
 	r.mesh.Stop(r.ranked[3])
-	r.changeMap(func(m *clusterpb.Delta) { m.Level = level.Two })
 	r.rootDown.Store(true)
 	r.mu.Lock()
 	r.logged.SnapshotsIndex = r.applied + 1

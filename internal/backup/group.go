@@ -8,7 +8,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -183,7 +182,7 @@ func (g *group) heldTwice() (index uint64, two bool) {
 
 // citesAlone reports whether a snapshot waits for the root in a second keeper's place, since only one of several works.
 func (g *group) citesAlone(m *cluster.Map, record *clusterpb.Keepers) bool {
-	if !g.cites || m.ClusterLevel() < level.Two || len(record.Current) < preferredKeepers {
+	if !g.cites || len(record.Current) < preferredKeepers {
 		return false
 	}
 	_, two := g.heldTwice()

@@ -9,11 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// formerUnsyncedBytes is how much of a base the release of level 1 wrote between two syncs.
-	formerUnsyncedBytes = 8 << 20
-	searchBytes         = 1 << 20
-)
+const searchBytes = 1 << 20
 
 // inherit takes over a file of an earlier process, whose sound records have just been counted. One that cannot be written
 // stays inherited: a recovery can read it, but the leader is not told of it, and so sends its entries again.
@@ -34,24 +30,20 @@ func (c *chain) inherit(p *part, file io.ReaderAt) error {
 // writeEndAgain makes sure of what the last process may not have synced. A sync alone would not: one that has failed leaves
 // the pages readable, and marks them clean.
 func (c *chain) writeEndAgain(p *part) error {
-	from := p.lastAt
-	if p.kind != someEntries {
-		from = max(0, from-formerUnsyncedBytes)
-	}
 	file, err := c.fs.OpenReadWrite(c.path(p), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	end := make([]byte, p.bytes-from)
-	if _, err := file.ReadAt(end, from); err != nil {
+	end := make([]byte, p.bytes-p.lastAt)
+	if _, err := file.ReadAt(end, p.lastAt); err != nil {
 		return err
 	}
 	// The kernel may have dropped such a page since it was first read.
-	if _, _, err := firstRecord(end[p.lastAt-from:], c.group); err != nil {
+	if _, _, err := firstRecord(end, c.group); err != nil {
 		return err
 	}
-	if _, err := file.WriteAt(end, from); err != nil {
+	if _, err := file.WriteAt(end, p.lastAt); err != nil {
 		return err
 	}
 	return file.SyncData()

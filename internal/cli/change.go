@@ -90,14 +90,6 @@ func (a *app) copy(ctx context.Context, c *client.Client, from, to client.Addres
 		if err != nil {
 			return a.withoutSource(ctx, c, from, to, f, err)
 		}
-		if digest != nil && to.Ref == "" {
-			// Below level 2 a key keeps either the digest or the changes, and de1d3e55's command would repeat the changes.
-			if keepsBoth, err := c.IsAtLevelTwo(ctx, to.Namespace); err != nil {
-				return err
-			} else if !keepsBoth {
-				digest = nil
-			}
-		}
 		// A transaction's file may change between two readings, whose blocks must not be mixed.
 		f.sendAll, f.options.KeyDigest = f.sendAll || changing, digest
 		return a.commit(ctx, c, to, b, f)

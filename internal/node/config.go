@@ -109,6 +109,8 @@ type Config struct {
 
 	// connections lies beneath the Listener, once the node runs.
 	connections *connections
+	// missedFinish says that another node has shown the saved map to be from before the cluster rose to level.Oldest.
+	missedFinish bool
 }
 
 func (c Config) withDefaults() (Config, error) {

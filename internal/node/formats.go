@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
@@ -17,13 +17,13 @@ const (
 	formatsFile = "formats"
 	// dataFormat, and the transport's wireVersion, rise only for a change that needs all nodes stopped. Any other gets a level.
 	dataFormat = 5
-	// formerDataFormat needs no conversion: its files and rows read as they are, and its entries apply at level 0.
-	formerDataFormat = 4
-	// formerBuild is the release of that format. It takes over directories from oldestConvertedFormat on.
-	formerBuild           = "f68191e"
-	oldestConvertedFormat = 2
-	// mirrorStep is the way from any older format.
-	mirrorStep = ", start a new cluster beside it, and bring each namespace with its history by `varve mirror create NS --from OLD_CONFIG --once`"
+
+	// lastRelease opens the data formats from 4 on, and its finish brings them to level.Oldest.
+	lastRelease = "120cca21"
+	finishStep  = "run build " + lastRelease + " on every node, and then `varve upgrade finish`, before you come to this build"
+	format4Step = "upgrade the whole cluster to build f68191e, and wait until it is healthy; then " + finishStep
+	mirrorStep  = "run the build that wrote it, start a new cluster of build " + lastRelease +
+		" beside it, and bring each namespace with its history by that build's `varve mirror create NS --from OLD_CONFIG --once`"
 )
 
 func ownFormats() *fleetpb.Formats {
@@ -36,41 +36,47 @@ func describeFormats(f *fleetpb.Formats) string { return fmt.Sprintf("%d.%d", f.
 func Formats() string { return describeFormats(ownFormats()) }
 
 // checkFormats comes before any part is opened, since a part may take a format that it does not know for damage, and mend it.
-// The first builds recorded no formats, and are known by their other records. In any other directory a record that is missing or damaged
-// is written anew: to refuse would cost a node for the sake of a few bytes.
+// A record that is missing or damaged is written anew: to refuse would cost a node for the sake of a few bytes.
 func checkFormats(c Config) error {
+	// The first builds recorded no formats, and are known by their other records.
 	if membership.HasOlderRecords(c.FS, c.Dir) {
-		return errs.New(errs.Invalid, "%s holds data of an older format, and this build opens only %s; nothing was changed. Run the build that wrote it"+mirrorStep, c.Dir, Formats())
+		return refuseDirectory(c, "holds data of an older format, 1", mirrorStep)
 	}
-	found, own := &fleetpb.Formats{}, ownFormats()
-	switch err := membership.LoadRecord(c.FS, c.Dir, formatsFile, found); {
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, membership.ErrChecksum) || errors.Is(err, syscall.EIO):
-		if err := membership.SaveRecord(c.FS, c.Dir, formatsFile, own); err != nil {
+	found := &fleetpb.Formats{}
+	err := membership.LoadRecord(c.FS, c.Dir, formatsFile, found)
+	lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, membership.ErrChecksum) || errors.Is(err, syscall.EIO)
+	if lost {
+		found = ownFormats()
+	} else if err != nil {
+		return err
+	}
+	if err := cmp.Or(checkDataFormat(c, found), checkRecordedLevel(c, found.Level)); err != nil {
+		return err
+	}
+	if lost {
+		if err := membership.SaveRecord(c.FS, c.Dir, formatsFile, found); err != nil {
 			c.Log.Warn("cannot record the directory's format", "error", err)
 		}
-		return nil
-	case err != nil:
-		return err
-	case found.Data == own.Data && found.Entries == own.Entries && found.Level > level.Newest:
-		return errs.New(errs.Invalid, "%s has been upgraded to level %d, and this build goes only up to level %d; nothing was changed. Run the cluster's build",
-			c.Dir, found.Level, level.Newest)
-	case found.Data == own.Data && found.Entries == own.Entries:
-		return nil
-	case found.Data == formerDataFormat && found.Entries == own.Entries:
-		// The former build would misapply what this one logs, so nothing is written until that build is shut out.
-		if err := membership.SaveRecord(c.FS, c.Dir, formatsFile, own); err != nil {
-			return fmt.Errorf("raise the format of %s: %w", c.Dir, err)
-		}
-		c.Log.Info("raised the directory's format; this node now serves only beside others of that format", "from", describeFormats(found), "to", Formats())
-		return nil
-	case found.Data >= oldestConvertedFormat && found.Data < formerDataFormat && found.Entries == own.Entries:
-		return errs.New(errs.Invalid, "%s holds data of an older format, %s; nothing was changed. Upgrade the whole cluster to build %s first, "+
-			"wait until it is healthy, and then upgrade to this one", c.Dir, describeFormats(found), formerBuild)
 	}
-	age, step := "an older", mirrorStep
-	if found.Data > own.Data || found.Entries > own.Entries {
-		age, step = "a newer", ""
+	return nil
+}
+
+func checkDataFormat(c Config, found *fleetpb.Formats) error {
+	own := ownFormats()
+	older := "holds data of an older format, " + describeFormats(found)
+	switch {
+	case found.Data > own.Data || found.Entries > own.Entries:
+		return refuseDirectory(c, "holds data of a newer format, "+describeFormats(found), "run the build that wrote it")
+	case found.Data < 2 || found.Entries < own.Entries:
+		return refuseDirectory(c, older, mirrorStep)
+	case found.Data < 4:
+		return refuseDirectory(c, older, format4Step)
+	case found.Data < own.Data:
+		return refuseDirectory(c, older, finishStep)
 	}
-	return errs.New(errs.Invalid, "%s holds data of %s format, %s, and this build opens only %s; nothing was changed. Run the build that wrote it%s",
-		c.Dir, age, describeFormats(found), describeFormats(own), step)
+	return nil
+}
+
+func refuseDirectory(c Config, why, step string) error {
+	return errs.New(errs.Invalid, "%s %s, which this build does not open; nothing was changed. To go on, %s", c.Dir, why, step)
 }

@@ -16,15 +16,17 @@ func TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	must(t, p.stop())
 	own := &fleetpb.Formats{}
 	must(t, membership.LoadRecord(p.FS, p.Dir, "formats", own))
+	const toGoOn = ", which this build does not open; nothing was changed. To go on, "
 	for age, other := range map[string]*fleetpb.Formats{
-		"a newer format":         {Data: own.Data + 1, Entries: own.Entries},
-		"data of a newer format": {Data: own.Data, Entries: own.Entries + 1},
-		"2.10; nothing was changed. Upgrade the whole cluster to build f68191e first": {Data: 2, Entries: 10},
-		"3.10; nothing was changed. Upgrade the whole cluster to build f68191e first": {Data: 3, Entries: 10},
-
+		"a newer format, 6.10":       {Data: own.Data + 1, Entries: own.Entries},
+		"a newer format, 5.11":       {Data: own.Data, Entries: own.Entries + 1},
 		"has been upgraded to level": {Data: own.Data, Entries: own.Entries, Level: level.Newest + 1},
-		"an older format":            {Data: 1, Entries: own.Entries},
-		"data of an older format":    {Data: own.Data, Entries: own.Entries - 1},
+		"varve mirror create":        {Data: 1, Entries: own.Entries},
+		"an older format, 5.9":       {Data: own.Data, Entries: own.Entries - 1},
+
+		"2.10" + toGoOn + "upgrade the whole cluster to build f68191e": {Data: 2, Entries: 10},
+		"3.10" + toGoOn + "upgrade the whole cluster to build f68191e": {Data: 3, Entries: 10},
+		"4.10" + toGoOn + "run build 120cca21 on every node":           {Data: 4, Entries: 10},
 	} {
 		must(t, membership.SaveRecord(p.FS, p.Dir, "formats", other))
 		before := p.FS.(*vfs.MemFS).String()

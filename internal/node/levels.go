@@ -3,11 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -17,16 +20,62 @@ import (
 // levelRecord writes into a node's directory which level it needs, for checkFormats.
 type levelRecord struct {
 	mu       sync.Mutex
-	required atomic.Uint32
+	required uint32
 	closed   bool
 }
 
-// requireLevel returns once no build that lacks a level can open the directory. The data format does that for level One.
+// checkRecordedLevel refuses a directory that needs a newer build, and one that no finish to level.Oldest has reached.
+func checkRecordedLevel(c Config, inFormats uint32) error {
+	identity, saved := membership.PeekIdentity(c.FS, c.Dir), savedMap(c)
+	recorded := max(inFormats, identity.GetLevel())
+	wasMember := identity.GetHasRun() || saved.Epoch() > 0
+	switch {
+	case recorded > level.Newest:
+		return refuseDirectory(c, fmt.Sprint("has been upgraded to level ", recorded), "run the cluster's build")
+	case wasMember && max(recorded, saved.Level()) < level.Oldest:
+		return refuseDirectory(c, fmt.Sprint("is of a cluster below level ", level.Oldest), finishStep+
+			". If that has been done, this is an old image; move it aside, so that the node joins as a new disk")
+	}
+	return nil
+}
+
+// savedMap leaves it to the node's start to tell of damage.
+func savedMap(c Config) *cluster.Map {
+	return membership.LoadMap(c.FS, c.Dir, "", slog.New(slog.DiscardHandler)).Map()
+}
+
+// confirmFinish is for a directory that has recorded level.Oldest, while its map is from before that. Either the finish was
+// interrupted before the root rose, and the old build must repeat it, or this node went away just too soon to hear of the rise.
+// Only another node can tell which, and all may be starting at once, so it asks for a while.
+func (c *Config) confirmFinish(ctx context.Context) error {
+	saved := savedMap(*c)
+	if saved.Epoch() == 0 || saved.Level() >= level.Oldest {
+		return nil
+	}
+	addresses := slices.Clone(c.Join)
+	for _, member := range saved.Members() {
+		addresses = append(addresses, member.Address)
+	}
+	asking, cancel := context.WithTimeout(ctx, c.DownAfter)
+	defer cancel()
+	greeter, greeting := membership.NewGreeter(c.Dial), &membershippb.Greeting{ClusterId: saved.ClusterID()}
+	hasRisen := func(s *membershippb.Standing) bool { return s.GetDelta().GetLevel() >= level.Oldest }
+	for ; asking.Err() == nil; background.Sleep(asking, c.DownAfter/20) {
+		c.missedFinish = slices.ContainsFunc(greeter.GreetAll(asking, addresses, greeting), hasRisen)
+		if c.missedFinish {
+			return nil
+		}
+	}
+	return refuseDirectory(*c, fmt.Sprint("is of a cluster whose finish to level ", level.Oldest, " was interrupted"), finishStep+
+		". If that has been done, start the other nodes first")
+}
+
+// requireLevel returns once no build that lacks a level can open the directory.
 func (n *node) requireLevel(needed uint32) error {
 	r := &n.levels
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := level.Check(needed); err != nil || needed <= max(r.required.Load(), level.One) {
+	if err := level.Check(needed); err != nil || needed <= r.required {
 		return err
 	} else if r.closed {
 		return errors.New("the node is stopping")
@@ -43,7 +92,7 @@ func (n *node) requireLevel(needed uint32) error {
 	if err := n.changeIdentity(func(next *membershippb.Identity) { next.Level = record.Level }); err != nil {
 		return err
 	}
-	r.required.Store(record.Level)
+	r.required = record.Level
 	return nil
 }
 
@@ -58,15 +107,19 @@ func (n *node) takeUpLevel(parts membership.Parts) error {
 	if parts.Identity.Founder && !parts.Identity.HasRun {
 		return n.requireLevel(level.Newest)
 	}
-	if err := checkBuild(parts.Maps.Map()); err != nil {
+	if err := n.checkBuild(parts.Maps.Map()); err != nil {
 		return err
 	}
 	return n.requireLevel(parts.Maps.Map().ClusterLevel())
 }
 
 // checkBuild lets a node that has lost its map go on until it has another.
-func checkBuild(m *cluster.Map) error {
-	if err := m.CheckBuild(level.Oldest, level.Newest); err != nil && m.Epoch() > 0 {
+func (n *node) checkBuild(m *cluster.Map) error {
+	oldest := uint32(level.Oldest)
+	if n.missedFinish {
+		oldest = level.Zero
+	}
+	if err := m.CheckBuild(oldest, level.Newest); err != nil && m.Epoch() > 0 {
 		return err
 	}
 	return nil
@@ -76,7 +129,7 @@ func checkBuild(m *cluster.Map) error {
 func (n *node) followLevel(ctx context.Context, maps *cluster.Cache) error {
 	for {
 		changed, m := maps.Changed(), maps.Map()
-		if err := checkBuild(m); err != nil {
+		if err := n.checkBuild(m); err != nil {
 			return err
 		}
 		var again <-chan time.Time

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/fleet/rollback"
@@ -39,13 +38,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return cannotStart(err)
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	for err = checkFormats(config); errs.QuotesNoRoom(err); err = checkFormats(config) {
-		config.Log.Error("the node waits for room on its disk", "error", err)
-		if background.Sleep(ctx, reopenPause); ctx.Err() != nil {
-			return nil
-		}
-	}
-	if err != nil {
+	if err := checkFormats(config); err != nil {
 		return cannotStart(err)
 	}
 	if config.Listener == nil {
@@ -56,6 +49,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	config.connections = limitConnections(config.Listener, config.Token != "")
 	config.Listener = config.connections
 	if err := config.secure(); err != nil {
+		return cannotStart(errors.Join(err, config.Listener.Close()))
+	}
+	if err := config.confirmFinish(ctx); err != nil {
 		return cannotStart(errors.Join(err, config.Listener.Close()))
 	}
 	port := sharePort(config.Listener)

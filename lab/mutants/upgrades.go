@@ -11,7 +11,9 @@ func upgradeClauses() []clause {
 			"metadata/namespace/protection/asked.go", "askedDefault|askedUnknown", "askedDefault"),
 		inFile("overlook-a-raise-before-the-upgrade", "TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore",
 			"metadata/namespace/protection/asked.go", "outgrown != nil", "§ && false"),
+		inCluster("open-a-directory-of-level-1", "TestADirectoryBelowLevel2IsRefusedAndLeftAsItIs",
+			"node/levels.go", "max(recorded, saved.Level()) < level.Oldest", "§ && false"),
 		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
-			"node/formats.go", "found.Level > level.Newest", "§ && false"),
+			"node/levels.go", "recorded > level.Newest", "§ && false"),
 	}
 }

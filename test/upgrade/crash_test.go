@@ -15,7 +15,7 @@ import (
 // and one lacks them. This build applies them on those two, and must come to the same rows.
 func TestAfterACrashUnderLoadEveryAnswerOfTheLastReleaseStands(t *testing.T) {
 	t.Parallel()
-	s := start(t, format4, 5)
+	s := start(t, lastRelease, 5)
 	k := s.stock("tiles", striped())
 	odd := s.create("odd", striped())
 	var replicas []string

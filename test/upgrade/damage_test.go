@@ -17,7 +17,7 @@ func TestAFlippedBitInTheTablesOfTheLastReleaseIsDamageLikeAnyOther(t *testing.T
 	}{"the format's number in a footer": {"*.sst", 12}, "the manifest's last record": {"MANIFEST-*", 20}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := start(t, format4, 3)
+			s := start(t, lastRelease, 3)
 			k := s.stock("tiles", striped())
 			s.StopDev()
 			paths, err := filepath.Glob(filepath.Join(s.Node("n3").Dir, "meta", "tables", part.files))

@@ -13,7 +13,7 @@ import (
 // A lost root is recovered from the map of whichever node is left.
 func TestAFinishedUpgradeIsOnEveryNodesDisk(t *testing.T) {
 	t.Parallel()
-	s := start(t, format5, 4)
+	s := start(t, lastRelease, 4)
 	s.crashInto(thisBuild)
 	s.call("CreateKey", object{"name": "somebody", "nonce": nonce()}) // Of itself, a node saves a second change only after a rest.
 	s.finishUpgrade()

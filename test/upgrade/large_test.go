@@ -10,7 +10,7 @@ import (
 func TestALargeCommitThatTheLastReleaseWasPreparingAppliesOnce(t *testing.T) {
 	t.Parallel()
 	const doublings = 6
-	s := start(t, format4, 3)
+	s := start(t, lastRelease, 3)
 	n := s.create("tiles", striped())
 	var files []object
 	for i := range 1000 {

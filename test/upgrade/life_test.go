@@ -15,7 +15,7 @@ import (
 
 func TestWhatTheLastReleaseStoredStaysRightAsItIsOverwrittenRepairedAndRecovered(t *testing.T) {
 	t.Parallel()
-	s := start(t, format4, 9, "--recode-after=1s", "--trash-for=1s", "--lease-life=3s", "--down-after=3s")
+	s := start(t, lastRelease, 9, "--recode-after=1s", "--trash-for=1s", "--lease-life=3s", "--down-after=3s")
 	c := newChronicle(s.create("tiles", with(with(striped(), "keep_versions", 40), "stripe", scheme(3, 2))))
 	c.goOn(120)
 	open, base := c.begin("", put("late", "bytes")), maps.Clone(c.newest())
@@ -167,7 +167,11 @@ func (c *chronicle) loseEveryReplica() {
 		if _, message := root.Failure(); strings.Contains(message, "If it waits for") || strings.Contains(message, "may only be cut off") {
 			root = c.Varve("--config", via, "root", "recover", "--yes", "--force")
 		}
-		if code, message := c.Varve("--config", via, "ns", "recover", c.name, "--yes").Failure(); code != "" {
+		code, message := c.Varve("--config", via, "ns", "recover", c.name, "--yes").Failure()
+		if strings.Contains(message, "may only be cut off") {
+			code, message = c.Varve("--config", via, "ns", "recover", c.name, "--yes", "--force").Failure()
+		}
+		if code != "" {
 			return fmt.Errorf("%s: %s, after %v", code, message, root)
 		}
 		return nil

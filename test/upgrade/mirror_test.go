@@ -63,7 +63,12 @@ func covers(got, want any) bool {
 func (n namespace) wantSame(old namespace, method string, request object) {
 	n.t.Helper()
 	request["namespace"] = n.name
-	if got, want := n.try(method, request), old.try(method, request); !covers(got, want) {
+	got, want := n.try(method, request), old.try(method, request)
+	newer, older := got, want
+	if n.build == lastRelease {
+		newer, older = want, got
+	}
+	if !covers(newer, older) {
 		n.t.Errorf("%s %v gives\n%.1000s\nand at %s\n%.1000s", method, request, fmt.Sprint(got), old.build, fmt.Sprint(want))
 	}
 }
@@ -91,6 +96,10 @@ func (s *site) mirror(old namespace, by build) namespace {
 	for range 2 {
 		s.commandsOf(by).command(mirrorCreate(old)...)
 	}
+	return s.wantMirrorOf(old)
+}
+
+func (s *site) wantMirrorOf(old namespace) namespace {
 	s.wantRefused("never used again", "snapshot", "create", "varve://"+old.name, "retracted")
 	n := namespace{s, old.name}
 	for version := range old.head() + 2 {

@@ -40,6 +40,8 @@ func TestNamesThatEarlierReleasesFreedOrReusedGiveNoOthersFiles(t *testing.T) {
 	reuse("marked")
 	free("freed")
 	s.create("first", striped()).commit(put("a", "its only owner's"))
+	s.crashInto(lastRelease)
+	s.finishUpgrade()
 	s.crashInto(thisBuild)
 
 	t.Log("A successor keeps the numbers that it has given, so its version IDs have its own ID.")
@@ -51,7 +53,7 @@ func TestNamesThatEarlierReleasesFreedOrReusedGiveNoOthersFiles(t *testing.T) {
 			t.Errorf("%s has %q", name, got)
 		}
 		s.wantS3(status, "GET", "/"+name+"/a?versionId=v1")
-		s.wantS3(http.StatusNotImplemented, "DELETE", "/"+name+"/a?versionId=v1")
+		s.wantS3(http.StatusForbidden, "DELETE", "/"+name+"/a?versionId=v1")
 	}
 	own := bound("first")
 	s.wantS3(http.StatusOK, "GET", "/first/a?versionId=v1")

@@ -19,10 +19,10 @@ import (
 
 func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinished(t *testing.T) {
 	t.Parallel()
-	old, next := format5.path(), thisBuild.path()
-	s := start(t, format5, 5)
+	old, next := lastRelease.path(), thisBuild.path()
+	s := start(t, lastRelease, 5)
 	s.StopDev()
-	s.launch(format5, "--compare-every=1s") // From now on the replicas compare their rows all the time.
+	s.launch(lastRelease, "--compare-every=1s") // From now on the replicas compare their rows all the time.
 	s.AwaitRecovery()
 	c := s.Client()
 	_, err := c.CreateNamespace(t.Context(), "tiles", client.CreateOptions{Settings: client.Settings{Protection: "replicated", Copies: 3}})
@@ -36,33 +36,30 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 		if output := s.drill("A rolling upgrade", "BINARY="+binary, "NAMES="+strings.Join(nodes, " ")); !strings.Contains(output, want) {
 			t.Fatalf("want %q in\n%s", want, output)
 		}
-		if s.Metric("varve_digest_mismatches_total") > 0 {
-			t.Fatal("the replicas' digests differ")
-		}
+		s.wantNoMismatch()
 	}
 	stop := s.keepCiting(c)
 	defer stop()
 
-	roll(next, "level 2 waits for n", "n1", "n2")
+	roll(next, "level 3 waits for n", "n1", "n2")
 	if upgrade, err := c.GetUpgrade(t.Context()); err != nil || !slices.Equal(slices.Sorted(slices.Values(upgrade.WaitingFor)), []string{"n3", "n4", "n5"}) {
 		t.Fatalf("the upgrade waits for %v (%v)", upgrade.WaitingFor, err)
 	}
 	s.wantFacts()
 	source.wantMirroredByBothBuilds("mixed")
-	roll(next, "`varve upgrade finish` takes it to level 2", "n3", "n4", "n5")
-	probed.wantRules(1)
-	s.Varve("txn", "begin", "tiles", "--key", "job").Fails(t, "invalid")
+	roll(next, "`varve upgrade finish` takes it to level 3", "n3", "n4", "n5")
+	probed.wantRules(2)
 	ns, err := c.GetNamespace(t.Context(), "tiles")
 	must(t, err)
 	back := ns.Replicas[0]
-	roll(old, "level 2 waits for "+back, back)
+	roll(old, "level 3 waits for "+back, back)
 	s.Varve("upgrade", "finish").Fails(t, "conflict")
-	roll(next, "`varve upgrade finish` takes it to level 2", back)
-	if output := s.drill("Finishing an upgrade"); !strings.Contains(output, "the cluster is at level 2") {
+	roll(next, "`varve upgrade finish` takes it to level 3", back)
+	if output := s.drill("Finishing an upgrade"); !strings.Contains(output, "the cluster is at level 3") {
 		t.Fatal(output)
 	}
-	probed.wantRules(2)
-	untouched.wantRules(2)
+	probed.wantRules(3)
+	untouched.wantRules(3)
 	s.wantFacts()
 	source.wantMirroredByBothBuilds("finished")
 	idle.finish()
@@ -78,7 +75,7 @@ func TestARollingUpgradeFromTheLastReleaseFailsNoCallAndCanGoBackUntilItIsFinish
 	s.Stop(back)
 	s.wantShutOut(old, back, "nothing was changed")
 	s.Wipe(back)
-	s.wantShutOut(old, back, "the cluster has been upgraded to level 2")
+	s.wantShutOut(old, back, "the cluster has been upgraded to level 3")
 }
 
 // keepCiting has jobs publish, make snapshots and read them, and fails the test if any call does.
@@ -120,13 +117,17 @@ func cite(ctx context.Context, c *client.Client, name string) error {
 	return errors.Join(err, refuse(ctx, c, name))
 }
 
-// wantRules sees by which level's rules the namespace goes: from level 2 on, to delete an absent path is a write that can conflict.
+// wantRules sees by which level's rules the namespace goes: from level 3 on, a branch does not count a file that it has added and deleted again.
 func (n namespace) wantRules(level int) {
 	n.t.Helper()
-	path := fmt.Sprint("at-level-", level)
-	ref := n.begin("", put("beside-"+path, "x"), object{"path": path, "delete": object{"missing_ok": true}})
-	n.commit(put(path, "came first"))
-	n.want(map[int]string{1: "", 2: errs.Conflict}[level], "CommitTransaction", object{"transaction": ref})
+	branch := fmt.Sprint("at-level-", level)
+	n.begin(branch, put("kept", "x"), put("taken-back", "x"))
+	n.do("Commit", object{"transaction": branch, "changes": []object{deletion("taken-back")}})
+	listed := objects(n.call("ListTransactions", object{"namespace": n.name, "branches": true})["transactions"])
+	if want := map[int]string{2: "2", 3: "1"}[level]; len(listed) != 1 || fmt.Sprint(listed[0]["changes"]) != want {
+		n.t.Errorf("at level %d the branches of %s are %v, want %s changes", level, n.name, listed, want)
+	}
+	n.do("AbortTransaction", object{"transaction": branch})
 }
 
 // refuse makes writes that the log refuses. It records their errors, which both builds must word alike.

@@ -12,7 +12,6 @@ func (n namespace) doWhatLaterRulesTreatOtherwise() {
 	n.pinTwice()
 	n.raiseProtection()
 	n.survey()
-	n.useANamespaceNameAgain(n.name + "-reused")
 }
 
 func (n namespace) deleteWhatIsGone() {
@@ -34,7 +33,7 @@ func (n namespace) writeUnderAReplacedArray(description string) {
 	n.commit(put(folder+description, `{"chunks": [2, 8]}`))
 	job := n.begin("", put(folder+"c/1/0", "rows 2 and 3"))
 	n.commit(put(folder+description, `{"chunks": [4, 4]}`))
-	n.do("CommitTransaction", object{"transaction": job})
+	n.write("CommitTransaction", object{"transaction": job})
 }
 
 func (n namespace) useABranchNameAgain() {
@@ -49,7 +48,7 @@ func (n namespace) useABranchNameAgain() {
 
 func (n namespace) pinTwice() {
 	n.do("CreateSnapshot", object{"name": "twice"})
-	n.want("conflict", "CreateSnapshot", object{"name": "twice"})
+	n.write("CreateSnapshot", object{"name": "twice"})
 }
 
 // raiseProtection raises the stripe of a file that chose its own protection, and makes copies the default.
@@ -60,6 +59,7 @@ func (n namespace) raiseProtection() {
 	n.do("UpdateNamespace", object{"settings": object{"copies": scheme(1, 2)}})
 }
 
+// useANamespaceNameAgain is for level 0, at which a name did not rest.
 func (s *site) useANamespaceNameAgain(name string) {
 	s.create(name, striped()).commit(put("a", "the first owner's"))
 	s.call("DeleteNamespace", object{"name": name})

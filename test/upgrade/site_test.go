@@ -179,9 +179,7 @@ func (s *site) compareReplicas(namespaces []object) {
 				behind = fmt.Errorf("%s has only %v agreements", node, agreed)
 			}
 		}
-		if s.Metric("varve_digest_mismatches_total") > 0 {
-			s.t.Fatal("the replicas' digests differ")
-		}
+		s.wantNoMismatch()
 		return behind
 	})
 }

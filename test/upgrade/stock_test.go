@@ -34,7 +34,7 @@ func (s *site) stock(name string, settings object) *stock {
 
 func (k *stock) makeHistory() {
 	typed := object{"content": []byte("{}"), "content_type": "application/json", "metadata": object{"lab": "12"}}
-	if k.build == format4 || k.build == format5 {
+	if k.build != format2 && k.build != format3 {
 		typed["s3_headers"] = object{"Cache-Control": "no-store"}
 	}
 	k.keyed = object{

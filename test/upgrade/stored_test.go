@@ -61,56 +61,22 @@ func (s *site) wantWhole(stocks ...*stock) {
 	s.wantSound()
 }
 
+// finishUpgrade raises the cluster to the newest level of the present build.
 func (s *site) finishUpgrade() {
 	s.t.Helper()
-	if upgrade := s.call("FinishUpgrade", object{}); upgrade["level"] != float64(level.Newest) {
+	newest := map[build]float64{lastRelease: level.Oldest, thisBuild: level.Newest}[s.build]
+	if upgrade := s.call("FinishUpgrade", object{}); upgrade["level"] != newest {
 		s.t.Fatalf("the upgrade ends with %v", upgrade)
 	}
 }
 
 func TestWhatTheLastReleaseStoredOpensWholeAfterACleanStop(t *testing.T) {
 	t.Parallel()
-	s := start(t, format4, 4)
+	s := start(t, lastRelease, 4)
 	k := s.stock("tiles", striped())
 	s.expiring("scratch")
 	s.noteDirectory()
 	s.StopDev()
 	s.startAs(thisBuild)
 	s.wantWhole(k)
-}
-
-// The release in between is killed too, so entries of the older format are still in the logs.
-func TestWhatTheLastReleaseHadUpgradedOpensWhole(t *testing.T) {
-	t.Parallel()
-	for _, first := range []build{format2, format3} {
-		t.Run(string(first), func(t *testing.T) {
-			t.Parallel()
-			s := start(t, first, 4)
-			older := s.stock("older", striped())
-			s.expiring("scratch")
-			s.create("odd", striped()).doWhatLaterRulesTreatOtherwise()
-			s.crashInto(format4)
-			s.wantFacts()
-			newer := s.stock("newer", striped())
-			s.noteDirectory()
-			s.crashInto(thisBuild)
-			s.wantWhole(older, newer)
-		})
-	}
-}
-
-func TestWorkThatWasOpenAtAnEarlierLevelEndsAtTheNewest(t *testing.T) {
-	t.Parallel()
-	for _, first := range []build{format4, format5} {
-		t.Run(string(first), func(t *testing.T) {
-			t.Parallel()
-			s := start(t, first, 4)
-			k := s.stock("tiles", striped())
-			s.expiring("scratch")
-			s.noteDirectory()
-			s.crashInto(thisBuild)
-			s.finishUpgrade()
-			s.wantWhole(k)
-		})
-	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 )
 
@@ -89,7 +88,7 @@ func (f *Fleet) brokenLinks(ctx context.Context, m *cluster.Map, fellows map[uin
 		calls.Go(func() {
 			asked, silent := &fleetpb.Reach{Disks: slices.Compact(slices.Sorted(slices.Values(others)))}, &fleetpb.Reach{}
 			response, err := f.net.Call(ctx, cluster.DiskOf(disk), transport.Calls, kindReach, asked)
-			if (err != nil || silent.UnmarshalVT(response) != nil) && m.ClusterLevel() >= level.Two {
+			if err != nil || silent.UnmarshalVT(response) != nil {
 				silent = asked
 			}
 			mu.Lock()

@@ -10,7 +10,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
@@ -55,7 +54,7 @@ func (f *Fleet) CheckOutdated(ctx context.Context, greeter *membership.Greeter, 
 }
 
 func hasStrictSets(m *cluster.Map) bool {
-	return m.ClusterLevel() >= level.Two && len(m.Machines()) >= quorum.LeastStrict
+	return len(m.Machines()) >= quorum.LeastStrict
 }
 
 // completesAMajority reports whether a group of three has no other way to a majority, since a second voter's disk is lost or seems old too.

@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -80,7 +79,7 @@ func (r report) aZoneLeavesTooFewHolders() bool {
 		zones[zone]++
 		most = max(most, zones[zone])
 	}
-	return r.m.ClusterLevel() >= level.Two && len(machines) >= quorum.LeastStrict && len(machines)-most <= quorum.FaultyDisks
+	return len(machines) >= quorum.LeastStrict && len(machines)-most <= quorum.FaultyDisks
 }
 
 // leastMargin is never too high. Whole packs are not looked at: they have one of the schemes.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -71,6 +70,9 @@ func TestHalfOfTheRootInOneZoneIsToldUnlessAVoterIsOnItsWayOut(t *testing.T) {
 			replica.Id = uint64(cluster.Replica(node, 1))
 			delta.Nodes, delta.Root = append(delta.Nodes, node), append(delta.Root, replica.Id)
 		}
+		for i, zone := range []string{"e", "f"} { // With these, every zone leaves enough notaries.
+			delta.Nodes = append(delta.Nodes, &clusterpb.Node{Id: uint32(5 + i), Incarnation: 1, Store: true, Zone: zone})
+		}
 		r := report{StatusResponse: &varvepb.StatusResponse{}, m: cluster.NewMap(delta)}
 		r.addProtection([]finding[*pb.Counted]{{ns: &clusterpb.Namespace{Name: "tiles"}, answer: &pb.Counted{}}}, nil)
 		told := slices.ContainsFunc(r.Problems, func(p *varvepb.Problem) bool {
@@ -84,14 +86,12 @@ func TestHalfOfTheRootInOneZoneIsToldUnlessAVoterIsOnItsWayOut(t *testing.T) {
 
 func TestAZoneThatLeavesTwoMachinesIsToldWhereACommitNeedsThree(t *testing.T) {
 	for zones, told := range map[string]bool{"abc": false, "abca": true, "abcd": false, "abcaaa": true, "abcab": false} {
-		for _, atLevel := range []uint32{level.One, level.Two} {
-			delta := &clusterpb.Delta{Level: atLevel, Nodes: []*clusterpb.Node{{Id: 99, Incarnation: 1, Gateway: true, Zone: "z"}}}
-			for i, zone := range zones {
-				delta.Nodes = append(delta.Nodes, &clusterpb.Node{Id: uint32(i + 1), Incarnation: 1, Store: true, Zone: string(zone)})
-			}
-			if got := (report{m: cluster.NewMap(delta)}).aZoneLeavesTooFewHolders(); got != (told && atLevel == level.Two) {
-				t.Errorf("%s at level %d: told is %v", zones, atLevel, got)
-			}
+		delta := &clusterpb.Delta{Nodes: []*clusterpb.Node{{Id: 99, Incarnation: 1, Gateway: true, Zone: "z"}}}
+		for i, zone := range zones {
+			delta.Nodes = append(delta.Nodes, &clusterpb.Node{Id: uint32(i + 1), Incarnation: 1, Store: true, Zone: string(zone)})
+		}
+		if got := (report{m: cluster.NewMap(delta)}).aZoneLeavesTooFewHolders(); got != told {
+			t.Errorf("%s: told is %v", zones, got)
 		}
 	}
 }

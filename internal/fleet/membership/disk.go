@@ -51,6 +51,16 @@ func LoadIdentity(files vfs.FS, dir string) (*membershippb.Identity, error) {
 	return identity, nil
 }
 
+// PeekIdentity returns a sound copy of the identity in a folder, or nil. It changes nothing.
+func PeekIdentity(files vfs.FS, dir string) *membershippb.Identity {
+	for _, name := range []string{identityFile, spareIdentityFile} {
+		if identity := new(membershippb.Identity); LoadRecord(files, dir, name, identity) == nil {
+			return identity
+		}
+	}
+	return nil
+}
+
 // HasOlderRecords reports whether a folder was written by a build that recorded no formats. It changes nothing.
 func HasOlderRecords(files vfs.FS, dir string) bool {
 	for name, record := range map[string]message{

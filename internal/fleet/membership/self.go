@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -92,7 +91,7 @@ func (m *Member) correction(node *clusterpb.Node, rested bool) *clusterpb.Update
 	if m.Host != nil && m.Host.DiskFull() != node.MetaFull {
 		update.MetaFull = new(!node.MetaFull)
 	}
-	if m.MetaLow != nil && m.Maps.Map().ClusterLevel() >= level.Two {
+	if m.MetaLow != nil {
 		if low, damaged := m.staysLow(node.MetaLow), m.Host.Soundness().Damage != nil; low != node.MetaLow || damaged != node.MetaDamaged {
 			update.MetaLow, update.MetaDamaged = &low, &damaged
 		}

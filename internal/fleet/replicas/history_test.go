@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -33,9 +32,6 @@ func newStory(t *rapid.T) *story {
 	for range rapid.IntRange(1, 5).Draw(t, "namespaces") {
 		count := min(rapid.SampledFrom([]int{1, 3, 3, 5}).Draw(t, "founders"), (len(nodes)-1)|1)
 		s.found(1, max(count, 3), on(rapid.Permutation(nodes).Draw(t, "on")[:count]...))
-	}
-	if rapid.Bool().Draw(t, "upgraded") {
-		s.commit(&clusterpb.Delta{Level: level.Two})
 	}
 	s.history = []*cluster.Map{s.m()}
 	return s

@@ -7,7 +7,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -25,7 +24,6 @@ func TestNoZonesLossStopsAGroupAtAnyStepOfADrain(t *testing.T) {
 // With oneByOne the root plans after each node's mark.
 func loseZoneDuringDrain(t *testing.T, drained uint32, zone []uint32, rounds int, oneByOne bool) {
 	p := newPaper(t, "abcabcabc")
-	p.commit(&clusterpb.Delta{Level: level.Two})
 	p.found(1, 3, on(1, 2, 3))
 	p.found(1, 5, on(1, 2, 3, 4, 5))
 	p.settle()
@@ -49,7 +47,6 @@ func loseZoneDuringDrain(t *testing.T, drained uint32, zone []uint32, rounds int
 
 func TestNoZonesLossStopsARootThatGrowsToFive(t *testing.T) {
 	p := newPaper(t, "abc")
-	p.commit(&clusterpb.Delta{Level: level.Two})
 	p.settle()
 	p.join("a", "")
 	p.join("b", "")

@@ -6,7 +6,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
@@ -43,11 +42,8 @@ func (s *Manager) take(ctx context.Context, m *cluster.Map, group uint64, next s
 	return err
 }
 
-// sharesVoteWith returns the voter that a newcomer replaces, or 0. A build of level 1 would give each a vote.
+// sharesVoteWith returns the voter that a newcomer replaces, or 0.
 func sharesVoteWith(m *cluster.Map, group uint64, newcomer consensus.ReplicaID) consensus.ReplicaID {
-	if m.ClusterLevel() < level.Two {
-		return 0
-	}
 	return consensus.ReplicaID(m.Replica(group, newcomer).GetReplaces())
 }
 

@@ -9,14 +9,13 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 // checkOldEraWouldStop refuses a recovery if the silent nodes may only be cut off, and could go on committing.
 // A cluster too small for notaries has lost its root with them, and the operator has given that word already.
 func (s *Salvage) checkOldEraWouldStop(ctx context.Context, m *cluster.Map, ns *clusterpb.Namespace, found findings, force bool) error {
-	if force || m.BetweenEras(ns.Id) || m.ClusterLevel() < level.Two || len(m.Machines()) < quorum.LeastStrict {
+	if force || m.BetweenEras(ns.Id) || len(m.Machines()) < quorum.LeastStrict {
 		return nil
 	}
 	if unheard := s.mayRunOn(ctx, m, ns.Id, found); len(unheard) > 0 {

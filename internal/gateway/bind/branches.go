@@ -5,14 +5,13 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
 
 // BranchMeant returns the ID of the branch that a write of so many bytes is for, or 0 to let the name decide. It is the one that the
 // caller has named. Else an upload, which may take long, keeps to the branch that has the name now.
 func (n *Namespaces) BranchMeant(ctx context.Context, ns *clusterpb.Namespace, ref string, bytes int64) (uint64, error) {
-	if !names.IsName(ref) || n.maps.Map().ClusterLevel() < level.Two {
+	if !names.IsName(ref) {
 		return 0, nil
 	}
 	if same := sameOf(ctx); same != nil && same.IDs[ns.Name+"@"+ref] != 0 {

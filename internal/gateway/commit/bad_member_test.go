@@ -29,6 +29,7 @@ func badMembers() map[string]badMember {
 		return &varvepb.Change{Path: path, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}
 	}
 	removeSnapshot := func(r *rig, _ []byte, _ func()) {
+		r.runNotaries()
 		_, err := r.DeleteSnapshot(r.t.Context(), &varvepb.DeleteSnapshotRequest{Namespace: tiles, Name: "paper"})
 		must(r.t, err)
 	}

@@ -56,7 +56,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -201,12 +200,6 @@ func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
 	if added.IfEtag != "" || change.GetIfSeen() != nil {
 		seenAbsent := added.IfEtag == "" && namespace.ClaimsAbsence(change)
 		seenMove := added.IfEtag == "" && change.GetCopy().GetMove()
-		if seenAbsent || seenMove {
-			// Below that a claim of absence would guard nothing, and yet count for an idempotency key.
-			if err := p.pl.namespaces.CheckLevel(level.Two, "if_seen on a move, or on the deletion of an absent path,"); err != nil {
-				return err
-			}
-		}
 		ofOneFile := change.GetPut() != nil || (seenMove || seenAbsent || change.GetDelete() != nil && !change.GetDelete().MissingOk) && !change.Recursive
 		if !ofOneFile || p.to.Transaction == "" {
 			return errs.New(errs.Invalid, "if_etag and if_seen are for a put or delete of one file in a transaction or a branch; give %q an if_version", change.Path)

@@ -16,7 +16,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -104,9 +103,6 @@ func (rd *Reader) Diff(ctx context.Context, r *varvepb.DiffRequest) (*varvepb.Di
 
 // FeedKeys returns one page of the idempotency keys.
 func (rd *Reader) FeedKeys(ctx context.Context, r *varvepb.FeedKeysRequest) (*varvepb.UsedKeys, error) {
-	if err := rd.namespaces.CheckLevel(level.Two, "a list of the idempotency keys"); err != nil {
-		return nil, err
-	}
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_FeedKeys{FeedKeys: r}})
 	return cmp.Or(answer.GetUsedKeys(), &varvepb.UsedKeys{}), err
 }
@@ -115,11 +111,6 @@ func (rd *Reader) FeedKeys(ctx context.Context, r *varvepb.FeedKeysRequest) (*va
 func (rd *Reader) Feed(ctx context.Context, r *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if names.IsTransaction(r.SkipTo) {
 		return nil, errs.New(errs.Invalid, "a transaction is in no feed until it commits")
-	}
-	if r.WrittenAfter != nil {
-		if err := rd.namespaces.CheckLevel(level.Two, "written_after"); err != nil {
-			return nil, err
-		}
 	}
 	ns, err := rd.namespaces.Lookup(ctx, r.Namespace)
 	if err != nil {
@@ -182,9 +173,7 @@ func (rd *Reader) ListSnapshots(ctx context.Context, r *varvepb.ListSnapshotsReq
 }
 
 func (rd *Reader) askAdmitted(ctx context.Context, ns *clusterpb.Namespace, query *pb.Query) (answer *pb.Answer, err error) {
-	if rd.namespaces.CheckLevel(level.Two, "") == nil {
-		query.Asker = xxh3.HashString(admit.CallerOf(ctx))
-	}
+	query.Asker = xxh3.HashString(admit.CallerOf(ctx))
 	err = rd.admitted(admit.FlowOf(ctx, ns), func() (err error) {
 		answer, err = rd.namespaces.Ask(ctx, ns, query)
 		return err
@@ -211,11 +200,6 @@ func (rd *Reader) admitted(flow admission.Flow, ask func() error) error {
 
 // ListTransactions returns those that are open.
 func (rd *Reader) ListTransactions(ctx context.Context, r *varvepb.ListTransactionsRequest) (*varvepb.ListTransactionsResponse, error) {
-	if r.EndedFrom != nil {
-		if err := rd.namespaces.CheckLevel(level.Two, "a list of the branches that have ended"); err != nil {
-			return nil, err
-		}
-	}
 	asked := &pb.ListTransactions{Branches: r.Branches, EndedFrom: r.EndedFrom}
 	answer, err := rd.askByName(ctx, r.Namespace, &pb.Query{Op: &pb.Query_ListTransactions{ListTransactions: asked}})
 	return cmp.Or(answer.GetTransactions(), &varvepb.ListTransactionsResponse{}), err

@@ -99,6 +99,13 @@ func (all offices) hold(from ...int) { all.each(func(o *office) { o.hold(from...
 func (all offices) deafen(to int)    { all.each(func(o *office) { o.deafen(to) }) }
 func (all offices) awaitAsked(n int) { all.each(func(o *office) { o.awaitAsked(n) }) }
 
+// image returns what puts the present notes back.
+func (all offices) image() (goBack func()) {
+	notes := map[*office]*disktest.FS{}
+	all.each(func(o *office) { notes[o] = o.fs.PowerLoss(0, 0) })
+	return func() { all.each(func(o *office) { o.reopenOn(notes[o]) }) }
+}
+
 func (all offices) ids() (ids []ReplicaID) {
 	all.each(func(o *office) { ids = append(ids, NewReplicaID(id(o.node).Peer(), 0)) })
 	return ids

@@ -240,7 +240,7 @@ func TestAnImageFromBeforeAChangeOfNotariesHearsOfItFromTheFormer(t *testing.T) 
 	s.openOffices(6, 7)
 	s.name(1, 1, 2, 3, 6, 7)
 	s.commit(1, 5, 0)
-	s.cutOff(1)
+	s.stop(1)
 	s.rollBack(2, image, true)
 	s.restart(3, true)
 	former.awaitAsked(2)
@@ -264,7 +264,7 @@ func TestNotariesThatAnyLogNamesAreAskedToo(t *testing.T) {
 // nothing of that: node 6 is new, and node 4 has gone back too.
 func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 	s, former := newNotarisedStage(t, 3, Config{Tick: time.Hour})
-	image, notes, before := s.image(2), former[0].fs.PowerLoss(0, 0), s.status(1, 1)
+	image, forget, before := s.image(2), former[:1].image(), s.status(1, 1)
 	next := s.openOffices(6, 7)
 	offices(slices.Concat(former, next, slices.Collect(maps.Values(s.voterOffices)))).hold(1)
 	s.cutOff(3)
@@ -289,7 +289,7 @@ func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 	s.deafen(1, 2)
 	s.giveTime(2, image)
 	s.awaitRecovered(2)
-	former[0].reopenOn(notes)
+	forget()
 	offices{former[0], next[0]}.hold()
 	s.eventually("both have noted it", func() (noted bool) {
 		s.inside(1, func(r *replica) {
@@ -308,14 +308,15 @@ func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 	}
 }
 
-// Node 3 has its own removal, and never hears that it is committed. The other two then commit with no note.
+// Node 3 has its own removal, and never hears that it is committed. The other two then commit, and the notaries forget that.
 func TestAVoterThatIsLeavingDoesNotAnswerForTheRest(t *testing.T) {
-	s, _ := newNotarisedStage(t, 3, Config{Tick: time.Hour})
-	image, before := s.image(2), s.status(1, 1).Commit
+	s, o := newNotarisedStage(t, 3, Config{Tick: time.Hour})
+	image, forget, before := s.image(2), append(o, s.voterOffices[3]).image(), s.status(1, 1).Commit
 	s.deliver(func(l letter) bool { return l.to != 3 || l.message.Commit <= before })
 	s.change((*Host).Remove, 1, id(3))
 	s.commit(1, 5, 0)
-	s.cutOff(1)
+	s.stop(1)
+	forget()
 	s.giveTime(2, image)
 	s.staysInRecovery(2)
 }

@@ -113,13 +113,15 @@ func TestALossOfPowerAtAnyStepLeavesTheSurvivorOrItsHeir(t *testing.T) {
 	}
 }
 
+// The notaries have gone back too, so that nothing shows the loss.
 func TestASurvivorOnAnOldDiskDoesNotSayThatNothingIsLost(t *testing.T) {
-	s := newSurvivorsStage(t)
-	image := s.image(3)
+	s, o := newStageBearing(t, 3, 2, Config{})
+	image, forget := s.image(3), o.image()
 	s.commit(1, 5, 0)
 	s.stop(1)
 	s.stop(2)
 	s.stop(3)
+	forget()
 	s.rollBack(3, image, true)
 	if loss, err := s.refound(3); err != nil || loss.None {
 		t.Fatalf("the loss is %+v: %v", loss, err)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"errors"
 	"maps"
 	"syscall"
@@ -11,14 +10,14 @@ import (
 )
 
 // A host helps no start that it has not saved, and a cluster on full disks must be able to restart. So the starts are kept
-// in a twin beside Dir. Earlier builds kept Starts | CRC 4 in one file with just this suffix, which is still read.
+// in a twin beside Dir.
 const startsSuffix = ".starts"
 
 // loadStarts does without a file that cannot be read. The peers tell a host what it has forgotten.
 func (h *Host) loadStarts() {
 	c, s, own := h.config, &h.starts, uint64(0)
 	s.file = twin{fs: c.FS, stem: c.Dir + startsSuffix}
-	for _, path := range []string{s.file.stem, s.file.path(0), s.file.path(1)} {
+	for _, path := range []string{s.file.path(0), s.file.path(1)} {
 		saved, err := s.read(path)
 		switch {
 		case !errors.Is(err, syscall.EIO):
@@ -43,27 +42,12 @@ func (h *Host) loadStarts() {
 }
 
 func (s *starts) read(path string) (*consensuspb.Starts, error) {
-	read, saved := s.file.read, &consensuspb.Starts{}
-	if path == s.file.stem {
-		read = s.readSingleFile
-	}
-	body, err := read(path)
+	saved := &consensuspb.Starts{}
+	body, err := s.file.read(path)
 	if err != nil {
 		return nil, err
 	}
 	return saved, saved.UnmarshalVT(body)
-}
-
-func (s *starts) readSingleFile(path string) (body []byte, err error) {
-	b, err := readFile(s.file.fs, path)
-	if err != nil {
-		return nil, err
-	}
-	end := len(b) - 4
-	if end < 1 || binary.LittleEndian.Uint32(b[end:]) != checksum(b[:end]) {
-		return nil, errTwinChecksum
-	}
-	return b[:end], nil
 }
 
 // saveStarts writes the starts if they have changed, and has the loop hear the batches that were held for that.

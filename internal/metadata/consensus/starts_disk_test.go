@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"errors"
 	"strings"
 	"syscall"
@@ -10,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
-	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // startKnownAfterACrash returns the latest start of node 3 that node 1 knows of when nobody can remind it.
@@ -65,7 +63,7 @@ func TestVoterThatCannotSaveAStartHelpsItOnlyOnceItCan(t *testing.T) {
 	}
 }
 
-func TestStartsOutlastATornWriteAndAreReadAsEarlierBuildsKeptThem(t *testing.T) {
+func TestStartsOutlastATornWrite(t *testing.T) {
 	c := newCluster(t, 1, Config{})
 	overwrite := func(path string, b []byte) {
 		f, err := c.nodes[1].fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -73,11 +71,8 @@ func TestStartsOutlastATornWriteAndAreReadAsEarlierBuildsKeptThem(t *testing.T) 
 		_, err = f.WriteAt(b, 0)
 		must(t, errors.Join(err, f.Close()))
 	}
-	c.stop(1)
-	old, err := (&consensuspb.Starts{Own: 5, Peers: []*consensuspb.Start{{Node: 2, Incarnation: 1, Number: 7}}}).MarshalVT()
-	must(t, err)
-	overwrite("/meta"+startsSuffix, binary.LittleEndian.AppendUint32(old, checksum(old)))
-	c.start(1)
+	c.host(1).starts.own.Store(5)
+	c.host(1).starts.note(id(2).Peer(), 7)
 	for start := uint64(10); start < 14; start++ {
 		h := c.host(1)
 		h.starts.note(id(3).Peer(), start)

@@ -79,7 +79,7 @@ func (s *Server) refoundNamespace(ctx context.Context, group uint64, heir consen
 	command := func(loss consensus.Loss) []byte {
 		begin := &pb.Command_BeginEra{BeginEra: &varvepb.Recovery{Complete: loss.None, MissingEntries: loss.Entries}}
 		entry := namespace.NewEntry(m.ClusterLevel(), 0, route.Encode(&pb.Command{Op: begin}))
-		entry.Clock, entry.UnixMs, entry.FirstSettings = rand.Uint64(), time.Now().UnixMilli(), firstSettings(m, group, entry.Level)
+		entry.Clock, entry.UnixMs, entry.FirstSettings = rand.Uint64(), time.Now().UnixMilli(), m.NamespaceByID(group).GetFirstSettings()
 		return route.Encode(entry)
 	}
 	outlived := s.outlived(m, group)

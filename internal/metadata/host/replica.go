@@ -6,13 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
-	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // replica is a namespace's state machine on this node, with the clock that it must not have itself.
@@ -137,20 +134,12 @@ func (r *replica) now() namespace.Progress {
 	return progress
 }
 
-// firstSettings are for an entry that may raise its namespace to a level.
-func firstSettings(m *cluster.Map, group uint64, to uint32) *varvepb.Settings {
-	if to < level.Two {
-		return nil
-	}
-	return m.NamespaceByID(group).GetFirstSettings()
-}
-
 // stamp makes a log entry of an encoded command.
 func (r *replica) stamp(command []byte) []byte {
 	now, m := r.now(), r.server.maps.Map()
 	entry := namespace.NewEntry(m.ClusterLevel(), now.LoggedMs, command)
 	if now.Level < entry.Level {
-		entry.FirstSettings = firstSettings(m, r.group, entry.Level)
+		entry.FirstSettings = m.NamespaceByID(r.group).GetFirstSettings()
 	}
 	entry.Clock, entry.SeenIndex, entry.UnixMs = r.clock, now.Applied, time.Now().UnixMilli()
 	entry.ShortOfRoom, entry.Halvings = r.server.shortOfRoom(r.group), r.pieces.halvings.Load()

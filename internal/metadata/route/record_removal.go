@@ -9,7 +9,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
@@ -21,7 +20,7 @@ const KindCommitted = transport.KindMeta + 14
 func (c *Client) RecordRemoval(ctx context.Context, group uint64, ended bool) (unheard []uint64, err error) {
 	m := c.maps.Map()
 	machines, index := m.Machines(), uint64(math.MaxUint64)
-	if m.ClusterLevel() < level.Two || len(machines) < quorum.LeastStrict {
+	if len(machines) < quorum.LeastStrict {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, Timeout)

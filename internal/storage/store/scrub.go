@@ -89,10 +89,8 @@ func (sc *scrubber) beginAt(began time.Time) {
 func (sc *scrubber) load() {
 	note, _ := sc.disk.readNote(scrubNote)
 	var taken time.Duration
-	if len(note) == block.ShardNameBytes+16 { // Format 4.10 did not keep this.
+	if len(note) == block.ShardNameBytes+16 {
 		taken = time.Duration(binary.LittleEndian.Uint64(note[block.ShardNameBytes+8:]))
-	}
-	if len(note) >= block.ShardNameBytes+8 {
 		sc.next, _ = block.ParseShardName(note[:block.ShardNameBytes])
 		sc.used = time.Duration(binary.LittleEndian.Uint64(note[block.ShardNameBytes:]))
 		if sc.used > sc.every {

@@ -6,7 +6,8 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 )
 
-// shardKeys, and then a name, is how format 4.10 kept a shard's place.
+// shardKeys, and then a name, is how format 4.10 kept a shard's place. Later builds converted those rows at each start, but
+// flushed the result only with a checkpoint. So a store that has been idle since then may still have them.
 const shardKeys = "s"
 
 // gatherRuns turns those rows into runs. Each batch removes the rows that it replaces, so a crash leaves the rest for the next start.

@@ -1,0 +1,24 @@
+package commit
+
+import (
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+)
+
+// runNotaries lets removals be recorded.
+func (r *rig) runNotaries() {
+	var running sync.WaitGroup
+	r.t.Cleanup(running.Wait)
+	machines := r.maps.Map().Machines()
+	for _, peer := range machines {
+		config := consensus.NotaryConfig{
+			FS: vfs.NewMem(), Dir: "/", Net: r.mesh.Net(peer.Node), Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false },
+		}
+		running.Go(func() { consensus.RunNotary(r.t.Context(), config) })
+	}
+	r.eventually("the notaries answer", func() bool { return len(consensus.TryNotaries(r.t.Context(), r.mesh.Net(gatewayNode), machines)) == 0 })
+}
