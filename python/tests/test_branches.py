@@ -83,13 +83,13 @@ def test_a_download_from_a_branch_does_not_mix_two_files(client, ns, tmp_path, m
     """The second takes the place of the first once that has been listed."""
     client.create_branch(ns, "fix")
     client.publish(f"{ns}@fix", [Put("a", b"old", metadata={"mode": before})])
-    download = varve.client.download
+    download = varve._reading.download
 
     def overtaken(*arguments):
         client.publish(f"{ns}@fix", [Put("a", b"new", metadata={"mode": after})])
         download(*arguments)
 
-    monkeypatch.setattr(varve.client, "download", overtaken)
+    monkeypatch.setattr(varve._reading, "download", overtaken)
     with pytest.raises(varve.Conflict):
         client.download(f"{ns}@fix", tmp_path)
     assert not list(tmp_path.iterdir())
@@ -106,13 +106,13 @@ def test_a_download_of_one_file_from_a_branch_does_not_mix_two_files(client, ns,
     """The second takes the place of the first once that has been listed."""
     client.create_branch(ns, "fix")
     client.publish(f"{ns}@fix", [Put("a", b"old", metadata={"mode": before})])
-    download = varve.client.download
+    download = varve._reading.download
 
     def overtaken(*arguments):
         client.publish(f"{ns}@fix", [Put("a", b"new", metadata={"mode": after})])
         download(*arguments)
 
-    monkeypatch.setattr(varve.client, "download", overtaken)
+    monkeypatch.setattr(varve._reading, "download", overtaken)
     if "120777" in (before, after):
         with pytest.raises(varve.Conflict):
             client.download(f"{ns}@fix/a", tmp_path)

@@ -10,19 +10,16 @@ import zlib
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from functools import partial
-from typing import TYPE_CHECKING
 
 from ._batches import in_batches
+from ._leases import Lease
 from ._publish import Publish
+from ._session import Session
 from ._sources import Item
 from .address import Address
 from .changes import Change, Put
 from .errors import Full, NotFound, Unavailable, Unknown, VarveError
-from .transactions import Transaction
 from .transfers import SHARE_BYTES, Transfer, split
-
-if TYPE_CHECKING:
-    from .client import Client
 
 #: The least that is worth hashing first, and the extra requests.
 RESUMED_BYTES = 32 << 20
@@ -38,7 +35,7 @@ _Block = tuple[str, int]
 
 
 @contextmanager
-def sent_ahead(client: "Client", to: Address, items: list[Item], protection: str, transfer: Transfer) -> Iterator[list[Item]]:
+def sent_ahead(session: Session, to: Address, items: list[Item], protection: str, transfer: Transfer) -> Iterator[list[Item]]:
     """Gives the items with the blocks marked that need not be sent. If the `with` block fails, they stay held for a repeat."""
     if sum(item.size for item in items) < RESUMED_BYTES:
         yield items
@@ -46,18 +43,18 @@ def sent_ahead(client: "Client", to: Address, items: list[Item], protection: str
     name = _name_of(items)
     with ExitStack() as renewals:
         # A branch would hold the blocks for as long as it lasts. Hashing may take longer than a transaction may idle.
-        if holder := client.join(to) if to.in_transaction else _earlier_holder(client, to, name):
+        if holder := Lease(session, to) if to.in_transaction else _earlier_holder(session, to, name):
             renewals.enter_context(holder._kept_alive())
-        hashed = _hash(client, to, items, transfer)
-        missing = _find_missing(client, to, hashed, protection, transfer)
+        hashed = _hash(session, to, items, transfer)
+        missing = _find_missing(session, to, hashed, protection, transfer)
         missing_bytes = sum(size for _, size in missing)
         transfer.count(sum(item.size for item in items) - missing_bytes)
         try:
             if missing:
                 if holder is None:
-                    holder = client.transaction(to.namespace, author=name, size=missing_bytes)
+                    holder = Lease._begin(session, Address(to.namespace), {"author": name, "bytes": missing_bytes})
                     renewals.enter_context(holder._kept_alive())
-                _send(client, holder, list(missing.values()), protection, transfer)
+                _send(session, holder, list(missing.values()), protection, transfer)
         except (Full, NotFound):
             # If no transaction will hold the blocks, the publish sends them itself, or says why it cannot.
             hashed = items
@@ -67,7 +64,7 @@ def sent_ahead(client: "Client", to: Address, items: list[Item], protection: str
             holder.abandon()
 
 
-def write_into(client: "Client", to: Address, items: Sequence[Item], protection: str, transfer: Transfer) -> None:
+def write_into(session: Session, to: Address, items: Sequence[Item], protection: str, transfer: Transfer) -> None:
     """A job's first run may have taken the room that its repeat would need. Blocks that the namespace has need none."""
     try:
         transfer.write(to, items, protection)
@@ -76,7 +73,7 @@ def write_into(client: "Client", to: Address, items: Sequence[Item], protection:
         if not (isinstance(error, Full) or in_part):
             raise
         transfer.start_over()
-        if _find_missing(client, to, hashed := _hash(client, to, items, transfer), protection, transfer):
+        if _find_missing(session, to, hashed := _hash(session, to, items, transfer), protection, transfer):
             raise
         transfer.count(sum(item.size for item in items))
         try:
@@ -97,15 +94,15 @@ def _name_of(items: Sequence[Item]) -> str:
     return f"python@{socket.gethostname():.40} (upload {zlib.crc32(place.encode(errors='replace')):08x})"
 
 
-def _earlier_holder(client: "Client", to: Address, name: str) -> Transaction | None:
-    for listed in client._ask(to, "ListTransactions", {})["transactions"]:
+def _earlier_holder(session: Session, to: Address, name: str) -> Lease | None:
+    for listed in session.ask(to, "ListTransactions", {})["transactions"]:
         if listed["author"] == name and not int(listed["changes"]):
-            return client.join(Address(to.namespace, listed["ref"]))
+            return Lease(session, Address(to.namespace, listed["ref"]))
     return None
 
 
-def _hash(client: "Client", to: Address, items: Sequence[Item], transfer: Transfer) -> list[Item]:
-    block_bytes = int(client._session.query(to.namespace, "GetNamespace", {"name": to.namespace})["settings"]["block_size"])
+def _hash(session: Session, to: Address, items: Sequence[Item], transfer: Transfer) -> list[Item]:
+    block_bytes = int(session.query(to.namespace, "GetNamespace", {"name": to.namespace})["settings"]["block_size"])
     hashed = [Item(item.change, item.size, item.read, dict.fromkeys(range(0, item.size, block_bytes), ("", 0))) for item in items]
 
     def hash_blocks(blocks: list[tuple[Item, int, int]]) -> None:
@@ -122,7 +119,7 @@ def _hash(client: "Client", to: Address, items: Sequence[Item], transfer: Transf
 
 
 def _find_missing(
-    client: "Client", to: Address, items: Sequence[Item], protection: str, transfer: Transfer
+    session: Session, to: Address, items: Sequence[Item], protection: str, transfer: Transfer
 ) -> dict[_Block, Item]:
     """Returns a put for each distinct block that the namespace lacks."""
     puts = {block: item.section(start, block[1]) for item in items for start, block in item.known.items()}
@@ -131,7 +128,7 @@ def _find_missing(
 
     def drop_found(asked: list[_Block]) -> None:
         request = {"protection": protection, "blocks": [{"sha256": sha256, "size": size} for sha256, size in asked]}
-        for block, found in zip(asked, client._ask(to, "FindBlocks", request)["found"], strict=True):
+        for block, found in zip(asked, session.ask(to, "FindBlocks", request)["found"], strict=True):
             if found:
                 del puts[block]
 
@@ -140,12 +137,10 @@ def _find_missing(
     return puts
 
 
-def _send(client: "Client", holder: Transaction, puts: Sequence[Item], protection: str, transfer: Transfer) -> None:
+def _send(session: Session, holder: Lease, puts: Sequence[Item], protection: str, transfer: Transfer) -> None:
     window = sum(put.size for put in puts) // _IN_FLIGHT_FRACTION
     piece_bytes = max(min(window // _PIECES_IN_FLIGHT, SHARE_BYTES), *(put.size for put in puts))
-    pieces = [
-        Publish(client._session, holder._address, piece, {}, transfer.count, transfer.turns) for piece in split(puts, piece_bytes)
-    ]
+    pieces = [Publish(session, holder._address, piece, {}, transfer.count, transfer.turns) for piece in split(puts, piece_bytes)]
     try:
         transfer.run([partial(piece.run, protection, hold=True) for piece in pieces], max(1, window // piece_bytes))
     except Unknown:

@@ -4,24 +4,21 @@ import hashlib
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
-from typing import TYPE_CHECKING
 
 from ._publish import Publish, commit_options
+from ._reading import Reading
 from ._sources import Item
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete
 from .errors import Conflict, Invalid, NoSuchFile, NotFound, Unavailable, Unknown
 from .records import Outcome
 
-if TYPE_CHECKING:
-    from .client import Client
-
 _NO_VERSION = 2**64 - 1
 #: From here on, a gap may lie before a version.
 _SECOND_ERA = 10**13
 
 
-def revert(client: "Client", at: Address, message: str, author: str, key: str) -> Outcome:
+def revert(client: Reading, at: Address, message: str, author: str, key: str) -> Outcome:
     if not at.ref or client._may_change(at):
         raise Invalid(f"say which commit to undo, as in {at.namespace}@v42, or @~0 for the last")
 
@@ -71,13 +68,13 @@ def revert(client: "Client", at: Address, message: str, author: str, key: str) -
         raise conflict
 
 
-def _differences(client: "Client", at: Address, to_ref: str) -> dict[str, str]:
+def _differences(client: Reading, at: Address, to_ref: str) -> dict[str, str]:
     with suppress(NoSuchFile):
         return {difference.path: difference.kind for difference in client.diff(at, to_ref)}
     return {}
 
 
-def _version(client: "Client", file: Address) -> int:
+def _version(client: Reading, file: Address) -> int:
     try:
         return client.stat(file).version
     except NoSuchFile:

@@ -9,8 +9,9 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from ._gateways import Attempts, Failure
-from ._same import Same
+from ._same import Same, same_for
 from ._transport import Transport
+from .address import Address
 from .config import Config
 from .errors import Pending, Unavailable, Unknown
 
@@ -61,6 +62,10 @@ class Session:
             return self._repeat(namespace, lambda url: self.transport.call(url, namespace, method, request, same))
         except Failure as failure:
             raise copy(failure.unapplied()) from None  # Its context holds the original, which would make a cycle.
+
+    def ask(self, at: Address, method: str, request: Mapping[str, Any], same: Same | None = None) -> Message:
+        """A query about an address's namespace. If the address is pinned, no later namespace of that name answers it."""
+        return self.query(at.namespace, method, {"namespace": at.namespace, **request}, same or same_for(self.config, at))
 
     def change(self, namespace: str, method: str, request: Mapping[str, Any], advice: str) -> Message:
         """Calls a method that is safe to repeat, but has no request ID to settle."""

@@ -50,12 +50,13 @@ from ._patterns import (
     only_names,
     pattern_of,
 )
+from ._reading import LONGEST_PAGE
 from ._trees import check_folder, entered
 from ._walks import Walker
 from ._writers import raise_if_dropped
 from .address import Address
 from .changes import ABSENT, Change, Copy, Delete, Put
-from .client import LONGEST_PAGE, Client
+from .client import Client
 from .config import Config
 from .errors import Conflict, Denied, Invalid, NoSuchFile, NotFound, Unknown, VarveError
 from .reader import Download, Reader

@@ -1,36 +1,26 @@
 """Transactions. All of one's state is in the namespace's log, so any number of processes may write into it."""
 
 import os
-import threading
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, Literal
+from typing import Any, Literal
 
+from ._leases import Lease
 from ._session import Message
 from ._writers import check_all_closed, raise_if_dropped
+from ._writing import Writing
 from .address import Address
 from .changes import Change, Content, Put
-from .errors import Conflict, Denied, Invalid, NotFound, Overloaded, Unavailable, Unknown, VarveError
+from .errors import Conflict, Invalid, Overloaded, Unavailable, Unknown, VarveError
 from .records import Outcome
 from .transfers import Progress
-
-if TYPE_CHECKING:
-    from .client import Client
 
 #: Who wins on a path that another commit has changed since the base. With "" that is a Conflict.
 OnConflict = Literal["", "ours", "theirs"]
 
-# Within the shortest time for which a transaction may idle.
-_SOONEST_RENEWAL = 0.25
-# Within the 15 s after which one that writes looks abandoned, and holds its access key's other jobs to the cap.
-_LATEST_RENEWAL = 10
-# How many renewals may be unanswered at once, and the most seconds by which one holds up the next.
-_MOST_RENEWALS, _MOST_PATIENCE = 8, 4
 
-
-class Transaction:
+class Transaction(Lease):
     """Reads its own writes over its base, and commits them at once. It can be pickled, to be handed to a worker.
 
     A `with` block keeps it alive, and commits it at the end, or aborts it on an exception. A Conflict leaves it open.
@@ -39,7 +29,7 @@ class Transaction:
 
     def __init__(
         self,
-        client: "Client",
+        client: Writing,
         address: Address,
         base: int | None = None,
         options: Message | None = None,
@@ -48,11 +38,8 @@ class Transaction:
     ) -> None:
         if not (address.in_transaction or address.named):
             raise Invalid(f"{address} is in neither a transaction nor a branch")
-        self._on_conflict = on_conflict
-        self._client, self._address, self._options = client, address.with_path(""), options or {}
-        self.namespace, self.ref = address.namespace, address.ref
-        #: The version that it began at, if it was begun through this handle.
-        self.base = base
+        super().__init__(client._session, address, base)
+        self._client, self._options, self._on_conflict = client, options or {}, on_conflict
         #: It keeps `commit` and `abort` from a later branch of the same name. With 0 they mean the last that was given it,
         #: but are Invalid for a day after an earlier one has ended, unless the same client made the open one.
         self.branch_id = branch_id
@@ -61,9 +48,6 @@ class Transaction:
         #: Once it has committed: its version, and whether an earlier commit with the same key made that.
         self.version: int | None = None
         self.replayed = False
-        self._ended, self._pid = False, os.getpid()
-        # It stops the renewals of the present `with` block. One that has lost its commit may have another.
-        self._left = threading.Event()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Transaction, (self._client, self._address, self.base, self._options, self._on_conflict, self.branch_id)
@@ -71,20 +55,8 @@ class Transaction:
     def __repr__(self) -> str:
         return f"<Transaction {self._address}>"
 
-    @contextmanager
-    def _kept_alive(self) -> Iterator[None]:
-        """A `with` block that ends nothing."""
-        try:
-            self.__enter__()
-            yield
-        finally:
-            self._left.set()
-
     def __enter__(self) -> "Transaction":
-        self._left.set()
-        self._pid, self._left = os.getpid(), threading.Event()
-        if self._address.in_transaction:
-            threading.Thread(target=self._keep_alive, args=(self._left,), name=f"varve {self.ref}", daemon=True).start()
+        self._start_renewing()
         return self
 
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
@@ -177,31 +149,15 @@ class Transaction:
         self._left.set()
         return outcome
 
-    def abort(self) -> None:
-        """Ends the transaction, and is safe to repeat. One that has committed is a Conflict."""
-        self._ended = True
-        self._left.set()
-        session, advice = self._client._session, "it is safe to abort it again"
+    def _send_abort(self) -> None:
         if self._address.in_transaction:
-            session.change(self.namespace, "AbortTransaction", self._request(), advice)
-        else:
-            advice = "it is safe to delete it again"
-            # A branch's name can be given again, so a late copy of this request must do nothing.
-            self._end("AbortTransaction", lambda id: {"request_id": id}, advice)
-
-    def abandon(self) -> None:
-        """Aborts it if that can be done. Otherwise it expires. A branch stays."""
-        if self._address.in_transaction:
-            with suppress(VarveError):
-                self.abort()
-
-    def renew(self) -> float:
-        """Starts its idle time afresh, as every use does, and returns for how many seconds it may idle."""
-        return int(self._client._session.query(self.namespace, "RenewTransaction", self._request())["ttl_ms"]) / 1000
+            return super()._send_abort()
+        # A branch's name can be given again, so a late copy of this request must do nothing.
+        self._end("AbortTransaction", lambda id: {"request_id": id}, "it is safe to delete it again")
 
     def _end(self, method: str, fields: Callable[[Message], Message], advice: str) -> Message:
         """If a branch's name alone is refused, and the open branch is this client's own, the request goes again with the ID."""
-        session, key = self._client._session, (self.namespace, self.ref)
+        session, key = self._session, (self.namespace, self.ref)
         own = session.branches.get(key, 0)
 
         def send(meant: Message) -> Message:
@@ -218,26 +174,4 @@ class Transaction:
         return answer
 
     def _request(self) -> Message:
-        meant = {"branch_id": self.branch_id} if self.branch_id else {}
-        return {"namespace": self.namespace, "transaction": self.ref, **meant}
-
-    def _keep_alive(self, left: threading.Event) -> None:
-        """No renewal waits for the one before, since the wait for one that is lost may outlast the transaction."""
-        pause, gone, room = _SOONEST_RENEWAL, threading.Event(), threading.Semaphore(_MOST_RENEWALS)
-
-        def renew() -> None:
-            nonlocal pause
-            try:
-                pause = min(max(_SOONEST_RENEWAL, self.renew() / 4), _LATEST_RENEWAL)
-            except (NotFound, Invalid, Denied):
-                gone.set()
-            except VarveError:
-                pause = _SOONEST_RENEWAL
-            finally:
-                room.release()
-
-        patience = _SOONEST_RENEWAL
-        while not left.wait(pause) and not gone.is_set() and room.acquire():
-            (renewal := threading.Thread(target=renew, name=f"varve {self.ref}", daemon=True)).start()
-            renewal.join(patience)
-            patience = min(2 * patience, _MOST_PATIENCE) if renewal.is_alive() else _SOONEST_RENEWAL
+        return super()._request() | ({"branch_id": self.branch_id} if self.branch_id else {})
