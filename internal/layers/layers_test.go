@@ -40,6 +40,7 @@ func layers() [][]string {
 		{"internal/backup"},
 		{"internal/metadata/route"},
 		{"internal/metadata/namespace", "internal/metadata/cluster"},
+		{"internal/metadata/namespace/tree"},
 		{"internal/metadata/namespace/blocks"},
 		{"internal/metadata/namespace/leases", "internal/metadata/namespace/protection"},
 		{"internal/metadata/namespace/apply", "internal/metadata/namespace/schema", "internal/metadata/namespace/sets"},

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/metapb"
@@ -208,7 +209,7 @@ func (s *Server) loggedMs(group uint64) uint64 {
 
 func (s *Server) answerFrom(scratch *namespace.QueryScratch, rows *tables.Reader, query *pb.Query, loggedMs uint64) (*pb.Answer, error) {
 	group := rows.Group()
-	var oldTimes *namespace.OldTimes
+	var oldTimes *tree.OldTimes
 	if query.GetCheckDate() != nil {
 		if r := s.replica(group); r != nil {
 			oldTimes = &r.oldTimes

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 )
@@ -35,7 +36,7 @@ type replica struct {
 	// removing is set once the ticks have found it sealed.
 	removing bool
 	pieces   pieceSize
-	oldTimes namespace.OldTimes
+	oldTimes tree.OldTimes
 	// These belong to the applier.
 	listed   listed
 	deleting *atomic.Uint64

@@ -3,11 +3,11 @@ package namespace
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -20,11 +20,6 @@ import (
 
 // maxArraysToMeet bounds what a commit looks at for each metadata file that it changes beside the staged commit.
 const maxArraysToMeet = 256
-
-// folderOf returns the folder that a file or a folder lies in.
-func folderOf(path string) string {
-	return path[:strings.LastIndexByte(strings.TrimSuffix(path, "/"), '/')+1]
-}
 
 func (s step) heedsArrays(t *pb.Transaction) bool {
 	return s.Header.Level >= level.One && t.Kind == pb.Transaction_KIND_LONG
@@ -57,7 +52,7 @@ func (a arrays) above(folder string) []metadataFile {
 	for _, name := range names.ZarrMetadata() {
 		m := metadataFile{path: folder + name}
 		var file *pb.File
-		if file, m.changed = a.head().lastChange(m.path); file == nil && m.changed <= a.lease.Transaction.Base {
+		if file, m.changed = a.tree.Head().LastChange(m.path); file == nil && m.changed <= a.lease.Transaction.Base {
 			m.changed = 0
 		}
 		if own := intentAt(a.Rows, a.lease.Id, m.path); !own.GetImplied() {
@@ -68,7 +63,7 @@ func (a arrays) above(folder string) []metadataFile {
 		}
 	}
 	if len(found) == 0 && folder != "" {
-		found = a.above(folderOf(folder))
+		found = a.above(tree.FolderOf(folder))
 	}
 	a.nearest[folder] = found
 	return found
@@ -77,9 +72,9 @@ func (a arrays) above(folder string) []metadataFile {
 // check looks at what a written path rests on. To write the metadata again answers its conflict, as for any path.
 func (a arrays) check(l *pb.StagedCommit, path string) {
 	t := a.lease.Transaction
-	for _, m := range a.above(folderOf(path)) {
+	for _, m := range a.above(tree.FolderOf(path)) {
 		if a.mayReplace(m, path) {
-			a.guardArray(a.lease, m.path, a.Header.Level >= level.Two && m.path == path && !claimed(a.Rows, a.lease.Id, folderOf(path)))
+			a.guardArray(a.lease, m.path, a.Header.Level >= level.Two && m.path == path && !claimed(a.Rows, a.lease.Id, tree.FolderOf(path)))
 		}
 		if m.path != path && m.changed > max(t.Base, m.own.GetBase()) && !a.overridesArray(a.lease, m.path) {
 			a.addConflict(l, m.path)
@@ -93,7 +88,7 @@ func (a arrays) mayReplace(m metadataFile, path string) bool {
 	switch {
 	case m.own == nil || m.own.Base != 0 && a.Header.Level < level.Two || m.changed == 0:
 		return false
-	case claimed(a.Rows, a.lease.Id, folderOf(m.path)):
+	case claimed(a.Rows, a.lease.Id, tree.FolderOf(m.path)):
 		return m.own.File != nil && a.lease.Transaction.OnConflict == theirs
 	}
 	return m.path != path || m.own.File != nil && a.Header.Level >= level.Two
@@ -101,13 +96,13 @@ func (a arrays) mayReplace(m metadataFile, path string) bool {
 
 // liesBeneath reports whether a path in the folder of some metadata belongs to an array or a group further down.
 func (a arrays) liesBeneath(metadata, path string) bool {
-	return folderOf(path) != folderOf(metadata) && (names.IsZarrMetadata(path) || a.beneath(metadata, path) != "")
+	return tree.FolderOf(path) != tree.FolderOf(metadata) && (names.IsZarrMetadata(path) || a.beneath(metadata, path) != "")
 }
 
 // beneath returns the folder of that array or group, if it has metadata still; or else "".
 func (a arrays) beneath(metadata, path string) string {
-	if nearest := a.above(folderOf(path)); len(nearest) > 0 && len(folderOf(nearest[0].path)) > len(folderOf(metadata)) {
-		return folderOf(nearest[0].path)
+	if nearest := a.above(tree.FolderOf(path)); len(nearest) > 0 && len(tree.FolderOf(nearest[0].path)) > len(tree.FolderOf(metadata)) {
+		return tree.FolderOf(nearest[0].path)
 	}
 	return ""
 }
@@ -118,7 +113,7 @@ func pastFolder(folder string) string { return folder[:len(folder)-1] + string('
 // overridesArray reports whether the commit makes an array's whole folder what the transaction sees. Any other choice of a side
 // would leave the chunks of one under the metadata of the other.
 func (s step) overridesArray(lease *pb.Lease, metadata string) bool {
-	return lease.Transaction.OnConflict == ours && claimed(s.Rows, lease.Id, folderOf(metadata))
+	return lease.Transaction.OnConflict == ours && claimed(s.Rows, lease.Id, tree.FolderOf(metadata))
 }
 
 // guardArray is for a transaction that deletes an array's metadata, or writes both that and chunks. That is how a tool replaces an
@@ -158,11 +153,11 @@ func (s step) checkGuard(l *pb.StagedCommit, lease *pb.Lease, metadata, path str
 // meetGuards comes before another commit's change to a path, once the staged commit's check has come to its claims.
 func (s step) meetGuards(l *pb.StagedCommit, lease *pb.Lease, path string) {
 	for folder := path; folder != ""; {
-		folder = folderOf(folder)
+		folder = tree.FolderOf(folder)
 		for _, name := range names.ZarrMetadata() {
 			switch metadata := folder + name; {
 			case !schema.Marked(s.Rows, schema.NumberTextKey(schema.Claims, lease.Id, metadata)):
-			case !s.isShallow(lease.Id, metadata) || folder == folderOf(path):
+			case !s.isShallow(lease.Id, metadata) || folder == tree.FolderOf(path):
 				s.checkGuard(l, lease, metadata, path, math.MaxUint64)
 			default:
 				s.guardsMet = append(s.guardsMet, guardMet{metadata, path}) // The same commit may be about to bring nearer metadata.
@@ -200,17 +195,17 @@ func (s step) meetArray(l *pb.StagedCommit, metadata string) {
 	if again && (s.overridesArray(lease, metadata) || slices.Contains(l.Conflicts, metadata)) {
 		return // One more change to it decides nothing.
 	}
-	folder, arrays := folderOf(metadata), s.arraysOf(lease)
+	folder, arrays := tree.FolderOf(metadata), s.arraysOf(lease)
 	intents := s.Rows.ScanPrefix(schema.NumberTextKey(schema.Intents, lease.Id, folder))
 	defer intents.Close()
-	for n := 0; intents.Valid() && checked(l, pathOf(intents, schema.NumberedBytes, 0)); n++ {
-		path := pathOf(intents, schema.NumberedBytes, 0)
-		switch nearest := arrays.above(folderOf(path)); {
+	for n := 0; intents.Valid() && checked(l, tree.PathOf(intents, schema.NumberedBytes, 0)); n++ {
+		path := tree.PathOf(intents, schema.NumberedBytes, 0)
+		switch nearest := arrays.above(tree.FolderOf(path)); {
 		case n == maxArraysToMeet:
 			l.Recheck = true
 			return
-		case len(nearest) > 0 && len(folderOf(nearest[0].path)) > len(folder):
-			intents.Seek(tables.After(schema.NumberTextKey(schema.Intents, lease.Id, folderOf(nearest[0].path))))
+		case len(nearest) > 0 && len(tree.FolderOf(nearest[0].path)) > len(folder):
+			intents.Seek(tables.After(schema.NumberTextKey(schema.Intents, lease.Id, tree.FolderOf(nearest[0].path))))
 		case again && path == metadata:
 			intents.Next() // It is contested as any path is.
 		default:

@@ -37,7 +37,7 @@ func (s step) commitMember(command *pb.Command) *pb.Result {
 		return apply.Failed(errs.New(errs.Invalid, "a batch holds only commits with request IDs"))
 	}
 	if commit.Transaction != "" || slices.ContainsFunc(commit.Changes, readsHistory) {
-		s.saveHistory()
+		s.tree.SaveHistory()
 	}
 	return s.once(command)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -189,7 +190,7 @@ func TestEveryPageOfAListingFitsInAMessage(t *testing.T) {
 	}
 	b.wantCode(b.commit(putLong("large", MaxFileBlocks)).Error, "")
 	files := 0
-	for list := (&pb.List{Recursive: true, Blocks: true, Limit: maxPageFiles}); files == 0 || len(list.From) > 0; {
+	for list := (&pb.List{Recursive: true, Blocks: true, Limit: tree.MaxPageFiles}); files == 0 || len(list.From) > 0; {
 		page := b.askSendable(&pb.Query{Op: &pb.Query_List{List: list}}).Listing
 		files, list.From = files+len(page.Files), page.Next
 	}

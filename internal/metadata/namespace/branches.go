@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -36,11 +37,11 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 	case s.leases.Branches >= maxBranches:
 		return apply.Failed(s.leasing().NeverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
 	}
-	base, err := resolve(s.Rows, s.Header, begin.Ref)
+	base, err := tree.Resolve(s.Rows, s.Header, begin.Ref)
 	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author})); err != nil {
 		return apply.Failed(err)
 	}
-	s.pin(base, true)
+	s.tree.Pin(base, true)
 	s.keepFormerFate(name)
 	t := &pb.Transaction{Ref: name, Branch: true, Base: base, Pinned: []uint64{base}, BeganUnixMs: s.UnixMs, Author: begin.Author}
 	result := s.open(&pb.Lease{LifeMs: schema.Never, Transaction: t}, base)
@@ -61,16 +62,10 @@ func (s step) countVoid(t *pb.Transaction, path string, old, intent *pb.Intent) 
 	if !deletesFromBase || !t.Branch || s.Header.Level < level.Three {
 		return
 	}
-	intent.Void = treeAt(s.Rows, s.Header, t.Base).file(path) == nil
+	intent.Void = tree.At(s.Rows, s.Header, t.Base).File(path) == nil
 	if intent.Void {
 		t.VoidIntents++
 	}
-}
-
-// namesBranch reports whether a name has ever been a branch's. A replica that finds a snapshot under a name may
-// therefore serve it, however stale it is.
-func namesBranch(rows *tables.Reader, name string) bool {
-	return rows.Get(schema.TextKey(schema.Fates, name), &pb.Fate{})
 }
 
 // explainBranch is nil if a name is that of an open branch.

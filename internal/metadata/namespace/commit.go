@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -37,7 +36,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	if err := s.checkCompletion(completed); err != nil {
 		return apply.Failed(err)
 	}
-	p := s.small.begin(s, s.head(), piecesPerEntry)
+	p := s.small.begin(s, s.tree.Head(), piecesPerEntry)
 	switch err := p.addAll(commit.Changes); {
 	case errors.Is(err, errPlanFull):
 		return &pb.Result{TooLarge: true, Error: errs.New(errs.Invalid, "the commit is too large for one entry")}
@@ -70,16 +69,9 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		s.Header.Files += uint64(countOf(e.after) - countOf(e.before))
 		s.Header.Bytes += e.after.GetSize() - e.before.GetSize()
 		if s.meetStagedCommit(path, e.before, e.after); s.Header.StagedCommit.GetVersion() != 0 {
-			e.before = s.head().file(path) // If it was an intent, it has only now learned when its path was created.
+			e.before = s.tree.Head().File(path) // If it was an intent, it has only now learned when its path was created.
 		}
-		by := layer{birth: s.Header.Head, unixMs: s.UnixMs}
-		if e.before != nil && e.after != nil && s.mayLieInline(e.before) {
-			s.countDeath(path, e.before)
-			s.buryInline(path, e.before, e.after)
-			s.putFile(path, e.before, e.after, by)
-		} else {
-			s.change(path, e.before, e.after, by)
-		}
+		s.tree.ChangeAtHead(path, e.before, e.after)
 	}
 	s.judgeGuardsMet()
 	s.complete(completed, s.Header.Head)
@@ -110,43 +102,13 @@ func (s step) prejudge(options *varvepb.CommitOptions, c contents) *pb.Result {
 	return nil
 }
 
-// newVersion moves the head. listed is as for addVersion.
+// newVersion moves the head. listed is as for AddVersion.
 func (s step) newVersion(options *varvepb.CommitOptions, c contents, changes uint64, listed bool) {
 	h := s.Header
 	version := s.arena.Versions.New()
 	version.Message, version.Author, version.Committer = options.GetMessage(), options.GetAuthor(), options.GetCommitter()
 	version.UnixMs, version.Changes, version.ChangesBefore = s.UnixMs, changes, h.Changes
-	s.addVersion(version, listed)
+	s.tree.AddVersion(version, listed)
 	h.Changes += changes
 	s.useKey(options.GetIdempotencyKey(), c.compared(options))
-}
-
-// change writes into the tables what a version did to a path. The new file comes with its references,
-// and the one that dies keeps its own, for the versions that have it.
-func (s step) change(path string, before, after *pb.File, by layer) {
-	if before == nil && after == nil {
-		return
-	}
-	s.addChange(by.birth, path, s.describeDeath(before, after == nil))
-	if before != nil {
-		s.Batch.Put(schema.DeadFileKey(path, by.birth), before)
-		s.countDeath(path, before)
-	}
-	if after == nil {
-		s.Batch.Delete(schema.TextKey(schema.Files, path))
-		return
-	}
-	after.Earlier = nil
-	s.putFile(path, before, after, by)
-}
-
-func (s step) countDeath(path string, dead *pb.File) {
-	s.Header.HistoricalBytes += dead.Size
-	s.Header.DeletionBytes = schema.Less(s.Header.DeletionBytes, s.deletionBytes(path, dead))
-}
-
-func (s step) putFile(path string, before, after *pb.File, by layer) {
-	after.Birth, after.UnixMs, after.Created = by.birth, by.unixMs, cmp.Or(before.GetCreated(), by.birth)
-	s.Batch.Put(schema.TextKey(schema.Files, path), after)
-	s.Header.DeletionBytes += s.deletionBytes(path, after)
 }

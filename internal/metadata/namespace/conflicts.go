@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -38,7 +39,7 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 	case intent != nil:
 		s.setYields(lease, path, intent, t.OnConflict == theirs)
 	case t.OnConflict == ours:
-		intent = &pb.Intent{File: treeAt(s.Rows, s.Header, t.Base).file(path), Implied: true}
+		intent = &pb.Intent{File: tree.At(s.Rows, s.Header, t.Base).File(path), Implied: true}
 		s.blocks.Reference(intent.File)
 		s.Batch.Put(schema.NumberTextKey(schema.Intents, lease.Id, path), intent)
 		t.Intents++
@@ -89,7 +90,7 @@ func (s step) lose(lease *pb.Lease, l *pb.StagedCommit) *pb.Result {
 	}
 	paths := make([]*varvepb.PathVersion, len(lost))
 	for i, path := range lost {
-		paths[i] = &varvepb.PathVersion{Path: path, Version: s.head().file(path).GetBirth()}
+		paths[i] = &varvepb.PathVersion{Path: path, Version: s.tree.Head().File(path).GetBirth()}
 	}
 	what := "another commit came first"
 	if doubted {
@@ -146,7 +147,7 @@ func (s step) rewrite(t *pb.Transaction, path string, old, intent *pb.Intent, e 
 // takesBack reports whether an edit only gets the transaction's own file out of the way. That says nothing of the other side's.
 func (s step) takesBack(t *pb.Transaction, old *pb.Intent, e *edit) bool {
 	return s.Header.Level >= level.Two && e.after == nil &&
-		(e.movedAway || old.GetMoved() || e.before == nil || treeAt(s.Rows, s.Header, t.Base).file(e.path) == nil)
+		(e.movedAway || old.GetMoved() || e.before == nil || tree.At(s.Rows, s.Header, t.Base).File(e.path) == nil)
 }
 
 // movesFromBase reports whether a long transaction's move of a file takes away a path of its base, now or by an earlier move.
@@ -155,5 +156,5 @@ func (p *plan) movesFromBase(path string, file *pb.File) bool {
 	if p.lease == 0 || p.deferred {
 		return false
 	}
-	return file.Birth != unborn || intentAt(p.Rows, p.lease, path).GetMoved() || treeAt(p.Rows, p.Header, p.base.at).file(path) != nil
+	return file.Birth != tree.Unborn || intentAt(p.Rows, p.lease, path).GetMoved() || tree.At(p.Rows, p.Header, p.base.Version).File(path) != nil
 }

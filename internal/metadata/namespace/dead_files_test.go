@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -31,7 +32,7 @@ func (b *rig) deadRows() (count int) {
 func TestAPathThatIsOverwrittenAgainAndAgainHasFewRowsAndEachVersionIsFoundAtOnce(t *testing.T) {
 	const versions = 300
 	b := newRig(t)
-	if b.overwrite("a", versions); b.deadRows() != versions/(maxEarlierBytes+1) {
+	if b.overwrite("a", versions); b.deadRows() != versions/(tree.MaxEarlierBytes+1) {
 		t.Errorf("%d dead files have rows", b.deadRows())
 	}
 	for version := uint64(1); version <= versions; version++ {

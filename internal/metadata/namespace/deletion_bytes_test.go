@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -23,7 +24,7 @@ func TestTheRoomKeptForDeletingIsThatOfTheLivingFiles(t *testing.T) {
 		for ; files.Valid(); files.Next() {
 			file := &pb.File{}
 			files.Read(file)
-			living += step{scratch: &scratch{applying: applying{Context: apply.Context{LoggedBy: apply.Format4}}}}.deletionBytes(string(files.Key()[1:]), file)
+			living += tree.DeletionBytes(&apply.Context{LoggedBy: apply.Format4}, string(files.Key()[1:]), file)
 		}
 		files.Close()
 		if kept := r.machine.header.DeletionBytes; kept != living {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -30,7 +31,7 @@ func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 	}
 	gap := &pb.Gap{
 		Recovery: &varvepb.Recovery{
-			LastVersion: h.Head, LastVersionUnixMs: readVersion(s.Rows, h.Head).GetUnixMs(), ResumedVersion: s.Index + h.EraOffset, UnixMs: s.UnixMs,
+			LastVersion: h.Head, LastVersionUnixMs: tree.ReadVersion(s.Rows, h.Head).GetUnixMs(), ResumedVersion: s.Index + h.EraOffset, UnixMs: s.UnixMs,
 			Complete: told.GetComplete(), MissingEntries: told.GetMissingEntries(),
 		},
 		// No leader's clock has stamped this entry, so the last one before it is another clock's.
@@ -48,7 +49,7 @@ func (s step) beginEra(told *varvepb.Recovery) *pb.Result {
 		return s.resumeMirror(gap)
 	}
 	message := fmt.Sprintf("recovered from version %d", gap.Recovery.LastVersion)
-	s.addVersion(&pb.Version{UnixMs: s.UnixMs, Message: message, ChangesBefore: h.Changes}, false)
+	s.tree.AddVersion(&pb.Version{UnixMs: s.UnixMs, Message: message, ChangesBefore: h.Changes}, false)
 	return apply.Succeeded(h.Head)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -49,12 +50,12 @@ func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 	if asked.GetSkipTo() != "" {
 		return page.FeedResponse, q.feedSkipping(page, after, from, asked.SkipTo)
 	}
-	if _, err := retainedTree(q.rows, h, after); err != nil {
+	if _, err := tree.Retained(q.rows, h, after); err != nil {
 		return nil, err
 	} else if after < h.Oldest {
 		return nil, errs.New(errs.NotFound, "the versions after %d have expired: versions are kept from %d on", after, h.Oldest)
 	}
-	upTo, versions := min(cmp.Or(asked.GetUpTo(), h.Head), h.Head), &versionReader{rows: q.rows}
+	upTo, versions := min(cmp.Or(asked.GetUpTo(), h.Head), h.Head), &tree.VersionReader{Rows: q.rows}
 	for version := schema.VersionAfter(h, after); version <= upTo && (len(page.Versions) == 0 || !page.full()); version = schema.VersionAfter(h, version) {
 		if version == h.StagedCommit.GetVersion() {
 			if len(page.Versions) == 0 {
@@ -62,8 +63,8 @@ func (q query) feed(asked *varvepb.FeedRequest) (*varvepb.FeedResponse, error) {
 			}
 			break
 		}
-		t := treeAt(q.rows, h, version)
-		t.versions = versions
+		t := tree.At(q.rows, h, version)
+		t.Versions = versions
 		if !page.addCommit(page.begin(t, after, from), t) {
 			break
 		}
@@ -78,19 +79,19 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 	switch {
 	case err != nil:
 		return err
-	case q.answer.Branch && t.at != after:
-		return errs.New(errs.Conflict, "the branch %s begins at version %d, and not at %d", ref, t.at, after)
+	case q.answer.Branch && t.Version != after:
+		return errs.New(errs.Conflict, "the branch %s begins at version %d, and not at %d", ref, t.Version, after)
 	case q.answer.Branch:
 		if page.writtenAfter != nil && page.blocks != nil {
-			page.BranchSums = q.branchSums(t.layers[0].lease)
+			page.BranchSums = q.branchSums(t.Layers[0].Lease)
 		}
 		part := page.begin(t, after, from)
-		if page.addBranch(part, t.layers[0]); page.writtenAfter != nil && *page.writtenAfter != 0 && page.blocks != nil {
+		if page.addBranch(part, t.Layers[0]); page.writtenAfter != nil && *page.writtenAfter != 0 && page.blocks != nil {
 			q.answer.Places = page.placesOfFresh(part)
 		}
 		return nil
-	case t.at < after:
-		return errs.New(errs.Invalid, "a feed cannot go back from version %d to %d", after, t.at)
+	case t.Version < after:
+		return errs.New(errs.Invalid, "a feed cannot go back from version %d to %d", after, t.Version)
 	}
 	part := page.begin(t, after, from)
 	visit := func(path string, then, now *pb.File) bool {
@@ -98,21 +99,21 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 			return false
 		}
 		if then.GetBirth() != now.GetBirth() {
-			page.add(part, path, now, now == nil && t.changedPath(path, t.at))
+			page.add(part, path, now, now == nil && t.ChangedPath(path, t.Version))
 		}
 		return true
 	}
 	if after == q.header.Origin { // It is empty, and so need not be retained.
-		w := t.walk("", from)
-		defer w.close()
-		for path := w.peek(); path != "" && visit(path, nil, w.take(path)); {
-			path = w.peek()
+		w := t.Walk("", from)
+		defer w.Close()
+		for path := w.Peek(); path != "" && visit(path, nil, w.Take(path)); {
+			path = w.Peek()
 		}
 		return nil
 	}
-	before, err := retainedTree(q.rows, q.header, after)
+	before, err := tree.Retained(q.rows, q.header, after)
 	if err == nil {
-		compare(before, t, "", from, visit)
+		tree.Compare(before, t, "", from, visit)
 	}
 	return err
 }
@@ -135,19 +136,14 @@ func (p *feedPage) placesOfFresh(part *varvepb.FeedVersion) (places []*blockpb.P
 	return places
 }
 
-func retainedTree(rows *tables.Reader, h *pb.Header, version uint64) (tree, error) {
-	version, err := resolve(rows, h, names.VersionRef(version))
-	return treeAt(rows, h, version), err
-}
-
 func (p *feedPage) full() bool {
 	return max(p.changes, len(p.Versions)) >= MaxPieceChanges || p.bytes > maxPageBytes || schema.PageIsSpent(p.rows)
 }
 
-func (p *feedPage) begin(t tree, after uint64, from string) *varvepb.FeedVersion {
-	part := &varvepb.FeedVersion{Entry: t.entry(t.at), After: after, From: from}
-	for _, gap := range t.header.Gaps {
-		if r := gap.Recovery; after < r.ResumedVersion && r.ResumedVersion <= t.at && r.LastVersion+1 < r.ResumedVersion {
+func (p *feedPage) begin(t tree.Tree, after uint64, from string) *varvepb.FeedVersion {
+	part := &varvepb.FeedVersion{Entry: t.Entry(t.Version), After: after, From: from}
+	for _, gap := range t.Header.Gaps {
+		if r := gap.Recovery; after < r.ResumedVersion && r.ResumedVersion <= t.Version && r.LastVersion+1 < r.ResumedVersion {
 			part.Gaps = append(part.Gaps, r)
 		}
 	}
@@ -156,21 +152,21 @@ func (p *feedPage) begin(t tree, after uint64, from string) *varvepb.FeedVersion
 }
 
 // addCommit reports whether the page had room for all the rest of a version's changes.
-func (p *feedPage) addCommit(part *varvepb.FeedVersion, t tree) (whole bool) {
-	if listed := t.version(t.at).GetListed(); len(listed) > 0 && len(listed) <= maxListedChanges {
+func (p *feedPage) addCommit(part *varvepb.FeedVersion, t tree.Tree) (whole bool) {
+	if listed := t.ReadVersion(t.Version).GetListed(); len(listed) > 0 && len(listed) <= tree.MaxListedChanges {
 		for _, changed := range listed {
 			if changed.Path >= part.From {
-				p.add(part, changed.Path, t.file(changed.Path), true)
+				p.add(part, changed.Path, t.File(changed.Path), true)
 			}
 		}
 		return true
 	}
-	for _, changed := range changesFrom(t.rows, schema.NumberTextKey(schema.Versions, t.at, part.From), t.at) {
+	for _, changed := range tree.ChangesFrom(t.Rows, schema.NumberTextKey(schema.Versions, t.Version, part.From), t.Version) {
 		path := strings.Clone(changed.Path)
 		if p.endsBefore(part, path) {
 			return false
 		}
-		p.add(part, path, t.file(path), true)
+		p.add(part, path, t.File(path), true)
 	}
 	return true
 }

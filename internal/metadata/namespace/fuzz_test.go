@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -267,7 +268,7 @@ func rowOf(key []byte) fuzztest.Message {
 		schema.Calls: &pb.Key{}, schema.Forgotten: &pb.Forgotten{}, schema.Places: &pb.Places{},
 	}[key[0]]
 	switch {
-	case key[0] == schema.Versions && len(key) > schema.NumberedBytes && !isHistory(key):
+	case key[0] == schema.Versions && len(key) > schema.NumberedBytes && !tree.IsHistory(key):
 		return &pb.Changed{}
 	case key[0] == schema.Fallbacks && len(key) == blocks.MovesKeyBytes:
 		return &pb.Moves{}

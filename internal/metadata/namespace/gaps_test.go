@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -22,7 +23,7 @@ type history struct {
 	gapped   bool
 	versions []uint64
 	unixMs   int64
-	oldTimes OldTimes
+	oldTimes tree.OldTimes
 	seen     []string
 }
 
@@ -106,7 +107,7 @@ func (h *history) act() {
 		h.write(ref, 200)
 		h.run(h.committing(ref))
 	case 5:
-		h.write("", 2*maxListedChanges)
+		h.write("", 2*tree.MaxListedChanges)
 	default:
 		h.write("", 1+h.IntN(3))
 	}
@@ -161,7 +162,7 @@ func (h *history) look() {
 		checked := checkDateIn(rows, &h.oldTimes, unixMs)
 		version := checked.DatedVersion
 		if version == 0 {
-			version, _ = lastMadeBy(rows, schema.ReadHeader(rows), unixMs)
+			version, _ = tree.LastMadeBy(rows, schema.ReadHeader(rows), unixMs)
 		}
 		h.note("the moment %d names %d (%s)", unixMs, h.place(version), checked.Error.GetCode())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -200,11 +201,6 @@ func (s step) newImportedVersion(changes uint64) {
 	h.Mirror.Transaction, h.Mirror.Staged = "", nil
 }
 
-// foldsSkipped holds while the changes of versions that an import has skipped are still being written. Expiry must wait for them.
-func foldsSkipped(h *pb.Header) bool {
-	return h.Mirror != nil && h.StagedCommit.GetVersion() == h.Oldest
-}
-
 // importedChanges checks a part, whatever the state, and returns its changes as a commit has them.
 func importedChanges(part *varvepb.FeedVersion, settings *varvepb.Settings) ([]*pb.Change, error) {
 	if err := cmp.Or(CheckOptions(optionsOf(part.Entry)), CheckOptions(&varvepb.CommitOptions{Author: part.Entry.GetCommitter()})); err != nil || len(part.Changes) == 0 {
@@ -225,7 +221,7 @@ func importedChanges(part *varvepb.FeedVersion, settings *varvepb.Settings) ([]*
 func importedChange(c *varvepb.FeedChange, blockBytes uint64) *pb.Change {
 	file := c.GetFile()
 	change := &pb.Change{Change: &varvepb.Change{Path: file.GetPath()}}
-	if len(c.GetS3Object()) > 0 || isMarker(file.GetPath()) {
+	if len(c.GetS3Object()) > 0 || tree.IsMarker(file.GetPath()) {
 		if change.Object = new(pb.Object); change.Object.UnmarshalVT(c.S3Object) != nil || !fitsFile(change.Object, file.GetSize()) {
 			return nil
 		}

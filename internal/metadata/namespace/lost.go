@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -29,7 +30,7 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 	defer cursor.Close()
 	branchOf, listedBlocks := branchNames(rows), 0
 	for ; cursor.Valid(); cursor.Next() {
-		if len(page.Files) >= defaultPageFiles || listedBlocks >= MaxFileBlocks || schema.PageIsSpent(rows) && !bytes.Equal(cursor.Key(), from) {
+		if len(page.Files) >= tree.DefaultPageFiles || listedBlocks >= MaxFileBlocks || schema.PageIsSpent(rows) && !bytes.Equal(cursor.Key(), from) {
 			page.Next = bytes.Clone(cursor.Key())
 			return page
 		}
@@ -61,9 +62,8 @@ func eachFileIn(rows *tables.Reader, h *pb.Header, row *tables.Cursor, branchOf 
 	case key[0] == schema.DeadFiles:
 		row.Read(file)
 		visit(file, &varvepb.LostFile{Path: schema.PathOfDead(key), FromVersion: file.Birth, UntilVersion: schema.DeathOf(key)})
-	case key[0] == schema.Versions && isHistory(key):
-		r := &changeReader{rows: rows, from: firstUndisposed(h), upTo: schema.Never}
-		r.yieldHistory(bytes.Clone(row.Value()), schema.NumberOf(key), func(death uint64, changed *pb.Changed) bool {
+	case key[0] == schema.Versions && tree.IsHistory(key):
+		tree.UndisposedIn(rows, h, row, func(death uint64, changed *pb.Changed) bool {
 			file := &pb.File{}
 			rows.Fail(file.UnmarshalVT(changed.File))
 			visit(file, &varvepb.LostFile{Path: strings.Clone(changed.Path), FromVersion: file.Birth, UntilVersion: death})

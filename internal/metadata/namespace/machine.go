@@ -17,6 +17,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -33,7 +34,7 @@ type Machine struct {
 	header   *pb.Header
 	leases   leases.Table
 	stores   blocks.Stores
-	pins     pins
+	pins     tree.Pins
 	outcomes outcomes
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
@@ -66,11 +67,11 @@ func SeedAt(batch *tables.Batch, settings *varvepb.Settings, origin, mirrorOf ui
 
 // Open resumes from a namespace's rows.
 func Open(rows *tables.Reader) (*Machine, error) {
-	m := &Machine{header: schema.ReadHeader(rows), leases: leases.Load(rows), stores: blocks.LoadStores(rows), pins: loadPins(rows), pieceWork: pieceWork}
+	m := &Machine{header: schema.ReadHeader(rows), leases: leases.Load(rows), stores: blocks.LoadStores(rows), pins: tree.LoadPins(rows), pieceWork: pieceWork}
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
-	m.outcomes, m.owedBytes, m.maxTombstones = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit), maxTombstones
+	m.outcomes, m.owedBytes, m.maxTombstones = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit), tree.MaxTombstones
 	m.leftWeak = blocks.LeftWeak(rows, m.header)
 	return m, rows.Err()
 }
@@ -170,6 +171,7 @@ func (m *Machine) newStep(memory *scratch, entry apply.Context) step {
 	entry.Header, entry.Arena, entry.PieceWork = m.header, &memory.arena, m.pieceWork
 	memory.Context = entry
 	memory.blocks.Begin(&memory.Context, &m.stores, &m.leases, &m.garbage)
+	memory.tree.Begin(&memory.Context, &m.pins, &memory.blocks, m.maxTombstones)
 	return step{Machine: m, scratch: memory}
 }
 
@@ -214,7 +216,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	} else {
 		result = s.upkeep(command)
 	}
-	s.saveHistory()
+	s.tree.SaveHistory()
 	s.tendLeases(command, result)
 	if result.Error != nil {
 		s.garbage.AddEarly(command.GetCommit().GetPacks()...)
@@ -351,7 +353,7 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 			return apply.Failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.Header.Files))
 		}
 		if seal.GetIfNoHistory() && s.Header.Oldest < s.Header.Head {
-			return apply.Failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", countOlder(s.Header)))
+			return apply.Failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", tree.CountOlder(s.Header)))
 		}
 		s.Header.SealIndex = s.Index
 		if s.Header.Level == level.Zero {

@@ -4,20 +4,21 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-func checkDateIn(rows *tables.Reader, kept *OldTimes, unixMs int64) *pb.Answer {
+func checkDateIn(rows *tables.Reader, kept *tree.OldTimes, unixMs int64) *pb.Answer {
 	return AnswerWith(&QueryScratch{}, rows, &pb.Query{Op: &pb.Query_CheckDate{CheckDate: &pb.CheckDate{UnixMs: unixMs}}}, 0, kept)
 }
 
 func TestADateReadsFewOldVersionsAgainThoughEveryStretchHasAWrongTime(t *testing.T) {
-	b, kept := newRig(t), &OldTimes{}
-	times := make([]int64, 12*stretchVersions)
+	b, kept := newRig(t), &tree.OldTimes{}
+	times := make([]int64, 12*tree.StretchVersions)
 	for i := range times {
-		if times[i] = int64(1000 + i); i%stretchVersions == 5 {
+		if times[i] = int64(1000 + i); i%tree.StretchVersions == 5 {
 			times[i] = 7_200_000
 		}
 	}
@@ -39,7 +40,7 @@ func TestADateReadsFewOldVersionsAgainThoughEveryStretchHasAWrongTime(t *testing
 // Two replicas' answers are compared, and each may have begun to read for a query that came after this one.
 func TestACheckOfADateIsNotMisledByTimesThatWereReadAfterAnExpiry(t *testing.T) {
 	for _, readBefore := range []bool{false, true} {
-		b, kept := newRig(t), &OldTimes{}
+		b, kept := newRig(t), &tree.OldTimes{}
 		b.commitAtTimes(apply.Format2, 1000)
 		if readBefore {
 			b.wantChecked(kept, 1000, 1)

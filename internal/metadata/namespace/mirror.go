@@ -3,7 +3,6 @@ package namespace
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
@@ -11,7 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -143,21 +142,13 @@ func (s step) checkImportedSnapshot(snapshot *varvepb.Snapshot) error {
 	switch {
 	case !names.IsName(name) && !names.IsDayName(name) || snapshot.Version < s.Header.Origin:
 		return errs.New(errs.Invalid, "%.80q cannot name a snapshot of version %d", name, snapshot.GetVersion())
-	case namesBranch(s.Rows, name) || s.Rows.Get(schema.TextKey(schema.Snapshots, name), earlier) && earlier.Version != snapshot.Version:
+	case tree.NamesBranch(s.Rows, name) || s.Rows.Get(schema.TextKey(schema.Snapshots, name), earlier) && earlier.Version != snapshot.Version:
 		return errs.New(errs.Conflict, "the name %q means something else in the mirror", name)
 	case snapshot.Removed:
 		return nil
 	}
-	_, err := resolve(s.Rows, s.Header, names.VersionRef(snapshot.Version))
+	_, err := tree.Resolve(s.Rows, s.Header, names.VersionRef(snapshot.Version))
 	return err
-}
-
-// snapshotOfDay returns the date in a ref if that is also a snapshot's name, which a citation must go on meaning.
-func snapshotOfDay(rows *tables.Reader, ref string) string {
-	if day, _, _ := strings.Cut(ref, "~"); schema.Marked(rows, schema.TextKey(schema.Snapshots, day)) {
-		return day
-	}
-	return ""
 }
 
 // finishMirror makes no version, so that the log stays the source's. It leaves a gap for the next commit to step over.

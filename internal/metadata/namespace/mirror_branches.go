@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -19,23 +20,23 @@ import (
 // So its feed has its intents and claims, and not its difference from its base.
 
 // addBranch has one change for a path that has an intent, a claim or both.
-func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
+func (p *feedPage) addBranch(part *varvepb.FeedVersion, own tree.Layer) {
 	scan := func(table byte) *tables.Cursor {
-		return p.rows.Scan(schema.NumberTextKey(table, own.lease, part.From), schema.NumberKey(table, own.lease+1))
+		return p.rows.Scan(schema.NumberTextKey(table, own.Lease, part.From), schema.NumberKey(table, own.Lease+1))
 	}
 	intents, claims := scan(schema.Intents), scan(schema.Claims)
 	defer intents.Close()
 	defer claims.Close()
 	for intents.Valid() || claims.Valid() {
-		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
-		claimed := claims.Valid() && (path == "" || pathOf(claims, schema.NumberedBytes, 0) <= path)
+		path, intent := tree.PathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
+		claimed := claims.Valid() && (path == "" || tree.PathOf(claims, schema.NumberedBytes, 0) <= path)
 		if claimed {
 			claim := &pb.Claim{}
 			claims.Read(claim)
-			path, claimed = pathOf(claims, schema.NumberedBytes, 0), !claim.Shallow // A merge's check makes a shallow one again.
+			path, claimed = tree.PathOf(claims, schema.NumberedBytes, 0), !claim.Shallow // A merge's check makes a shallow one again.
 			claims.Next()
 		}
-		written := intents.Valid() && pathOf(intents, schema.NumberedBytes, 0) == path
+		written := intents.Valid() && tree.PathOf(intents, schema.NumberedBytes, 0) == path
 		if written {
 			intents.Read(intent)
 			intents.Next()
@@ -43,11 +44,11 @@ func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
 		switch {
 		case p.endsBefore(part, path):
 			return
-		case written && own.has(intent) && (p.writtenAfter == nil || *p.writtenAfter == 0 || intent.Written > *p.writtenAfter):
+		case written && own.Has(intent) && (p.writtenAfter == nil || *p.writtenAfter == 0 || intent.Written > *p.writtenAfter):
 			if p.writtenAfter != nil {
 				p.LastWritten = max(p.LastWritten, intent.Written)
 			}
-			p.add(part, path, own.file(intent), false).Merge = &varvepb.MergeRules{
+			p.add(part, path, own.File(intent), false).Merge = &varvepb.MergeRules{
 				Conditional: intent.Conditional, Moved: intent.Moved, AnsweredAt: intent.Base, Claimed: claimed,
 			}
 		case claimed:
@@ -59,7 +60,7 @@ func (p *feedPage) addBranch(part *varvepb.FeedVersion, own layer) {
 
 // importBranch begins a branch anew. The one that it replaces may be all that keeps its base.
 func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
-	base, err := resolve(s.Rows, s.Header, names.VersionRef(branch.Base))
+	base, err := tree.Resolve(s.Rows, s.Header, names.VersionRef(branch.Base))
 	if err == nil {
 		err = CheckOptions(&varvepb.CommitOptions{Author: branch.Author})
 	}
@@ -71,8 +72,8 @@ func (s step) importBranch(branch *varvepb.Transaction) *pb.Result {
 		return apply.Failed(errIDTaken())
 	}
 	if old := s.leases.Open[s.leaseOf(branch.Ref)]; old.GetTransaction().GetBranch() {
-		s.pin(base, true)
-		defer s.unpin(base, true)
+		s.tree.Pin(base, true)
+		defer s.tree.Unpin(base, true)
 		s.discard(old, nil)
 	}
 	defer s.backdate(branch.BeganUnixMs)()

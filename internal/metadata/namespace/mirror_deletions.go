@@ -8,9 +8,9 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -28,27 +28,6 @@ func deletionsForgotten(h *pb.Header) uint64 {
 		return h.Oldest
 	}
 	return h.DeletionsForgotten
-}
-
-// untoldDeletion ends the log of a path that the oldest version is not known to have changed. It is nil unless that version came
-// from a source which could not tell all its changes, or they are too many to count.
-func (t tree) untoldDeletion() *varvepb.LogEntry {
-	h := t.header
-	imported := h.Mirror != nil || slices.ContainsFunc(h.Gaps, func(gap *pb.Gap) bool { return gap.Recovery.Mirrored && gap.Recovery.LastVersion >= h.Oldest })
-	if h.Level < level.Two || !imported || h.Oldest <= schema.VersionAfter(h, h.Origin) {
-		return nil
-	}
-	entry, known := t.entry(h.Oldest), uint64(0)
-	for range changesFrom(t.rows, schema.NumberKey(schema.Versions, h.Oldest), h.Oldest) {
-		if known++; known == schema.MaxPageWork {
-			break
-		}
-	}
-	if known >= entry.GetChanges() {
-		return nil
-	}
-	entry.Action = "perhaps deleted"
-	return entry
 }
 
 type deletionPage struct {
@@ -98,7 +77,7 @@ func (p deletionPage) addDeaths() bool {
 		if p.endsBefore(schema.TextKey(schema.DeadFiles, path)) {
 			return false
 		}
-		if death := lastDeath(p.rows, path, p.UpTo); death != 0 {
+		if death := tree.LastDeath(p.rows, path, p.UpTo); death != 0 {
 			p.Listed = append(p.Listed, &varvepb.Deletion{Path: path, Version: death})
 		}
 		dead.Seek(schema.AfterDeadFiles(path))
@@ -111,10 +90,10 @@ func (p deletionPage) addForgotten() bool {
 	defer cursor.Close()
 	for ; cursor.Valid() && !p.endsBefore(cursor.Key()); cursor.Next() {
 		row, where, scope := &pb.Forgotten{}, string(cursor.Key()[1:]), varvepb.Deletion_FOLDER
-		if cursor.Read(row); strings.HasSuffix(where, underFolder) {
+		if cursor.Read(row); strings.HasSuffix(where, tree.UnderFolder) {
 			scope = varvepb.Deletion_TREE
 		}
-		folder, _, _ := strings.Cut(where, inFolder)
+		folder, _, _ := strings.Cut(where, tree.InFolder)
 		p.Listed = append(p.Listed, &varvepb.Deletion{Path: folder, Version: min(row.Version, p.UpTo), Scope: scope})
 	}
 	return p.Next == nil
@@ -125,7 +104,7 @@ func (p deletionPage) addLastVersion() {
 	if !bytes.HasPrefix(from, schema.NumberKey(schema.Versions, p.UpTo)) {
 		return
 	}
-	for _, changed := range changesFrom(p.rows, from, p.UpTo) {
+	for _, changed := range tree.ChangesFrom(p.rows, from, p.UpTo) {
 		if p.endsBefore(schema.NumberTextKey(schema.Versions, p.UpTo, changed.Path)) {
 			return
 		}
@@ -151,12 +130,12 @@ func (s step) importDeletions(page *varvepb.Deletions) *pb.Result {
 	for _, d := range page.Listed {
 		switch {
 		case d.Scope == varvepb.Deletion_FILE:
-			s.importDeletion(d.Path, d.Version)
-		case !s.pins.before(d.Version):
+			s.tree.ImportDeletion(d.Path, d.Version)
+		case !s.pins.Before(d.Version):
 		case d.Scope == varvepb.Deletion_FOLDER:
-			s.forgetIn(d.Path, d.Version)
+			s.tree.ForgetIn(d.Path, d.Version)
 		default:
-			s.forgetUnder(topFolderOf(d.Path), d.Version)
+			s.tree.ForgetUnder(tree.TopFolderOf(d.Path), d.Version)
 		}
 	}
 	h.DeletionsForgotten = max(h.DeletionsForgotten, min(page.ForgottenUpTo, h.Oldest))
@@ -172,7 +151,7 @@ func checkDeletions(page *varvepb.Deletions) error {
 	}
 	for _, d := range page.Listed {
 		check := names.CheckFolder
-		if d.GetScope() == varvepb.Deletion_FILE && !isMarker(d.GetPath()) {
+		if d.GetScope() == varvepb.Deletion_FILE && !tree.IsMarker(d.GetPath()) {
 			check = names.CheckPath
 		}
 		if check(d.GetPath()) != nil || d.GetVersion() == 0 || d.Version > page.UpTo {
@@ -180,19 +159,4 @@ func checkDeletions(page *varvepb.Deletions) error {
 		}
 	}
 	return nil
-}
-
-// importDeletion passes over a path that the oldest version has, since that file's birth is a later change.
-func (s step) importDeletion(path string, death uint64) {
-	oldest := treeAt(s.Rows, s.Header, s.Header.Oldest)
-	file, known := oldest.lastChange(path)
-	if file != nil {
-		return
-	}
-	if known < death && s.pins.before(death) {
-		s.noteDeletion(path, death)
-	}
-	if death == oldest.at && !oldest.changedPath(path, death) {
-		s.Batch.Put(schema.NumberTextKey(schema.Versions, death, path), &pb.Changed{Deleted: true})
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -21,13 +22,9 @@ const (
 	emptyMD5 = "d41d8cd98f00b204e9800998ecf8427e"
 )
 
-// isMarker reports whether a path is a folder marker's: an empty object, such as "a/b/", by which S3 tools make a folder
-// exist. It is copied and deleted with its folder, and is no file to any other door.
-func isMarker(path string) bool { return strings.HasSuffix(path, "/") }
-
 // CheckKey reports why key can name neither a file nor a folder marker.
 func CheckKey(key string) error {
-	if isMarker(key) {
+	if tree.IsMarker(key) {
 		return cmp.Or(names.CheckPrefix(key), names.CheckFolder(key))
 	}
 	return names.CheckPath(key)
@@ -41,7 +38,7 @@ func CheckLogged(c *pb.Change) error {
 		return errMetadata()
 	case c.GetReuse() != pb.Reuse_REUSE_HINT && change.GetPut() == nil:
 		return errs.New(errs.Invalid, "only a put reuses blocks")
-	case c.GetObject() == nil || !isMarker(change.GetPath()) || change.Recursive:
+	case c.GetObject() == nil || !tree.IsMarker(change.GetPath()) || change.Recursive:
 		return CheckChange(change)
 	case len(c.Blocks) > 0 || change.GetPut() == nil && change.GetDelete() == nil:
 		return errs.New(errs.Invalid, "%q is a folder marker, which is empty", change.Path)
@@ -56,7 +53,7 @@ func (p *plan) checkEtag(path, want string) {
 	if want == "" {
 		return
 	}
-	if file := p.base.file(path); (file == nil || etag(file) != want) && !p.excusesCondition(path) {
+	if file := p.base.File(path); (file == nil || etag(file) != want) && !p.excusesCondition(path) {
 		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: publicVersion(file)})
 	}
 }
@@ -115,25 +112,25 @@ func RollUp(path, prefix, delimiter string) string {
 	return ""
 }
 
-func (t tree) listObjects(q *pb.ListObjects) (*pb.Listing, error) {
+func listObjects(t tree.Tree, q *pb.ListObjects) (*pb.Listing, error) {
 	if err := cmp.Or(names.CheckPrefix(q.GetPrefix()), names.CheckPrefix(q.GetAfter()), names.CheckPrefix(q.GetDelimiter())); err != nil {
 		return nil, err
 	}
-	page := objectPage{&pb.Listing{At: t.at, After: q.After, AfterVersion: q.AfterVersion}, q, min(max(1, int(q.Limit)), maxPageObjects)}
+	page := objectPage{&pb.Listing{At: t.Version, After: q.After, AfterVersion: q.AfterVersion}, q, min(max(1, int(q.Limit)), maxPageObjects)}
 	from := q.After
 	if folder := RollUp(q.After, q.Prefix, q.Delimiter); folder != "" && folder == q.After {
 		from = string(tables.After([]byte(folder)))
 	} else if q.AfterVersion == 0 {
 		from = pastPath(from)
 	}
-	w := t.walk(q.Prefix, from)
+	w := t.Walk(q.Prefix, from)
 	if q.Versions {
-		w.close()
-		w = t.walkAllPaths(q.Prefix, from)
+		w.Close()
+		w = t.WalkAllPaths(q.Prefix, from)
 	}
-	defer w.close()
-	for path := w.peek(); path != "" && !page.More; path = w.peek() {
-		if page.More = schema.PageIsSpent(t.rows) && page.After != q.After; !page.More {
+	defer w.Close()
+	for path := w.Peek(); path != "" && !page.More; path = w.Peek() {
+		if page.More = schema.PageIsSpent(t.Rows) && page.After != q.After; !page.More {
 			page.visit(w, path)
 		}
 	}
@@ -143,24 +140,13 @@ func (t tree) listObjects(q *pb.ListObjects) (*pb.Listing, error) {
 // pastPath is beyond a path and its dead files, and before any other path, since none holds a NUL.
 func pastPath(path string) string { return path + "\x01" }
 
-// walkAllPaths also visits the paths that have only dead files.
-func (t tree) walkAllPaths(prefix, from string) *walk {
-	t.withTombstones = true
-	w := t.walk(prefix, from)
-	if w.dead == nil {
-		w.dead = t.rows.Scan(schema.TextKey(schema.DeadFiles, prefix), tables.After(schema.TextKey(schema.DeadFiles, prefix)))
-		w.dead.Seek(schema.TextKey(schema.DeadFiles, max(prefix, from)))
-	}
-	return w
-}
-
 // visit lists what there is at the walk's next path, and moves the walk past it.
-func (p objectPage) visit(w *walk, path string) {
+func (p objectPage) visit(w *tree.Walk, path string) {
 	var first *pb.Listed
 	if p.asked.Versions {
-		first = w.versionUpTo(path, w.at)
-		w.skipTo(pastPath(path))
-	} else if file := w.take(path); file != nil {
+		first = versionUpTo(w.Tree, path, w.Version)
+		w.SkipTo(pastPath(path))
+	} else if file := w.Take(path); file != nil {
 		first = listed(path, file)
 	}
 	switch folder := RollUp(path, p.asked.Prefix, p.asked.Delimiter); {
@@ -170,31 +156,31 @@ func (p objectPage) visit(w *walk, path string) {
 		// To go on after a deleted marker would be to pass over its folder.
 	case folder != "":
 		p.add(&pb.Listed{File: &varvepb.File{Path: folder}, RolledUp: true})
-		w.skipTo(string(tables.After([]byte(folder))))
+		w.SkipTo(string(tables.After([]byte(folder))))
 	case !p.asked.Versions:
 		p.add(first)
 	default:
 		entry := first
 		if first.Latest = true; path == p.asked.After {
-			entry = w.versionUpTo(path, min(w.at, p.asked.AfterVersion-1))
+			entry = versionUpTo(w.Tree, path, min(w.Version, p.asked.AfterVersion-1))
 		}
 		for entry != nil && p.add(entry) {
-			entry = w.versionUpTo(path, entry.File.Version-1)
+			entry = versionUpTo(w.Tree, path, entry.File.Version-1)
 		}
 	}
 }
 
 // versionUpTo returns the last change to a path up to a version, or nil if no retained version shows it.
-func (t tree) versionUpTo(path string, version uint64) *pb.Listed {
-	if version == 0 || version < t.header.Oldest && version != t.at {
+func versionUpTo(t tree.Tree, path string, version uint64) *pb.Listed {
+	if version == 0 || version < t.Header.Oldest && version != t.Version {
 		return nil
 	}
-	file, changed := treeAt(t.rows, t.header, version).lastChange(path)
+	file, changed := tree.At(t.Rows, t.Header, version).LastChange(path)
 	switch {
 	case file != nil:
 		return listed(path, file)
-	case changed == 0 || changed <= t.header.Oldest:
+	case changed == 0 || changed <= t.Header.Oldest:
 		return nil // It hides nothing that can be read.
 	}
-	return &pb.Listed{File: &varvepb.File{Path: path, Version: changed, ModifiedUnixMs: t.entry(changed).GetUnixMs()}, Deleted: true}
+	return &pb.Listed{File: &varvepb.File{Path: path, Version: changed, ModifiedUnixMs: t.Entry(changed).GetUnixMs()}, Deleted: true}
 }

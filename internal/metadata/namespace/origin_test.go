@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 )
 
 func TestRefsReachBackToTheOriginAndNoFurther(t *testing.T) {
@@ -29,7 +30,7 @@ func TestRefsReachBackToTheOriginAndNoFurther(t *testing.T) {
 		"": 42, "~2": 40, "v41~1": 40, "v40": 40, "v0": 40, "2027-01-15": 41, "2027-01-25": 42,
 		"~3": 0, "v40~1": 0, "v39": 0, "v39~1": 0, "v1": 0, "2027-01-05": 0,
 	} {
-		if got, err := resolve(rows, b.machine.header, ref); got != want || errs.Is(err, errs.NotFound) != (want == 0) {
+		if got, err := tree.Resolve(rows, b.machine.header, ref); got != want || errs.Is(err, errs.NotFound) != (want == 0) {
 			t.Errorf("%q is version %d (%v), want %d", ref, got, err, want)
 		}
 	}

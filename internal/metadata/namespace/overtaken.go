@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -39,7 +40,7 @@ func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
 		} else if !CopiesInPlace(c) {
 			continue
 		}
-		for _, b := range s.head().file(sourcePath(c.Change)).GetBlocks() {
+		for _, b := range s.tree.Head().File(sourcePath(c.Change)).GetBlocks() {
 			if blocks++; blocks > maxRangedPacks {
 				return nil
 			}
@@ -85,8 +86,8 @@ func (s step) hasMoved(commit *pb.Commit) bool {
 		if !sourceMayMove(c) {
 			return false
 		}
-		then, _ := resolve(s.Rows, headerAt(s.Header, *commit.AskedHead), sourceRef(c.Change))
-		now, err := resolve(s.Rows, s.Header, sourceRef(c.Change))
+		then, _ := tree.Resolve(s.Rows, tree.HeaderAt(s.Header, *commit.AskedHead), sourceRef(c.Change))
+		now, err := tree.Resolve(s.Rows, s.Header, sourceRef(c.Change))
 		return err == nil && now != then
 	})
 }

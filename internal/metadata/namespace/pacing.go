@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -17,8 +18,8 @@ const (
 func (s step) collect() {
 	h, wasBehind, halvings := s.Header, s.Header.Behind, s.Halvings
 	s.Halvings = max(halvings, collectionHalvings)
-	s.expire()
-	s.doCleanups()
+	s.tree.Expire()
+	s.tree.DoCleanups()
 	s.forgetKeys(s.Budget())
 	s.forgetFates(s.Budget())
 	s.Halvings = halvings
@@ -70,4 +71,12 @@ func collectionTimes(h *pb.Header) (dueMs, advanceMs uint64) {
 		return dueMs, dueMs
 	}
 	return dueMs, min(schema.Later(dueMs, collectionWaitMs(h)), schema.QuarantineEndsMs(h))
+}
+
+// collectionDueMs returns the logged time from which Advance has something to collect.
+func collectionDueMs(h *pb.Header) uint64 {
+	if h.FatesForgotten < h.FatesOld {
+		return 0
+	}
+	return min(tree.ExpiryDueMs(h), keysDueMs(h))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -32,7 +33,7 @@ var errPlanFull = errors.New("the plan is full")
 type plan struct {
 	step
 	// base is what the changes read and are made to.
-	base tree
+	base tree.Tree
 	// deferred leaves conditions on writes to be checked when the edits are committed.
 	deferred bool
 	// takesLost is for a job that can no longer be refused. The commit's check will find what has been lost meanwhile.
@@ -81,10 +82,10 @@ type edit struct {
 	moved, movedAway bool
 }
 
-func (s step) newPlan(base tree, pieces int) *plan { return new(plan).begin(s, base, pieces) }
+func (s step) newPlan(base tree.Tree, pieces int) *plan { return new(plan).begin(s, base, pieces) }
 
 // begin may be given a plan that has been used before.
-func (p *plan) begin(s step, base tree, pieces int) *plan {
+func (p *plan) begin(s step, base tree.Tree, pieces int) *plan {
 	p.reset()
 	p.step, p.base, p.started, p.room = s, base, s.WorkDone(), pieces*s.PieceWork>>s.Halvings
 	return p
@@ -93,7 +94,7 @@ func (p *plan) begin(s step, base tree, pieces int) *plan {
 // reset keeps the memory of a small plan.
 func (p *plan) reset() {
 	clear(p.edits.Keys)
-	if p.edits.Reset(maxListedChanges); len(p.edited) > maxListedChanges {
+	if p.edits.Reset(tree.MaxListedChanges); len(p.edited) > tree.MaxListedChanges {
 		p.edited = nil
 	}
 	*p = plan{edits: p.edits, edited: p.edited[:0]}
@@ -162,12 +163,12 @@ func (p *plan) add(c *pb.Change, from string) error {
 }
 
 // sourceOf returns the tree from which a change takes its files.
-func (p *plan) sourceOf(change *varvepb.Change) (tree, error) {
+func (p *plan) sourceOf(change *varvepb.Change) (tree.Tree, error) {
 	if sourceRef(change) == "" {
 		return p.base, nil
 	}
-	version, err := resolve(p.Rows, p.Header, sourceRef(change))
-	return treeAt(p.Rows, p.Header, version), err
+	version, err := tree.Resolve(p.Rows, p.Header, sourceRef(change))
+	return tree.At(p.Rows, p.Header, version), err
 }
 
 // sourcePath returns the file or folder that a change other than a put reads.
@@ -196,25 +197,25 @@ func (p *plan) take(change *varvepb.Change, path string, file *pb.File) error {
 }
 
 // eachSource takes the file that a change names, or for a recursive change every file under its folder.
-func (p *plan) eachSource(change *varvepb.Change, source tree, from string) error {
+func (p *plan) eachSource(change *varvepb.Change, source tree.Tree, from string) error {
 	path, found := sourcePath(change), false
 	if change.Recursive && p.isRetaking(change, from) {
 		return p.retake(change, from)
 	} else if change.Recursive {
-		w := source.walk(path, from)
-		defer w.close()
-		for next := w.peek(); next != ""; next = w.peek() {
+		w := source.Walk(path, from)
+		defer w.Close()
+		for next := w.Peek(); next != ""; next = w.Peek() {
 			if p.full(next, from) {
 				return errPlanFull
 			}
-			if file := w.take(next); file != nil {
+			if file := w.Take(next); file != nil {
 				found = true
 				if err := p.take(change, next, file); err != nil {
 					return err
 				}
 			}
 		}
-	} else if file := source.file(path); file != nil {
+	} else if file := source.File(path); file != nil {
 		return p.take(change, path, file)
 	} else if change.GetDelete().GetMissingOk() && p.lease != 0 && !p.deferred && p.Header.Level >= level.Two {
 		p.delete(path, nil) // The transaction wants the path absent, which another commit can contest.
@@ -232,14 +233,14 @@ func (p *plan) eachSource(change *varvepb.Change, source tree, from string) erro
 func (p *plan) noteAbsent(change *varvepb.Change) {
 	judged, path := p.base, sourcePath(change)
 	if p.lags() {
-		if judged = p.head(); change.Recursive {
-			path = judged.first(path)
+		if judged = p.tree.Head(); change.Recursive {
+			path = judged.First(path)
 		}
 		if sourceRef(change) == "" && path != "" && p.outdated(path) {
 			return
 		}
 	}
-	p.checkCondition(change.Path, judged.file(change.Path), change.IfVersion)
+	p.checkCondition(change.Path, judged.File(change.Path), change.IfVersion)
 	if p.absent == nil {
 		p.absent = errAbsentFor(p.leases.Open[p.lease].GetTransaction(), sourcePath(change))
 	}
@@ -247,11 +248,11 @@ func (p *plan) noteAbsent(change *varvepb.Change) {
 
 // lags reports whether it plans a spill's piece at a version that is no longer the newest. A refusal must be true of the newest.
 func (p *plan) lags() bool {
-	return p.deferred && p.Header.Level >= level.Two && p.base.at < p.Header.Head
+	return p.deferred && p.Header.Level >= level.Two && p.base.Version < p.Header.Head
 }
 
 // outdated reports whether what it reads at a path is no ground to refuse. The spill's check finds such a path stale, and judges it anew.
-func (p *plan) outdated(path string) bool { return p.lags() && p.changedSince(p.base.at, path) }
+func (p *plan) outdated(path string) bool { return p.lags() && p.changedSince(p.base.Version, path) }
 
 // full reports whether to stop before a path. A piece always gets past the one that it starts at.
 func (p *plan) full(path, from string) bool {
@@ -259,10 +260,10 @@ func (p *plan) full(path, from string) bool {
 	return (p.work() >= p.room || p.overfull()) && path != from
 }
 
-func (p *plan) restore(source tree, folder, from string) (err error) {
+func (p *plan) restore(source tree.Tree, folder, from string) (err error) {
 	// Finding the differences may cost more than a piece, and must not leave each piece room for only one.
 	first := true
-	compare(p.base, source, folder, from, func(path string, now, then *pb.File) bool {
+	tree.Compare(p.base, source, folder, from, func(path string, now, then *pb.File) bool {
 		if first {
 			first, p.room = false, p.room+p.work()
 		}
@@ -276,7 +277,7 @@ func (p *plan) restore(source tree, folder, from string) (err error) {
 
 func (p *plan) restoreFile(path string, now, then *pb.File) (err error) {
 	switch {
-	case sameContent(now, then):
+	case tree.SameContent(now, then):
 	case then == nil:
 		p.delete(path, now)
 	default:
@@ -313,12 +314,12 @@ func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
 		return err
 	}
-	if p.lastCopied = max(p.lastCopied, publicVersion(file)); file.Birth == unborn {
+	if p.lastCopied = max(p.lastCopied, publicVersion(file)); file.Birth == tree.Unborn {
 		p.ownCopied = append(p.ownCopied, from)
 	}
 	copied := p.arena.Files.New()
 	copied.Size, copied.Blocks, copied.ContentType, copied.Metadata, copied.Object = file.Size, file.Blocks, file.ContentType, file.Metadata, file.Object
-	return p.write(to, copied, ifVersion, file.Birth == unborn)
+	return p.write(to, copied, ifVersion, file.Birth == tree.Unborn)
 }
 
 func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded bool) error {
@@ -326,7 +327,7 @@ func (p *plan) write(path string, file *pb.File, ifVersion *uint64, uploaded boo
 	if e == nil {
 		var before *pb.File
 		if !p.deferred {
-			before = p.base.file(path)
+			before = p.base.File(path)
 		}
 		e = p.addEdit(path, before)
 	}
@@ -381,15 +382,15 @@ func (p *plan) checkSeen(path string, seen *varvepb.Seen) {
 		return
 	}
 	var now *varvepb.File
-	if file := p.base.file(path); file != nil {
-		now = p.base.stamped(path, file)
+	if file := p.base.File(path); file != nil {
+		now = stamped(p.base, path, file)
 	}
 	if now.GetVersion() != seen.Version || now.GetWritten() != seen.Written {
 		p.conflicts = append(p.conflicts, &varvepb.PathVersion{Path: path, Version: now.GetVersion()})
 	}
 }
 
-func publicVersion(file *pb.File) uint64 { return file.GetBirth() % unborn }
+func publicVersion(file *pb.File) uint64 { return file.GetBirth() % tree.Unborn }
 
 func errConflict(h *pb.Header, what string, paths []*varvepb.PathVersion) *errs.Error {
 	state := "is absent, or not yet committed"
@@ -427,3 +428,20 @@ func (p *plan) eachPath(yield func(string) bool) {
 		}
 	}
 }
+
+// fitsOneRow reports whether the version that a plan makes is to list its changes.
+func (p *plan) fitsOneRow() bool {
+	if len(p.edited) <= tree.MaxListedChanges {
+		return true
+	}
+	bytes := 0
+	for _, e := range p.edited {
+		if bytes += len(e.path); e.before != nil {
+			return false
+		}
+	}
+	return p.Header.Level >= level.One && len(p.edited) <= MaxPieceChanges && bytes <= maxListedPathBytes
+}
+
+// New paths are listed up to so many bytes. An import's history is then as cheap to write and to expire as its commits are few (journal 243).
+const maxListedPathBytes = 128 << 10

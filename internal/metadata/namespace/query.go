@@ -15,6 +15,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -22,10 +23,8 @@ import (
 
 // Bounds on one query.
 const (
-	placesPerPage    = 1024
-	defaultPageFiles = 1000
-	maxPageFiles     = 10_000
-	maxPageBlocks    = 20_000
+	placesPerPage = 1024
+	maxPageBlocks = 20_000
 	// A page that has this many bytes takes no more files. With the largest one it still fits in a message.
 	maxPageBytes = 4 << 20
 	// So much metadata takes the room of one block in a page.
@@ -38,8 +37,8 @@ type query struct {
 	header   *pb.Header
 	loggedMs uint64
 	answer   *pb.Answer
-	watch    *watch
-	oldTimes *OldTimes // nil if none are kept
+	watch    *tree.Watch
+	oldTimes *tree.OldTimes // nil if none are kept
 	scratch  *QueryScratch
 }
 
@@ -50,7 +49,7 @@ func Answer(rows *tables.Reader, asked *pb.Query, loggedMs uint64) *pb.Answer {
 }
 
 // AnswerWith is Answer for a replica that keeps what it has read of old versions' times. The answer lies in the scratch.
-func AnswerWith(scratch *QueryScratch, rows *tables.Reader, asked *pb.Query, loggedMs uint64, oldTimes *OldTimes) (answer *pb.Answer) {
+func AnswerWith(scratch *QueryScratch, rows *tables.Reader, asked *pb.Query, loggedMs uint64, oldTimes *tree.OldTimes) (answer *pb.Answer) {
 	// Rows that have gone wrong under a good checksum can break any assumption. That must fail this read, as it would
 	// stop only this replica in Apply, and not end a node that has other groups and shards.
 	defer func() {
@@ -84,27 +83,27 @@ func (q query) run(asked *pb.Query) error {
 	}
 	switch op := asked.Op.(type) {
 	case *pb.Query_Locate:
-		q.answer.Located, err = t.locate(q.scratch, op.Locate)
+		q.answer.Located, err = locateFile(t, q.scratch, op.Locate)
 	case *pb.Query_LocateMany:
-		q.answer.Many, q.answer.DatedVersion = t.locateMany(q.scratch, op.LocateMany), t.at
+		q.answer.Many, q.answer.DatedVersion = locateMany(t, q.scratch, op.LocateMany), t.Version
 	case *pb.Query_List:
-		if q.answer.Listing, err = q.watch.list(t, op.List); err == nil {
+		if q.answer.Listing, err = watchedList(q.watch, t, op.List); err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
 		}
 	case *pb.Query_ListObjects:
-		q.answer.Objects, err = q.watch.listObjects(t, op.ListObjects)
+		q.answer.Objects, err = watchedListObjects(q.watch, t, op.ListObjects)
 	case *pb.Query_ListUploads:
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
 	case *pb.Query_FindCall:
 		q.answer.Call = q.findCall(op.FindCall)
 	case *pb.Query_CheckDate:
-		q.answer.DatedVersion, err = q.checkDate(op.CheckDate.GetUnixMs())
+		q.answer.DatedVersion, err = tree.CheckDate(q.rows, q.header, q.oldTimes, op.CheckDate.GetUnixMs())
 	case *pb.Query_Log:
-		q.answer.Log, err = t.log(op.Log)
+		q.answer.Log, err = t.Log(op.Log)
 	case *pb.Query_Diff:
-		var before tree
+		var before tree.Tree
 		if before, err = q.tree(op.Diff.GetFromRef()); err == nil {
-			q.answer.Diff, err = q.watch.diff(t, before, op.Diff)
+			q.answer.Diff, err = watchedDiff(q.watch, t, before, op.Diff)
 		}
 	case *pb.Query_Find:
 		q.answer.Found, q.answer.Places, err = blocks.Find(q.rows, q.header, op.Find)
@@ -112,7 +111,7 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.References = q.listReferences(op.ListReferences)
 	case *pb.Query_Describe:
 		if asked.Ref != "" {
-			q.answer.DatedVersion = t.at
+			q.answer.DatedVersion = t.Version
 		}
 		if op.Describe.GetOnlySettings() {
 			q.answer.Description = &varvepb.Namespace{Settings: q.header.Settings}
@@ -152,25 +151,25 @@ func (q query) run(asked *pb.Query) error {
 	return err
 }
 
-func (q query) tree(ref string) (tree, error) {
-	branch := names.IsName(ref) && namesBranch(q.rows, ref)
+func (q query) tree(ref string) (tree.Tree, error) {
+	branch := names.IsName(ref) && tree.NamesBranch(q.rows, ref)
 	if q.answer.Branch = q.answer.Branch || branch; !branch && !names.IsTransaction(ref) {
-		version, err := resolve(q.rows, q.header, ref)
-		return treeAt(q.rows, q.header, version), err
+		version, err := tree.Resolve(q.rows, q.header, ref)
+		return tree.At(q.rows, q.header, version), err
 	}
 	lease, err := readTransaction(q.rows, q.header, ref)
 	if err != nil {
-		return tree{}, err
+		return tree.Tree{}, err
 	}
 	if lease.Transaction.Upload != nil {
-		return tree{}, errUpload(ref)
+		return tree.Tree{}, errUpload(ref)
 	}
 	if q.header.Mirror != nil && lease.Transaction.Kind != pb.Transaction_KIND_READ_ONLY {
-		return tree{}, errs.New(errs.Conflict, "%s may not be whole until the mirror is finished, and cannot be read before", ref)
+		return tree.Tree{}, errs.New(errs.Conflict, "%s may not be whole until the mirror is finished, and cannot be read before", ref)
 	}
-	t := treeOf(q.rows, q.header, lease)
+	t := tree.Of(q.rows, q.header, lease)
 	if lease.Transaction.Kind != pb.Transaction_KIND_READ_ONLY {
-		q.watch.follow(&t.layers[0], q.header.Applied)
+		q.watch.Follow(t)
 	}
 	return t, nil
 }
@@ -185,7 +184,7 @@ func DueForRenewal(rows *tables.Reader, ref string, loggedMs uint64) bool {
 	return rows.Get(schema.TextKey(schema.Fates, ref), fate) && rows.Get(schema.NumberKey(schema.Leases, fate.Lease), lease) && lease.RenewedMs < loggedMs
 }
 
-func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
+func locateFile(t tree.Tree, scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 	check := CheckKey
 	if q.GetDetail() == pb.Detail_DETAIL_FILE {
 		check = names.CheckPath
@@ -200,11 +199,11 @@ func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 	room := scratch.found.New()
 	found := &room.located
 	if q.KnownVersion != 0 && q.KnownVersion == publicVersion(file) {
-		found.At, found.Unchanged = t.at, true
+		found.At, found.Unchanged = t.Version, true
 		return found, nil
 	}
-	found.File, found.At, found.Offset = t.stampInto(&room.file, q.Path, file), t.at, min(q.Offset, file.Size)
-	found.Expires = t.header.Settings.GetKeepVersions() > 0 || t.header.Settings.GetKeepForMs() > 0
+	found.File, found.At, found.Offset = stampInto(t, &room.file, q.Path, file), t.Version, min(q.Offset, file.Size)
+	found.Expires = t.Header.Settings.GetKeepVersions() > 0 || t.Header.Settings.GetKeepForMs() > 0
 	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), fileEtag
 	if headers := file.Object.GetHeaders(); len(headers) > 0 {
 		found.File.S3Headers = metadataMap(headers)
@@ -220,20 +219,20 @@ func (t tree) locate(scratch *QueryScratch, q *pb.Locate) (*pb.Located, error) {
 
 	known, start := &scratch.blocks, uint64(0)
 	for _, b := range file.Blocks {
-		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage || len(found.Places) > 0 && t.rows.Overdue() {
+		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage || len(found.Places) > 0 && t.Rows.Overdue() {
 			break
 		}
 		if start += uint64(b.Size); start <= found.Offset {
 			found.PlacesOffset = start
 			continue
 		}
-		row := known.Named(t.rows, b.Sha256)
+		row := known.Named(t.Rows, b.Sha256)
 		place := scratch.places.Add(&found.Places)
-		place.Block, place.Pack, place.Offset, place.SliceHashes = b, known.PackOf(t.rows, row), row.Offset, row.SliceHashes
+		place.Block, place.Pack, place.Offset, place.SliceHashes = b, known.PackOf(t.Rows, row), row.Offset, row.SliceHashes
 	}
-	if q.Fallbacks && len(found.Places) > 0 && t.header.Fallbacks > 0 {
+	if q.Fallbacks && len(found.Places) > 0 && t.Header.Fallbacks > 0 {
 		first := found.Places[0]
-		found.Fallbacks = blocks.FallbackPlaces(t.rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
+		found.Fallbacks = blocks.FallbackPlaces(t.Rows, func(hash []byte) bool { return bytes.Equal(hash, first.Block.Sha256) })
 		for _, place := range found.Fallbacks {
 			place.SliceHashes = first.SliceHashes
 		}
@@ -260,46 +259,44 @@ func describeInto(public *varvepb.File, path string, file *pb.File) *varvepb.Fil
 }
 
 // stamped also says which write made a transaction's own file, since that has no version.
-func (t tree) stamped(path string, file *pb.File) *varvepb.File {
-	return t.stampInto(&varvepb.File{}, path, file)
+func stamped(t tree.Tree, path string, file *pb.File) *varvepb.File {
+	return stampInto(t, &varvepb.File{}, path, file)
 }
 
-func (t tree) stampInto(public *varvepb.File, path string, file *pb.File) *varvepb.File {
+func stampInto(t tree.Tree, public *varvepb.File, path string, file *pb.File) *varvepb.File {
 	describeInto(public, path, file)
-	if file.Birth == unborn {
-		intent, _ := t.intent(path)
+	if file.Birth == tree.Unborn {
+		intent, _ := t.Intent(path)
 		public.Written = intent.GetWritten()
 	}
 	return public
 }
 
-func pageFiles(limit uint32) int { return min(cmp.Or(int(limit), defaultPageFiles), maxPageFiles) }
-
-// list passes over a folder in one step, whatever lies in it.
-func (t tree) list(q *pb.List) (*varvepb.ListResponse, error) {
+// listFiles passes over a folder in one step, whatever lies in it.
+func listFiles(t tree.Tree, q *pb.List) (*varvepb.ListResponse, error) {
 	prefix, from := q.GetPrefix(), string(q.GetFrom())
 	if err := cmp.Or(names.CheckPrefix(prefix), names.CheckPrefix(from)); err != nil {
 		return nil, err
 	}
-	page, limit, blocks, bytes := &varvepb.ListResponse{At: t.at}, pageFiles(q.GetLimit()), 0, 0
-	w := t.walk(prefix, from)
-	defer w.close()
-	for path := w.peek(); path != ""; path = w.peek() {
-		file := w.take(path)
-		if file != nil && len(page.Files) == limit || path != from && (schema.PageIsSpent(t.rows) || blocks > maxPageBlocks || bytes > maxPageBytes) {
+	page, limit, blocks, bytes := &varvepb.ListResponse{At: t.Version}, tree.PageFiles(q.GetLimit()), 0, 0
+	w := t.Walk(prefix, from)
+	defer w.Close()
+	for path := w.Peek(); path != ""; path = w.Peek() {
+		file := w.Take(path)
+		if file != nil && len(page.Files) == limit || path != from && (schema.PageIsSpent(t.Rows) || blocks > maxPageBlocks || bytes > maxPageBytes) {
 			page.Next = []byte(path)
 			break
 		}
-		if file == nil || isMarker(path) {
+		if file == nil || tree.IsMarker(path) {
 			continue
 		}
 		if slash := strings.IndexByte(path[len(prefix):], '/'); slash >= 0 && !q.GetRecursive() {
 			folder := path[:len(prefix)+slash+1]
 			page.Files, bytes = append(page.Files, &varvepb.File{Path: folder}), bytes+len(folder)
-			w.skipTo(string(tables.After([]byte(folder))))
+			w.SkipTo(string(tables.After([]byte(folder))))
 			continue
 		}
-		listed := t.stamped(path, file)
+		listed := stamped(t, path, file)
 		for i := 0; q.GetBlocks() && i < len(file.Blocks); i++ {
 			listed.Blocks = append(listed.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(file.Blocks[i].Sha256), Size: uint64(file.Blocks[i].Size)})
 		}

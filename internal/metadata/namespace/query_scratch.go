@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -18,7 +19,7 @@ import (
 type QueryScratch struct {
 	answer pb.Answer
 	header headerRoom
-	watch  watch
+	watch  tree.Watch
 	arena  arena.Arena
 	blocks blocks.Cache
 	found  arena.Slab[foundRoom]
@@ -43,20 +44,20 @@ type taggedFile struct {
 }
 
 // fileIn reads a large file once, however many readers share the query. It is nil if there is none.
-func (s *QueryScratch) fileIn(t tree, path string) (*pb.File, string) {
-	found, again := s.large[fileAt{path, t.at}]
+func (s *QueryScratch) fileIn(t tree.Tree, path string) (*pb.File, string) {
+	found, again := s.large[fileAt{path, t.Version}]
 	if again {
 		return found.file, found.etag
 	}
-	t.arena = &s.arena
-	if found.file = t.file(path); found.file != nil {
+	t.Arena = &s.arena
+	if found.file = t.File(path); found.file != nil {
 		found.etag = etag(found.file)
 	}
 	if blocks := len(found.file.GetBlocks()); blocks >= largeFileBlocks {
 		if s.large == nil {
 			s.large = map[fileAt]taggedFile{}
 		}
-		s.large[fileAt{path, t.at}], s.largeBlocks = found, s.largeBlocks+blocks
+		s.large[fileAt{path, t.Version}], s.largeBlocks = found, s.largeBlocks+blocks
 	}
 	return found.file, found.etag
 }
@@ -76,7 +77,7 @@ func TakeQueryScratch() *QueryScratch { return queryScratches.Get().(*QueryScrat
 
 // GiveBack ends the life of the answer.
 func (s *QueryScratch) GiveBack() {
-	s.answer, s.header.Header, s.watch = pb.Answer{}, pb.Header{}, watch{}
+	s.answer, s.header.Header, s.watch = pb.Answer{}, pb.Header{}, tree.Watch{}
 	s.large, s.largeBlocks = nil, 0
 	s.arena.Reset()
 	s.blocks.Reset()

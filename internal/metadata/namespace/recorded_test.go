@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level/recorded"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -43,7 +44,7 @@ func foundRecorded(batch *tables.Batch, log recorded.Log) (recorded.Apply, error
 		if entry.IsQuery {
 			return answerRecorded(&batch.Reader, entry)
 		}
-		m.pieceWork, m.maxTombstones = entry.PieceWork, cmp.Or(entry.MaxTombstones, maxTombstones)
+		m.pieceWork, m.maxTombstones = entry.PieceWork, cmp.Or(entry.MaxTombstones, tree.MaxTombstones)
 		before := batch.Work()
 		result := m.Apply(batch, entry.Index, entry.Data)
 		outcome := fmt.Append(fuzztest.Encode(result), batch.Work()-before, fuzztest.Encode(m.header))

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -48,7 +49,7 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	page := &referencePage{
 		query: q, known: &q.scratch.blocks, References: &pb.References{}, from: asked.GetFrom(), fromBlock: asked.GetFromBlock(), atStake: asked.GetAtStake(),
 	}
-	base := treeAt(q.rows, q.header, q.header.Head)
+	base := tree.At(q.rows, q.header, q.header.Head)
 	if asked.GetTransaction() == "" {
 		page.addChanges(base, asked.GetChanges())
 		return page.References
@@ -65,7 +66,7 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	case asked.Of == pb.ListReferences_OF_CHANGES && t.GetKind() == pb.Transaction_KIND_SPILL:
 		page.addChanges(base, asked.Changes)
 	case asked.Of == pb.ListReferences_OF_CHANGES:
-		page.addChanges(treeOf(q.rows, q.header, lease), asked.Changes)
+		page.addChanges(tree.Of(q.rows, q.header, lease), asked.Changes)
 		page.Overwrites = slices.ContainsFunc(asked.Changes, func(c *pb.Change) bool { return q.overwrites(lease.Id, c.GetChange()) })
 	case asked.Of == pb.ListReferences_OF_OVERRIDDEN:
 		page.addOverridden(base, lease)
@@ -83,7 +84,7 @@ func (q query) packsOfFiles(asked *pb.ListReferences) *pb.References {
 	return page.References
 }
 
-func (p *referencePage) addChanges(base tree, changes []*pb.Change) {
+func (p *referencePage) addChanges(base tree.Tree, changes []*pb.Change) {
 	p.addEach(changes, func(c *pb.Change) { p.addChange(base, c) })
 }
 
@@ -97,21 +98,21 @@ func (p *referencePage) addEach(changes []*pb.Change, add func(*pb.Change)) {
 }
 
 // addChange reads what a plan would.
-func (p *referencePage) addChange(base tree, c *pb.Change) {
+func (p *referencePage) addChange(base tree.Tree, c *pb.Change) {
 	change, source := c.GetChange(), base
 	if ref := sourceRef(change); ref != "" {
-		version, err := resolve(p.rows, p.header, ref)
+		version, err := tree.Resolve(p.rows, p.header, ref)
 		if err != nil {
 			parsed, _ := names.ParseRef(ref)
 			p.Unresolved = p.Unresolved || !parsed.Numbered || parsed.Version > p.header.Head
 			return
 		}
-		source = treeAt(p.rows, p.header, version)
+		source = tree.At(p.rows, p.header, version)
 	}
 	switch {
 	case change.GetRestore() != nil:
-		compare(base, source, change.Path, p.from, func(path string, now, then *pb.File) bool {
-			if sameContent(now, then) {
+		tree.Compare(base, source, change.Path, p.from, func(path string, now, then *pb.File) bool {
+			if tree.SameContent(now, then) {
 				then = nil
 			}
 			return p.add(path, then)
@@ -119,13 +120,13 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 	case change.GetCopy() == nil:
 		p.add(change.GetPath(), &pb.File{Blocks: slices.DeleteFunc(slices.Clone(c.GetBlocks()), blocks.Malformed)})
 	case change.Recursive:
-		w := source.walk(sourcePath(change), p.from)
-		defer w.close()
-		for path := w.peek(); path != "" && p.add(path, w.take(path)); {
-			path = w.peek()
+		w := source.Walk(sourcePath(change), p.from)
+		defer w.Close()
+		for path := w.Peek(); path != "" && p.add(path, w.Take(path)); {
+			path = w.Peek()
 		}
 	default:
-		p.add(sourcePath(change), source.file(sourcePath(change)))
+		p.add(sourcePath(change), source.File(sourcePath(change)))
 	}
 }
 
@@ -133,14 +134,14 @@ func (p *referencePage) addChange(base tree, c *pb.Change) {
 func (q query) overwrites(lease uint64, change *varvepb.Change) bool {
 	intents := q.rows.ScanPrefix(schema.NumberTextKey(schema.Intents, lease, change.GetPath()))
 	defer intents.Close()
-	return intents.Valid() && (change.GetRecursive() || pathOf(intents, schema.NumberedBytes, 0) == change.GetPath())
+	return intents.Valid() && (change.GetRecursive() || tree.PathOf(intents, schema.NumberedBytes, 0) == change.GetPath())
 }
 
 // mayPassOver reports whether a file that a commit only names need not be listed, since the version before keeps what it replaces.
 // Only builds of level 1 ask so, and it can go with that level, as can overwrites.
 func (p *referencePage) mayPassOver(path string) bool {
 	keepsHistory := p.header.Settings.GetKeepVersions() != 1 || p.header.Settings.GetKeepForMs() > 0
-	return p.atStake && (keepsHistory || treeAt(p.rows, p.header, p.header.Head).file(path) == nil)
+	return p.atStake && (keepsHistory || tree.At(p.rows, p.header, p.header.Head).File(path) == nil)
 }
 
 // addIntents takes those whose paths have a prefix, or with `exact` the one at that path.
@@ -148,7 +149,7 @@ func (p *referencePage) addIntents(lease, writtenSince uint64, prefix string, ex
 	intents := p.rows.Scan(schema.NumberTextKey(schema.Intents, lease, max(p.from, prefix)), schema.NumberKey(schema.Intents, lease+1))
 	defer intents.Close()
 	for ; intents.Valid(); intents.Next() {
-		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
+		path, intent := tree.PathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
 		if !strings.HasPrefix(path, prefix) || exact && path != prefix {
 			return
 		}
@@ -162,11 +163,11 @@ func (p *referencePage) addIntents(lease, writtenSince uint64, prefix string, ex
 }
 
 // addOverridden finds what contest would make implied intents of. Only a restore leaves files of its base under a claim.
-func (p *referencePage) addOverridden(head tree, lease *pb.Lease) {
+func (p *referencePage) addOverridden(head tree.Tree, lease *pb.Lease) {
 	if !lease.Transaction.GetRestores() {
 		return
 	}
-	compare(head, treeAt(p.rows, p.header, lease.Transaction.Base), "", p.from, func(path string, now, then *pb.File) bool {
+	tree.Compare(head, tree.At(p.rows, p.header, lease.Transaction.Base), "", p.from, func(path string, now, then *pb.File) bool {
 		if then.GetBirth() == now.GetBirth() || !claimed(p.rows, lease.Id, path) || intentAt(p.rows, lease.Id, path) != nil || p.mayPassOver(path) {
 			then = nil
 		}

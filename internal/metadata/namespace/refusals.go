@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -89,6 +90,6 @@ func (s step) refuseAgain(lease *pb.Lease, changes []*pb.Change) error {
 		err.Paths = []*varvepb.PathVersion{{Path: sourcePath(change)}}
 		return err
 	}
-	now := &varvepb.PathVersion{Path: change.Path, Version: publicVersion(treeOf(s.Rows, s.Header, lease).file(change.Path))}
+	now := &varvepb.PathVersion{Path: change.Path, Version: publicVersion(tree.Of(s.Rows, s.Header, lease).File(change.Path))}
 	return errConflict(s.Header, "a condition failed in the job's first run", []*varvepb.PathVersion{now})
 }

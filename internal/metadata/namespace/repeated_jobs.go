@@ -24,7 +24,7 @@ func (p *plan) excuses(path string) bool {
 	} else if intent := intentAt(p.Rows, p.lease, path); intent != nil {
 		return intent.Retaken
 	}
-	file := p.base.file(path)
+	file := p.base.File(path)
 	if file != nil && file.Birth < t.Repeat.Version {
 		return false
 	}
@@ -37,7 +37,7 @@ func (p *plan) excuses(path string) bool {
 // None is in doubt if the first run's refusals are known.
 func (p *plan) excusesCondition(path string) bool {
 	t := p.leases.Open[p.lease].GetTransaction()
-	if !seesFirstRun(t) || t.Repeat.Awaited == nil && slices.ContainsFunc(p.whole, takesFiles) && p.base.file(path).GetBirth() != t.Repeat.Version {
+	if !seesFirstRun(t) || t.Repeat.Awaited == nil && slices.ContainsFunc(p.whole, takesFiles) && p.base.File(path).GetBirth() != t.Repeat.Version {
 		return false
 	}
 	return p.excuses(path)
@@ -59,7 +59,7 @@ func (p *plan) excuseSource(change *varvepb.Change) (excused bool, _ error) {
 		return p.excuses(change.Path), nil
 	}
 	// A copied file counts for the key, and is known only if it still lies where the first run has put it.
-	made := p.base.file(change.Path)
+	made := p.base.File(change.Path)
 	if !change.Recursive && (made.GetBirth() == t.Repeat.Version || intentAt(p.Rows, p.lease, change.Path).GetRetaken()) && p.excuses(sourcePath(change)) {
 		return true, p.reuse(change.Path, change.Path, made, nil)
 	}
@@ -88,14 +88,14 @@ func (p *plan) isRetaking(change *varvepb.Change, from string) bool {
 
 // retake stands in for the copy or move of a folder that is gone. It writes again what the first run has left in the other.
 func (p *plan) retake(change *varvepb.Change, from string) error {
-	made, w := p.leases.Open[p.lease].Transaction.Repeat.Version, p.base.walk(change.Path, from)
-	defer w.close()
+	made, w := p.leases.Open[p.lease].Transaction.Repeat.Version, p.base.Walk(change.Path, from)
+	defer w.Close()
 	p.retakes = true
-	for next := w.peek(); next != ""; next = w.peek() {
+	for next := w.Peek(); next != ""; next = w.Peek() {
 		if p.full(next, from) {
 			return errPlanFull
 		}
-		if file := w.take(next); file.GetBirth() == made && p.edits.Find(next) == nil {
+		if file := w.Take(next); file.GetBirth() == made && p.edits.Find(next) == nil {
 			if err := p.reuse(next, next, file, nil); err != nil {
 				return err
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -82,7 +83,7 @@ func (s step) intendedPaths(lease uint64) iter.Seq[string] {
 		defer intents.Close()
 		for ; intents.Valid(); intents.Next() {
 			intent := &pb.Intent{}
-			if intents.Read(intent); !intent.Yields && !yield(pathOf(intents, schema.NumberedBytes, 0)) {
+			if intents.Read(intent); !intent.Yields && !yield(tree.PathOf(intents, schema.NumberedBytes, 0)) {
 				return
 			}
 		}
@@ -181,7 +182,7 @@ func (s step) takeBack(lease *pb.Lease, changeID []byte, source, target string) 
 		s.blocks.Release(old.File)
 		s.replaceIntent(lease, target, old, unlessVoid(&pb.Intent{Deletes: old.Deletes}))
 	}
-	if old := intentAt(s.Rows, lease.Id, source); old.GetDeletes() && s.head().file(source) == nil {
+	if old := intentAt(s.Rows, lease.Id, source); old.GetDeletes() && s.tree.Head().File(source) == nil {
 		old.Deletes = false
 		s.replaceIntent(lease, source, old, unlessVoid(old))
 	}
@@ -235,32 +236,23 @@ func (s step) doubtCopy(l *pb.StagedCommit, lease *pb.Lease, target string, inte
 
 // planPath plans, at the head, what a change makes of one path that it reads.
 func (s step) planPath(c *pb.Change, path string) (*plan, error) {
-	p := s.newPlan(s.head(), 1)
+	p := s.newPlan(s.tree.Head(), 1)
 	p.deferred, p.lease, p.changeID = true, s.Header.StagedCommit.GetLease(), c.Id
 	source, err := p.sourceOf(c.Change)
-	switch file := p.base.file(path); {
+	switch file := p.base.File(path); {
 	case err != nil:
 	case restores(c):
-		err = p.restoreFile(path, file, source.file(path))
+		err = p.restoreFile(path, file, source.File(path))
 	case file != nil:
 		err = p.take(c.Change, path, file)
-	case !c.Change.Recursive || p.base.isEmpty(sourcePath(c.Change)):
+	case !c.Change.Recursive || p.base.IsEmpty(sourcePath(c.Change)):
 		err = p.add(c, "") // It finds nothing, and knows whether that is an error.
 	}
 	// The check may have passed these.
 	for _, e := range p.inOrder() {
 		if e.ifVersion != nil {
-			p.checkCondition(e.path, p.base.file(e.path), e.ifVersion)
+			p.checkCondition(e.path, p.base.File(e.path), e.ifVersion)
 		}
 	}
 	return p, cmp.Or(err, p.verdict())
-}
-
-// isEmpty reports whether the head, with no intents over it, has no file under a folder.
-func (t tree) isEmpty(folder string) bool { return t.first(folder) == "" }
-
-func (t tree) first(folder string) (path string) {
-	w := t.walk(folder, "")
-	defer w.close()
-	return w.peek()
 }

@@ -45,7 +45,7 @@ func (q query) review(ref string, from *pb.Review, work int) (*pb.Reviewed, erro
 	}
 	page := &pb.Reviewed{}
 	for _, path := range r.conflicts {
-		page.Contested = append(page.Contested, &varvepb.Contested{Path: path, Version: s.head().file(path).GetBirth()})
+		page.Contested = append(page.Contested, &varvepb.Contested{Path: path, Version: s.tree.Head().File(path).GetBirth()})
 	}
 	for _, path := range l.Doubts {
 		page.Contested = append(page.Contested, &varvepb.Contested{Path: path, Doubted: true})

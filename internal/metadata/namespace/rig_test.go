@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -249,7 +250,7 @@ func resultsOf(batch *pb.Result) (results []*pb.Result) {
 
 // inlineFiles returns the dead files that lie in rows of history, and still hold their blocks.
 func inlineFiles(rows *tables.Reader) (files []*pb.File) {
-	for _, changed := range changesFrom(rows, firstUndisposed(schema.ReadHeader(rows)), schema.Never) {
+	for _, changed := range tree.ChangesFrom(rows, tree.FirstUndisposed(schema.ReadHeader(rows)), schema.Never) {
 		if file := (&pb.File{}); len(changed.File) > 0 {
 			rows.Fail(file.UnmarshalVT(changed.File))
 			files = append(files, file)

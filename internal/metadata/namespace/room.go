@@ -5,8 +5,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -39,7 +39,7 @@ func (p *plan) countOwed(job *pb.Job) {
 	var bytes uint64
 	for _, e := range p.edited {
 		// Each block's row is written again, for its count.
-		bytes += uint64(len(e.path) + rowOverheadBytes + e.after.SizeVT() + len(e.after.GetBlocks())*blockRowBytes)
+		bytes += uint64(len(e.path) + tree.RowOverheadBytes + e.after.SizeVT() + len(e.after.GetBlocks())*blockRowBytes)
 	}
 	if job.OnTrial && p.Header.Level >= level.Two {
 		job.OwedBytes = max(1, job.OwedBytes+bytes)
@@ -57,9 +57,7 @@ func (m *Machine) anyGoesOn(leases []uint64) bool { return slices.ContainsFunc(l
 // version, and one that does cannot lose its room to others. The count is this replica's own, and no entry applies by it.
 
 const (
-	// rowOverheadBytes is about what a row takes beside its path and its value.
-	rowOverheadBytes = 24
-	blockRowBytes    = 96
+	blockRowBytes = 96
 	// foldSample is how many intents stand for all after a start.
 	foldSample = 64
 	// usualDeletionBytes stands for a file that an older format wrote without counting it.
@@ -69,7 +67,7 @@ const (
 // foldBytes is what it writes to fold an intent over a file: that ends the intent, and adds a change, a dead file and a living one.
 // A change has the hashes of the file that dies.
 func foldBytes(path string, intent *pb.Intent, before *pb.File) uint64 {
-	return uint64(4*(len(path)+rowOverheadBytes) + intent.File.SizeVT() + 2*before.SizeVT())
+	return uint64(4*(len(path)+tree.RowOverheadBytes) + intent.File.SizeVT() + 2*before.SizeVT())
 }
 
 // OwedBytes is about how much the staged commit and the jobs have yet to write. It must not be called during Apply.
@@ -103,7 +101,7 @@ func guessOwed(rows *tables.Reader, l *pb.StagedCommit) uint64 {
 	defer intents.Close()
 	var bytes, seen uint64
 	for ; intents.Valid() && seen < foldSample; intents.Next() {
-		path, intent, before := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}, &pb.File{}
+		path, intent, before := tree.PathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}, &pb.File{}
 		intents.Read(intent)
 		rows.Get(schema.TextKey(schema.Files, path), before)
 		bytes, seen = bytes+foldBytes(path, intent, before), seen+1
@@ -113,15 +111,6 @@ func guessOwed(rows *tables.Reader, l *pb.StagedCommit) uint64 {
 
 // A deletion is never refused for room, though it writes rows before it frees any, and history keeps them. So the room for deleting
 // a file is kept from when the file is written.
-
-// deletionBytes is what it writes to delete a file: an intent, its fold, and the change and the dead file once more as a compaction
-// merges them all.
-func (s step) deletionBytes(path string, file *pb.File) uint64 {
-	if s.LoggedBefore(apply.Format4) {
-		return 0
-	}
-	return uint64(7*(len(path)+rowOverheadBytes) + 3*file.SizeVT())
-}
 
 // DeletionBytes is about how much it would write to delete every file, with those that the staged commit is about to add.
 // It must not be called during Apply.

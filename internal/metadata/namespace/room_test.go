@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -57,7 +58,7 @@ func TestAJobThatRunsShortOfRoomIsAnsweredAndHoldsUpNoDeletion(t *testing.T) {
 			b.apply(advancing())
 		}
 		owed := b.machine.OwedBytes()
-		if b.restart(); owed < 40*rowOverheadBytes || b.machine.OwedBytes() != owed {
+		if b.restart(); owed < 40*tree.RowOverheadBytes || b.machine.OwedBytes() != owed {
 			b.t.Fatalf("%d bytes are kept for over 40 paths, and %d after a restart", owed, b.machine.OwedBytes())
 		}
 		b.machine.pieceWork = 16

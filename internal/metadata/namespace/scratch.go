@@ -5,18 +5,17 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
-	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 )
 
 // scratch is the memory of one entry: its command, the files that it reads, and its plans. The next entry uses it again, so a message
 // that is to outlast the entry, in a lease, the header or a result, must be cloned. Its strings and bytes need not be, but see decoded.read.
 type scratch struct {
 	applying
-	arena   arena.Arena
-	decoded decoded
-	blocks  blocks.Step
-	// The entry has yet to write these.
-	unsaved  pb.History
+	arena    arena.Arena
+	decoded  decoded
+	blocks   blocks.Step
+	tree     tree.Step
 	answered unsavedOutcomes
 	// key is for the rows that are expected.
 	key []byte
@@ -38,9 +37,10 @@ var scratches = poison.Pool{New: func() any { return &scratch{arena: arena.Arena
 
 func (s *scratch) giveBack() {
 	s.blocks.Reset()
+	s.tree.Reset()
 	s.arena.Reset()
 	s.answered.reset()
 	s.small.reset()
-	s.applying, s.decoded, s.unsaved.Versions = applying{}, decoded{}, nil
+	s.applying, s.decoded = applying{}, decoded{}
 	scratches.Put(s)
 }

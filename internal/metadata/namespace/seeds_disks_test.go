@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/internal/upkeep/audit"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -318,7 +319,9 @@ func (s *sim) checkRows() {
 		}
 	}
 	s.eachRow(schema.Kept, func(row *tables.Cursor) {
-		tombstone := (&changeReader{rows: &s.batch.Reader}).readRow(row).Birth == tombstoneBirth
+		kept := &pb.Changed{}
+		row.Read(kept)
+		tombstone := kept.Birth == tree.TombstoneBirth
 		s.reachIf(tombstone, "tombstone")
 		s.reachIf(!tombstone, "kept for a pin")
 	})
@@ -441,7 +444,7 @@ func (s *sim) checkNothingRemains() {
 		}
 	}
 	want := map[byte]int{
-		schema.Header: 1, schema.Stores: simNodes, schema.Files: len(head.files), schema.Versions: int(min(1, s.newest())) + len(head.changed) - len(readVersion(&s.batch.Reader, s.newest()).GetListed()),
+		schema.Header: 1, schema.Stores: simNodes, schema.Files: len(head.files), schema.Versions: int(min(1, s.newest())) + len(head.changed) - len(tree.ReadVersion(&s.batch.Reader, s.newest()).GetListed()),
 		schema.Blocks: len(references), schema.Packs: len(packRows), schema.Contents: len(shards) - len(recodable), schema.Snapshots: len(s.removedSnapshots),
 		schema.SlowOutcomes: s.eachRow(schema.SlowOutcomes, nil), schema.Replacements: len(replacements), schema.Recodable: len(recodable),
 		schema.Layouts: len(layouts), schema.Members: len(shards),

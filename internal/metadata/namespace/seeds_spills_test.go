@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -150,14 +151,14 @@ func (r reader) checkSpills() {
 	for _, in := range r.spillSights() {
 		list := &pb.List{Recursive: true}
 		r.ask(&pb.Query{Ref: in.ref, Op: &pb.Query_List{List: list}}, errs.Invalid)
-		inside := treeOf(r.rows, r.machine.header, r.machine.leases.Open[r.open[in.ref].lease])
-		page, err := inside.list(list)
+		inside := tree.Of(r.rows, r.machine.header, r.machine.leases.Open[r.open[in.ref].lease])
+		page, err := listFiles(inside, list)
 		if mustHold(err); !slices.EqualFunc(page.Files, keysOf(in.files), func(f *varvepb.File, path string) bool { return f.Path == path }) {
 			breakf("%s holds %v, want %v", in.ref, page.Files, keysOf(in.files))
 		}
 		for _, path := range keysOf(in.files) {
 			locate := &pb.Locate{Path: path, Length: 1 << 60}
-			found, err := inside.locate(&QueryScratch{}, locate)
+			found, err := locateFile(inside, &QueryScratch{}, locate)
 			mustHold(err)
 			r.checkLocated(&pb.Query{Ref: in.ref, Op: &pb.Query_Locate{Locate: locate}}, found, in.files[path])
 		}

@@ -6,29 +6,12 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 const snapshotsPerPage = 1000
-
-func readSnapshot(rows *tables.Reader, name string) (*pb.Snapshot, error) {
-	snapshot := &pb.Snapshot{}
-	switch found := rows.Get(schema.TextKey(schema.Snapshots, name), snapshot); {
-	case !found && namesBranch(rows, name):
-		return nil, errs.New(errs.Invalid, "%q is a branch's name, and a version or a snapshot is needed here: a branch has no history of its own", name)
-	case !found:
-		return nil, errs.New(errs.NotFound, "there is no snapshot or branch %q", name)
-	case snapshot.Deleted:
-		return nil, errRemoved(name)
-	}
-	return snapshot, nil
-}
-
-func errRemoved(snapshot string) *errs.Error {
-	return errs.New(errs.NotFound, "the snapshot %q has been removed", snapshot)
-}
 
 // createSnapshot touches no block. A name is given once, so that a citation cannot come to mean other bytes.
 // To ask again for what a name already means is a repeat.
@@ -39,7 +22,7 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	key, earlier := schema.TextKey(schema.Snapshots, create.GetName()), &pb.Snapshot{}
 	if s.Rows.Get(key, earlier) {
 		if s.Header.Level >= level.One && !earlier.Deleted {
-			if version, err := resolve(s.Rows, s.Header, create.GetRef()); err == nil && version == earlier.Version {
+			if version, err := tree.Resolve(s.Rows, s.Header, create.GetRef()); err == nil && version == earlier.Version {
 				return replayed(version)
 			}
 		}
@@ -49,10 +32,10 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 		return apply.Failed(errs.New(errs.Conflict, "the name %q was given to version %d, and a snapshot's name is never used again",
 			create.GetName(), earlier.Version))
 	}
-	if namesBranch(s.Rows, create.GetName()) {
+	if tree.NamesBranch(s.Rows, create.GetName()) {
 		return apply.Failed(errs.New(errs.Conflict, "the name %q was given to a branch, and so can never be a snapshot's", create.GetName()))
 	}
-	version, err := resolve(s.Rows, s.Header, create.GetRef())
+	version, err := tree.Resolve(s.Rows, s.Header, create.GetRef())
 	if err != nil {
 		return apply.Failed(err)
 	}
@@ -63,7 +46,7 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 // addSnapshot takes a new name. Only an import gives one that is deleted already.
 func (s step) addSnapshot(name string, snapshot *pb.Snapshot) {
 	if !snapshot.Deleted {
-		snapshot.CommittedUnixMs = s.pin(snapshot.Version, false).Version.GetUnixMs()
+		snapshot.CommittedUnixMs = s.tree.Pin(snapshot.Version, false).Version.GetUnixMs()
 		s.Header.Snapshots++
 	}
 	s.putSnapshot(name, snapshot)
@@ -79,7 +62,7 @@ func (s step) deleteSnapshot(del *pb.DeleteSnapshot) *pb.Result {
 }
 
 func (s step) removeSnapshot(name string) *pb.Result {
-	snapshot, err := readSnapshot(s.Rows, name)
+	snapshot, err := tree.ReadSnapshot(s.Rows, name)
 	if err != nil {
 		return apply.Failed(err)
 	}
@@ -89,7 +72,7 @@ func (s step) removeSnapshot(name string) *pb.Result {
 	if s.Header.SnapshotEpoch > 0 {
 		s.Header.SnapshotEpoch++
 	}
-	s.unpin(snapshot.Version, false)
+	s.tree.Unpin(snapshot.Version, false)
 	return apply.Succeeded(snapshot.Version)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -38,7 +39,7 @@ func (s step) noteSource(t *pb.Transaction, change *varvepb.Change) {
 	all, moves := t.Sources, names.IsMoving(ref)
 	i := slices.IndexFunc(all.Listed, func(source *pb.Source) bool { return source.Ref == ref })
 	if i < 0 && len(all.Listed) < maxSources {
-		version, _ := resolve(s.Rows, s.Header, ref) // Its plan has just done the same, and has any error.
+		version, _ := tree.Resolve(s.Rows, s.Header, ref) // Its plan has just done the same, and has any error.
 		i, all.Listed = len(all.Listed), append(all.Listed, &pb.Source{Ref: ref, Version: version})
 	}
 	switch {
@@ -93,9 +94,9 @@ func (s step) watchSources(lease *pb.Lease) (behind uint64) {
 	s.leases.Renew(lease, s.Header.LoggedMs)
 	for _, source := range t.Sources.Listed {
 		if ref, _ := names.ParseRef(source.Ref); ref.Snapshot != "" {
-			_, err := readSnapshot(s.Rows, ref.Snapshot)
+			_, err := tree.ReadSnapshot(s.Rows, ref.Snapshot)
 			s.fail(lease, err)
-		} else if now, err := resolve(s.Rows, s.Header, source.Ref); err != nil {
+		} else if now, err := tree.Resolve(s.Rows, s.Header, source.Ref); err != nil {
 			s.fail(lease, err)
 		} else if s.advanceSource(source, now, b) {
 			behind += now - source.Version
@@ -133,13 +134,13 @@ func (s step) unlessMixed(t *pb.Transaction, err error) error {
 	if t.Sources == nil || t.Base == s.Header.Head || !errs.Is(err, errs.Invalid) {
 		return err
 	}
-	atBase, b := headerAt(s.Header, t.Base), s.Budget()
+	atBase, b := tree.HeaderAt(s.Header, t.Base), s.Budget()
 	mayDiffer := func(source *pb.Source) bool {
 		if !names.IsMoving(source.Ref) {
 			return false
 		}
-		then, errThen := resolve(s.Rows, atBase, source.Ref)
-		now, errNow := resolve(s.Rows, s.Header, source.Ref)
+		then, errThen := tree.Resolve(s.Rows, atBase, source.Ref)
+		now, errNow := tree.Resolve(s.Rows, s.Header, source.Ref)
 		since := &pb.Source{Version: then, Prefixes: source.Prefixes}
 		return errThen != nil || errNow != nil || !s.advanceSource(since, now, b) || since.Version != now
 	}
@@ -167,14 +168,14 @@ func (s step) advanceSource(source *pb.Source, to uint64, b apply.Budget) (same 
 	if to < source.Version || source.Version < s.Header.Oldest {
 		return false
 	}
-	s.saveHistory()
-	versions := &versionReader{rows: s.Rows}
+	s.tree.SaveHistory()
+	versions := &tree.VersionReader{Rows: s.Rows}
 	for first := true; source.Version < to && (first || !b.Spent()); first = false {
 		next := schema.VersionAfter(s.Header, source.Version)
 		if next == s.Header.StagedCommit.GetVersion() {
 			break
 		}
-		version := versions.read(next)
+		version := versions.Read(next)
 		if slices.ContainsFunc(source.Prefixes, func(prefix []byte) bool { return s.changesUnder(next, version, prefix) }) {
 			return false
 		}
@@ -190,9 +191,9 @@ func (s step) changesUnder(number uint64, version *pb.Version, prefix []byte) bo
 	if listed := version.GetListed(); len(listed) > 0 {
 		return slices.ContainsFunc(listed, func(changed *pb.Changed) bool { return under(changed.Path) })
 	}
-	rows := s.Rows.Scan(schema.NumberTextKey(schema.Versions, number, start), historyKey(number))
+	rows := s.Rows.Scan(schema.NumberTextKey(schema.Versions, number, start), tree.HistoryKey(number))
 	defer rows.Close()
-	return rows.Valid() && under(pathOf(rows, schema.NumberedBytes, 0))
+	return rows.Valid() && under(tree.PathOf(rows, schema.NumberedBytes, 0))
 }
 
 func errSourceMoved(source *pb.Source) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -33,10 +34,10 @@ func (s spilled) answerAtRest() *pb.Result {
 func (b *rig) hashesUnder(folder string, version uint64) map[string]string {
 	rows := b.db.View(b.group)
 	defer rows.Close()
-	files, w := map[string]string{}, treeAt(rows, b.machine.header, version).walk(folder, "")
-	defer w.close()
-	for path := w.peek(); path != ""; path = w.peek() {
-		if file := w.take(path); file != nil {
+	files, w := map[string]string{}, tree.At(rows, b.machine.header, version).Walk(folder, "")
+	defer w.Close()
+	for path := w.Peek(); path != ""; path = w.Peek() {
+		if file := w.Take(path); file != nil {
 			files[strings.TrimPrefix(path, folder)] = string(file.Blocks[0].Sha256)
 		}
 	}
@@ -206,7 +207,7 @@ func TestWhateverALargeCommitPublishesIsWhatItsRefsNameJustBefore(t *testing.T) 
 			folder := fmt.Sprint("in/", rng.IntN(20*folders), "/")
 			switch rng.IntN(4) {
 			case 0:
-				b.commit(thousandPuts(folder, fmt.Sprint(b.serial))[:2*maxListedChanges]...)
+				b.commit(thousandPuts(folder, fmt.Sprint(b.serial))[:2*tree.MaxListedChanges]...)
 			case 1:
 				b.spillUnread(copyAt("", "big/", folder))
 			default:

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -205,24 +206,24 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 	if err != nil {
 		return apply.Failed(err)
 	}
-	search := watch{began: s.Index}
-	w := source.walk(sourcePath(change), string(search.resume([]byte(commit.SeekFrom))))
-	defer w.close()
-	for next, first := w.peek(), w.peek(); next != ""; next = w.peek() {
+	search := tree.Watch{Began: s.Index}
+	w := source.Walk(sourcePath(change), string(search.Resume([]byte(commit.SeekFrom))))
+	defer w.Close()
+	for next, first := w.Peek(), w.Peek(); next != ""; next = w.Peek() {
 		if p.full(next, first) {
-			return &pb.Result{SeekFrom: string(search.mark([]byte(next))), SeekVersion: source.at, Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
+			return &pb.Result{SeekFrom: string(search.Mark([]byte(next))), SeekVersion: source.Version, Error: errs.From(errBusy(lease.Transaction.Ref), errs.Overloaded)}
 		}
-		if w.take(next) != nil {
+		if w.Take(next) != nil {
 			return nil
 		}
 	}
 	// A file may have moved to where the search had already been.
-	if sourceRef(change) == "" && lease.Transaction.Written > search.began {
+	if sourceRef(change) == "" && lease.Transaction.Written > search.Began {
 		return apply.Failed(errs.New(errs.Unavailable, "%s was written to while %q was being searched; nothing was applied", lease.Transaction.Ref, sourcePath(change)))
 	}
 	if commit.SeekVersion != nil {
 		searched := &pb.Source{Ref: sourceRef(change), Version: *commit.SeekVersion, Prefixes: [][]byte{prefixRead(change)}}
-		if !s.advanceSource(searched, source.at, s.Budget()) || searched.Version != source.at {
+		if !s.advanceSource(searched, source.Version, s.Budget()) || searched.Version != source.Version {
 			return apply.Failed(errSourceMoved(searched))
 		}
 	}
@@ -231,9 +232,9 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 
 // planFor begins a plan of a transaction's writes. A spill's changes are one commit's, and so do not see each other.
 func (s step) planFor(lease *pb.Lease, pieces int) *plan {
-	p := s.newPlan(treeAt(s.Rows, s.Header, lease.Transaction.Base), pieces)
+	p := s.newPlan(tree.At(s.Rows, s.Header, lease.Transaction.Base), pieces)
 	if p.lease, p.deferred = lease.Id, lease.Transaction.Kind != pb.Transaction_KIND_LONG; !p.deferred {
-		p.base = treeOf(s.Rows, s.Header, lease)
+		p.base = tree.Of(s.Rows, s.Header, lease)
 	}
 	return p
 }
@@ -248,7 +249,7 @@ func (s step) fixSource(change *varvepb.Change) error {
 	if sourceRef(change) == "" {
 		return nil
 	}
-	version, err := resolve(s.Rows, s.Header, sourceRef(change))
+	version, err := tree.Resolve(s.Rows, s.Header, sourceRef(change))
 	if from := change.GetCopy(); from != nil {
 		from.FromRef = names.VersionRef(version)
 	} else {
@@ -274,7 +275,7 @@ func (s step) addJobs(lease *pb.Lease, jobs []*pb.Job) {
 	for _, job := range jobs {
 		if source, _ := names.ParseRef(sourceRef(job.Change)); source.Numbered && !slices.Contains(t.Pinned, source.Version) {
 			t.Pinned = append(t.Pinned, source.Version)
-			s.pin(source.Version, false)
+			s.tree.Pin(source.Version, false)
 		}
 		t.Jobs = append(t.Jobs, job)
 	}
@@ -339,7 +340,7 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 			}
 			intent.Written = s.Index
 			s.rewrite(t, path, old, intent, e)
-			if e.before != nil && e.after == nil && names.IsZarrMetadata(path) && s.heedsArrays(t) && !claimed(s.Rows, lease.Id, folderOf(path)) {
+			if e.before != nil && e.after == nil && names.IsZarrMetadata(path) && s.heedsArrays(t) && !claimed(s.Rows, lease.Id, tree.FolderOf(path)) {
 				s.guardArray(lease, path, false)
 			}
 		case old.GetFile() != nil && e.after != nil:
@@ -375,7 +376,7 @@ func (s step) replaceIntent(lease *pb.Lease, path string, old, intent *pb.Intent
 		lease.Transaction.Intents++
 	}
 	if l := s.Header.StagedCommit; l.GetLease() == lease.Id && checked(l, path) {
-		file := s.head().file(path)
+		file := s.tree.Head().File(path)
 		tally(l, -1, old, file)
 		tally(l, 1, intent, file)
 		s.blocks.NoteLate(l, intent)

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -140,10 +141,10 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 	intents := s.Rows.ScanPrefix(schema.NumberKey(schema.Intents, lease.Id))
 	defer intents.Close()
 	for ; intents.Valid(); intents.Next() {
-		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
+		path, intent := tree.PathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
 		if !intent.Yields {
-			s.meetStagedCommit(path, s.head().file(path), intent.File)
+			s.meetStagedCommit(path, s.tree.Head().File(path), intent.File)
 		}
 		s.fold(l, path, intent)
 	}
@@ -192,7 +193,7 @@ func (s step) conclude(lease *pb.Lease, result *pb.Result) {
 		s.stopWaiting(lease, result)
 	}
 	if result.Outcome != nil {
-		s.addCleanup(schema.NumberKey(schema.Intents, lease.Id))
+		s.tree.AddCleanup(schema.NumberKey(schema.Intents, lease.Id))
 		s.end(lease, &pb.Fate{Version: result.Outcome.Version})
 	} else if t.Kind == pb.Transaction_KIND_SPILL {
 		s.discard(lease, nil)
@@ -275,7 +276,7 @@ func (s step) fold(l *pb.StagedCommit, path string, intent *pb.Intent) {
 	if l == s.Header.StagedCommit {
 		s.owedBytes = schema.Less(s.owedBytes, foldBytes(path, intent, before))
 	}
-	s.change(path, before, intent.File, layer{birth: l.Version, unixMs: l.UnixMs}.maker(intent))
+	s.tree.Change(path, before, intent.File, tree.Layer{Birth: l.Version, UnixMs: l.UnixMs}.Maker(intent))
 }
 
 func (s step) foldSome(l *pb.StagedCommit, b apply.Budget) {
@@ -284,7 +285,7 @@ func (s step) foldSome(l *pb.StagedCommit, b apply.Budget) {
 	for ; intents.Valid(); intents.Next() {
 		intent := &pb.Intent{}
 		intents.Read(intent)
-		l.From = pathOf(intents, schema.NumberedBytes, 0)
+		l.From = tree.PathOf(intents, schema.NumberedBytes, 0)
 		if s.fold(l, l.From, intent); b.Spent() {
 			return
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -113,7 +114,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	if t.Upload = begin.Upload; t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.
 	} else {
-		s.pin(base, !readOnly)
+		s.tree.Pin(base, !readOnly)
 	}
 	result := s.open(&pb.Lease{LifeMs: lifeMs, Transaction: t, Uncapped: uncapped, ForTransaction: s.jobFor(t.Upload)}, base)
 	if begin.UnusedPlace != nil { // Below level 2 no place has a taker.
@@ -132,7 +133,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 // and at any version between it would find what came during that run. Either way it may ask for other changes than its key has made.
 func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
 	if firstRun.Version == 0 {
-		return resolve(s.Rows, s.Header, begin.Ref)
+		return tree.Resolve(s.Rows, s.Header, begin.Ref)
 	}
 	retained := func(version uint64) bool {
 		return version >= max(s.Header.Oldest, s.Header.Origin) && version <= s.Header.Head
@@ -150,7 +151,7 @@ func (s step) baseOf(begin *pb.Begin, firstRun *pb.Key) (uint64, error) {
 	case retained(previous):
 		return previous, nil
 	}
-	return resolve(s.Rows, s.Header, begin.Ref)
+	return tree.Resolve(s.Rows, s.Header, begin.Ref)
 }
 
 func errAlreadyCommitted(key string, version uint64) error {
@@ -264,7 +265,7 @@ func (s step) discard(lease *pb.Lease, reason *errs.Error) {
 		s.stopWaiting(lease, apply.Failed(reason.CloneVT()))
 	}
 	if lease.Transaction.Intents > 0 {
-		s.addCleanup(schema.NumberKey(schema.Intents, lease.Id))
+		s.tree.AddCleanup(schema.NumberKey(schema.Intents, lease.Id))
 	}
 	var fate *pb.Fate
 	if reason != nil {
@@ -287,11 +288,11 @@ func (s step) end(lease *pb.Lease, fate *pb.Fate) {
 		s.Batch.Delete(schema.TextKey(schema.Fates, t.Ref))
 	}
 	for i, version := range t.Pinned {
-		s.unpin(version, i == 0 && t.Kind != pb.Transaction_KIND_READ_ONLY)
+		s.tree.Unpin(version, i == 0 && t.Kind != pb.Transaction_KIND_READ_ONLY)
 	}
-	s.addCleanup(schema.NumberKey(schema.Holds, lease.Id))
-	s.addCleanup(schema.NumberKey(schema.Claims, lease.Id))
-	s.addCleanup(schema.NumberKey(schema.Changes, lease.Id))
+	s.tree.AddCleanup(schema.NumberKey(schema.Holds, lease.Id))
+	s.tree.AddCleanup(schema.NumberKey(schema.Claims, lease.Id))
+	s.tree.AddCleanup(schema.NumberKey(schema.Changes, lease.Id))
 	s.Header.Working = without(s.Header.Working, lease.Id)
 	s.leases.End(lease.Id)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -56,7 +57,7 @@ func (s step) complete(o *pb.Object, version uint64) {
 	fate, _ := readFate(s.Rows, s.Header, o.Upload)
 	lease := s.leases.Open[fate.GetLease()]
 	u := lease.Transaction.Upload
-	s.addCleanup(schema.NumberKey(schema.Intents, lease.Id))
+	s.tree.AddCleanup(schema.NumberKey(schema.Intents, lease.Id))
 	s.end(lease, &pb.Fate{
 		Error:     errs.New(errs.NotFound, "it was completed"),
 		Completed: &pb.Completion{Upload: &pb.Upload{Path: u.Path, Transaction: u.Transaction}, Object: o, Version: version},
@@ -144,8 +145,8 @@ func (q query) listParts(ref string, asked *pb.ListParts) error {
 		}
 		intent := &pb.Intent{}
 		parts.Read(intent)
-		page.After = pathOf(parts, schema.NumberedBytes, 0)
-		part := listed(page.After, layer{unixMs: t.BeganUnixMs}.file(intent))
+		page.After = tree.PathOf(parts, schema.NumberedBytes, 0)
+		part := listed(page.After, tree.Layer{UnixMs: t.BeganUnixMs}.File(intent))
 		if asked.Blocks {
 			part.Blocks = intent.File.Blocks
 		}
@@ -158,9 +159,9 @@ func (q query) listParts(ref string, asked *pb.ListParts) error {
 func (q query) locatePart(ref string, asked *pb.Locate) error {
 	lease, err := readTransaction(q.rows, q.header, ref)
 	if err == nil {
-		parts := treeAt(q.rows, q.header, q.header.Origin)
-		parts.layers = []layer{{lease: lease.Id, birth: unborn}}
-		q.answer.Located, err = parts.locate(q.scratch, asked)
+		parts := tree.At(q.rows, q.header, q.header.Origin)
+		parts.Layers = []tree.Layer{{Lease: lease.Id, Birth: tree.Unborn}}
+		q.answer.Located, err = locateFile(parts, q.scratch, asked)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -46,7 +47,7 @@ func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) (
 }
 
 func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) {
-	t, head, stalled, start := lease.Transaction, s.head(), len(l.Mend) > 0, l.From
+	t, head, stalled, start := lease.Transaction, s.tree.Head(), len(l.Mend) > 0, l.From
 	intents := s.Rows.Scan(schema.NumberTextKey(schema.Intents, l.Lease, l.From), schema.NumberKey(schema.Intents, l.Lease+1))
 	defer intents.Close()
 	l.Mend = nil
@@ -57,7 +58,7 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) 
 	// A commit that is made in this entry, on the newest version, has met no other.
 	arrays, heedsArrays := s.arraysOf(lease), s.heedsArrays(t) && (staged || t.Base != s.Header.Head)
 	for n := 0; intents.Valid() && (n == 0 || !b.Spent()) && len(l.Mend) < blocks.MaxPacksToMend; n++ {
-		path, intent := pathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
+		path, intent := tree.PathOf(intents, schema.NumberedBytes, 0), &pb.Intent{}
 		intents.Read(intent)
 		intents.Next()
 		// A commit that has lost waits for no mending.
@@ -71,7 +72,7 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) 
 		if heedsArrays && !intent.Implied {
 			arrays.check(l, path)
 		}
-		file, changed := head.lastChange(path)
+		file, changed := head.LastChange(path)
 		if t.Kind == pb.Transaction_KIND_LONG && changed > max(t.Base, intent.Base) {
 			s.contest(l, lease, path, intent)
 		} else if intent.IfVersion != nil && *intent.IfVersion != file.GetBirth() {
@@ -116,7 +117,7 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b ap
 	t, under, arrays := lease.Transaction, l.Claim, s.arraysOf(lease)
 	guard := s.heedsArrays(t) && names.IsZarrMetadata(l.Claim)
 	if guard {
-		under = folderOf(l.Claim)
+		under = tree.FolderOf(l.Claim)
 	}
 	look := func(path string, then, now *pb.File) {
 		switch {
@@ -125,24 +126,24 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b ap
 			markStale(l, path)
 		case shallow && arrays.liesBeneath(l.Claim, path):
 		case guard:
-			_, changed := s.head().lastChange(path)
+			_, changed := s.tree.Head().LastChange(path)
 			s.checkGuard(l, lease, l.Claim, path, changed)
 		case intentAt(s.Rows, lease.Id, path) == nil:
 			tally(l, 1, s.contest(l, lease, path, nil), now)
 		}
 	}
-	from, atBase := l.From, treeAt(s.Rows, s.Header, t.Base)
+	from, atBase := l.From, tree.At(s.Rows, s.Header, t.Base)
 	if l.From = ""; !isFolder(under) {
-		look(l.Claim, atBase.file(l.Claim), s.head().file(l.Claim))
+		look(l.Claim, atBase.File(l.Claim), s.tree.Head().File(l.Claim))
 		return true
 	}
 	if from == "" {
 		s.doubtFolder(l, t, under)
 	}
-	atBase.withTombstones = t.Base < s.Header.Oldest
+	atBase.WithTombstones = t.Base < s.Header.Oldest
 	for {
 		skipped := ""
-		walkBoth(atBase, s.head(), under, from, func(path string, then, now *pb.File) bool {
+		tree.WalkBoth(atBase, s.tree.Head(), under, from, func(path string, then, now *pb.File) bool {
 			if shallow {
 				skipped = arrays.beneath(l.Claim, path)
 			}
@@ -163,7 +164,7 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b ap
 
 // changedSince also knows of a file that has come and gone again.
 func (s step) changedSince(base uint64, path string) bool {
-	_, changed := s.head().lastChange(path)
+	_, changed := s.tree.Head().LastChange(path)
 	return changed > base
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -49,7 +50,7 @@ func AnswerIfWithdrawn(asked *pb.Query, told func(snapshot string) bool) *pb.Ans
 	}
 	for _, name := range snapshotsOf(asked) {
 		if told(name) {
-			return &pb.Answer{Error: errRemoved(name), Withdrawn: true}
+			return &pb.Answer{Error: tree.ErrRemoved(name), Withdrawn: true}
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/fuzztest"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -29,7 +30,7 @@ func (b *rig) wantDated(unixMs int64, want uint64) {
 	b.t.Helper()
 	rows := b.db.View(b.group)
 	defer rows.Close()
-	if got, err := lastMadeBy(rows, schema.ReadHeader(rows), unixMs); got != want || errs.Is(err, errs.NotFound) != (want == 0) {
+	if got, err := tree.LastMadeBy(rows, schema.ReadHeader(rows), unixMs); got != want || errs.Is(err, errs.NotFound) != (want == 0) {
 		b.t.Fatalf("the moment %d names version %d (%v), not %d", unixMs, got, err, want)
 	}
 }
@@ -83,7 +84,7 @@ func TestOldEntriesNoteNoSetbacksAndMisleadNoDateOfLaterOnes(t *testing.T) {
 }
 
 // wantChecked looks a moment up as a gateway has it done, and returns how many queries the check took. Each has no time to spare.
-func (b *rig) wantChecked(kept *OldTimes, unixMs int64, want uint64) (queries int) {
+func (b *rig) wantChecked(kept *tree.OldTimes, unixMs int64, want uint64) (queries int) {
 	b.t.Helper()
 	rows := b.db.View(b.group)
 	defer rows.Close()
@@ -103,12 +104,12 @@ func (b *rig) wantChecked(kept *OldTimes, unixMs int64, want uint64) (queries in
 func TestADateNamesTheLastOldVersionByThenThoughAClockWasAheadBefore(t *testing.T) {
 	b := newRig(t)
 	b.commitAtTimes(apply.Format2, 1000, 2000, 7_203_000, 4000, 5000)
-	b.wantChecked(&OldTimes{}, 4500, 4)
+	b.wantChecked(&tree.OldTimes{}, 4500, 4)
 }
 
 func TestADateNamesTheNewestKeptVersionByThenAmongOldAndNewOnes(t *testing.T) {
 	for seed := range uint64(30) {
-		b, random, kept := newRig(t), rand.New(rand.NewPCG(seed, 1)), &OldTimes{}
+		b, random, kept := newRig(t), rand.New(rand.NewPCG(seed, 1)), &tree.OldTimes{}
 		if seed%2 == 1 {
 			b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(30))}}})
 		}
@@ -136,19 +137,19 @@ func TestADateNamesTheNewestKeptVersionByThenAmongOldAndNewOnes(t *testing.T) {
 }
 
 func TestTheTimesOfOldVersionsAreReadInPiecesAndOnce(t *testing.T) {
-	b, kept := newRig(t), &OldTimes{}
-	times := make([]int64, 3*stretchVersions)
+	b, kept := newRig(t), &tree.OldTimes{}
+	times := make([]int64, 3*tree.StretchVersions)
 	for i := range times {
 		times[i] = int64(1000 + i)
 	}
-	times[2*stretchVersions+5] = 1007
+	times[2*tree.StretchVersions+5] = 1007
 	b.commitAtTimes(apply.Format2, times...)
 	b.commitAtTimes(apply.Format4, 1_000_000)
 	for _, c := range []struct {
 		unixMs  int64
 		want    uint64
 		queries int
-	}{{1_000_000, 3*stretchVersions + 1, 1}, {1010, 2*stretchVersions + 6, 3}, {1003, 4, 1}, {999_999, 3 * stretchVersions, 1}} {
+	}{{1_000_000, 3*tree.StretchVersions + 1, 1}, {1010, 2*tree.StretchVersions + 6, 3}, {1003, 4, 1}, {999_999, 3 * tree.StretchVersions, 1}} {
 		if queries := b.wantChecked(kept, c.unixMs, c.want); queries != c.queries {
 			t.Errorf("the moment %d took %d queries, not %d", c.unixMs, queries, c.queries)
 		}

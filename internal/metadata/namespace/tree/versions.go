@@ -1,6 +1,7 @@
-package namespace
+package tree
 
 import (
+	"bytes"
 	"errors"
 	"iter"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/arena"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -19,9 +19,7 @@ import (
 // overwrites or deletes among many paths, or takes several entries, has a History to itself and a row for each path.
 const (
 	maxRowVersions   = 32
-	maxListedChanges = 16
-	// New paths are listed up to so many bytes. An import's history is then as cheap to write and to expire as its commits are few (journal 243).
-	maxListedPathBytes = 128 << 10
+	MaxListedChanges = 16
 	// A change carries the hashes of the file that it killed, up to this many, so that expiry need not read that file.
 	maxCarriedHashes = 4
 
@@ -29,46 +27,34 @@ const (
 	historyMark = "\xff"
 )
 
-func historyKey(lastVersion uint64) []byte {
+// HistoryKey is that of the row of history that ends with a version.
+func HistoryKey(lastVersion uint64) []byte {
 	return schema.NumberTextKey(schema.Versions, lastVersion, historyMark)
 }
 
-func isHistory(key []byte) bool { return string(key[schema.NumberedBytes:]) == historyMark }
+// IsHistory tells such a row from that of a single change.
+func IsHistory(key []byte) bool { return string(key[schema.NumberedBytes:]) == historyMark }
 
 // firstVersion is that of the History under a key.
 func firstVersion(key []byte, row *pb.History) uint64 {
 	return schema.NumberOf(key) + 1 - uint64(len(row.Versions))
 }
 
-// fitsOneRow reports whether the version that a plan makes is to list its changes.
-func (p *plan) fitsOneRow() bool {
-	if len(p.edited) <= maxListedChanges {
-		return true
-	}
-	bytes := 0
-	for _, e := range p.edited {
-		if bytes += len(e.path); e.before != nil {
-			return false
-		}
-	}
-	return p.Header.Level >= level.One && len(p.edited) <= MaxPieceChanges && bytes <= maxListedPathBytes
-}
-
-// addVersion moves the head. If the version's changes are to be listed, they must follow before any other version.
+// AddVersion moves the head. If the version's changes are to be listed, they must follow before any other version.
 // One that lists many shares its row with none.
-func (s step) addVersion(version *pb.Version, listed bool) {
-	if n := len(s.unsaved.Versions); !listed || n == maxRowVersions || n > 0 && max(version.Changes, s.unsaved.Versions[n-1].Changes) > maxListedChanges {
-		s.saveHistory()
+func (s *Step) AddVersion(version *pb.Version, listed bool) {
+	if n := len(s.unsaved.Versions); !listed || n == maxRowVersions || n > 0 && max(version.Changes, s.unsaved.Versions[n-1].Changes) > MaxListedChanges {
+		s.SaveHistory()
 	}
 	s.Header.Head = schema.VersionAfter(s.Header, s.Header.Head)
 	s.noteSetback(version)
-	if s.unsaved.Versions = s.arena.Versions.Append(s.unsaved.Versions, version); !listed {
-		s.saveHistory()
+	if s.unsaved.Versions = s.Arena.Versions.Append(s.unsaved.Versions, version); !listed {
+		s.SaveHistory()
 	}
 }
 
 // noteSetback chains the new head to the other versions at which the wall clock went back, so that dates can be looked up.
-func (s step) noteSetback(head *pb.Version) {
+func (s *Step) noteSetback(head *pb.Version) {
 	if s.LoggedBefore(apply.Format3) {
 		return
 	}
@@ -79,26 +65,26 @@ func (s step) noteSetback(head *pb.Version) {
 }
 
 // addChange must come in the order of their paths for the changes of a version that lists them.
-func (s step) addChange(version uint64, path string, changed *pb.Changed) {
+func (s *Step) addChange(version uint64, path string, changed *pb.Changed) {
 	if n := len(s.unsaved.Versions); n > 0 && version == s.Header.Head {
-		changed.Path, s.unsaved.Versions[n-1].Listed = path, s.arena.Changed.Append(s.unsaved.Versions[n-1].Listed, changed)
+		changed.Path, s.unsaved.Versions[n-1].Listed = path, s.Arena.Changed.Append(s.unsaved.Versions[n-1].Listed, changed)
 	} else {
 		s.Batch.Put(schema.NumberTextKey(schema.Versions, version, path), changed)
 	}
 }
 
-// saveHistory must come before anything in the same entry reads the table of versions.
-func (s step) saveHistory() {
+// SaveHistory must come before anything in the same entry reads the table of versions.
+func (s *Step) SaveHistory() {
 	if len(s.unsaved.Versions) > 0 {
 		s.unsaved.LoggedMs = s.Header.LoggedMs
-		s.Batch.Put(historyKey(s.Header.Head), &s.unsaved)
+		s.Batch.Put(HistoryKey(s.Header.Head), &s.unsaved)
 		s.unsaved.Versions = nil
 	}
 }
 
 // describeDeath says what a change did to the file that was there, which may be nil.
-func (s step) describeDeath(dead *pb.File, deleted bool) *pb.Changed {
-	changed := s.arena.Changed.New()
+func (s *Step) describeDeath(dead *pb.File, deleted bool) *pb.Changed {
+	changed := s.Arena.Changed.New()
 	changed.Birth, changed.Size, changed.Deleted = dead.GetBirth(), dead.GetSize(), deleted
 	if deleted {
 		changed.Created = dead.Created
@@ -113,19 +99,19 @@ func (s step) describeDeath(dead *pb.File, deleted bool) *pb.Changed {
 	return changed
 }
 
-// versionReader finds versions, and keeps the last row that it read, since a log goes through them one by one.
-type versionReader struct {
-	rows  *tables.Reader
+// VersionReader finds versions, and keeps the last row that it read, since a log goes through them one by one.
+type VersionReader struct {
+	Rows  *tables.Reader
 	first uint64
 	row   *pb.History
 }
 
-// read is nil for a version that is forgotten.
-func (r *versionReader) read(version uint64) *pb.Version {
+// Read is nil for a version that is forgotten.
+func (r *VersionReader) Read(version uint64) *pb.Version {
 	if version-r.first >= uint64(len(r.row.GetVersions())) {
-		cursor := r.rows.Scan(historyKey(version), tables.After(schema.TableKey(schema.Versions)))
+		cursor := r.Rows.Scan(HistoryKey(version), tables.After(schema.TableKey(schema.Versions)))
 		defer cursor.Close()
-		if !cursor.Valid() || !isHistory(cursor.Key()) {
+		if !cursor.Valid() || !IsHistory(cursor.Key()) {
 			return nil
 		}
 		r.row = &pb.History{}
@@ -137,19 +123,20 @@ func (r *versionReader) read(version uint64) *pb.Version {
 	return r.row.Versions[version-r.first]
 }
 
-func readVersion(rows *tables.Reader, version uint64) *pb.Version {
-	return (&versionReader{rows: rows}).read(version)
+// ReadVersion is nil for one that is forgotten.
+func ReadVersion(rows *tables.Reader, version uint64) *pb.Version {
+	return (&VersionReader{Rows: rows}).Read(version)
 }
 
-// changesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
+// ChangesFrom yields changes with their versions, up to a version. They come in the order of (version, path), and begin
 // at a key of that form. Each is valid until the next, and so is its path.
-func changesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
+func ChangesFrom(rows *tables.Reader, from []byte, upTo uint64) iter.Seq2[uint64, *pb.Changed] {
 	return func(yield func(uint64, *pb.Changed) bool) {
 		cursor := rows.Scan(from, tables.After(schema.TableKey(schema.Versions)))
 		defer cursor.Close()
 		r := &changeReader{rows: rows, from: from, upTo: upTo}
 		for more := true; more && cursor.Valid(); cursor.Next() {
-			if key := cursor.Key(); isHistory(key) {
+			if key := cursor.Key(); IsHistory(key) {
 				more = r.yieldHistory(cursor.Value(), schema.NumberOf(key), yield) && schema.NumberOf(key) < upTo
 			} else {
 				more = schema.NumberOf(key) <= upTo && yield(schema.NumberOf(key), r.readRow(cursor))
@@ -224,4 +211,10 @@ func (r *changeReader) readRow(cursor *tables.Cursor) *pb.Changed {
 	changed := r.decode(cursor.Value())
 	changed.Path = string(cursor.Key()[schema.NumberedBytes:])
 	return changed
+}
+
+// UndisposedIn visits the changes in the History under a cursor that expiry has not passed, with their versions.
+func UndisposedIn(rows *tables.Reader, h *pb.Header, history *tables.Cursor, visit func(uint64, *pb.Changed) bool) {
+	r := &changeReader{rows: rows, from: FirstUndisposed(h), upTo: schema.Never}
+	r.yieldHistory(bytes.Clone(history.Value()), schema.NumberOf(history.Key()), visit)
 }

@@ -1,4 +1,4 @@
-package namespace
+package tree
 
 import (
 	"bytes"
@@ -17,27 +17,27 @@ import (
 // says in which versions they died. A read of an old version thus takes at most one row more.
 const (
 	maxInlineFileBytes = 512
-	// maxEarlierBytes hold about a dozen lifetimes. Then a dead file gets a row, and takes that list with it.
-	maxEarlierBytes = 32
+	// MaxEarlierBytes hold about a dozen lifetimes. Then a dead file gets a row, and takes that list with it.
+	MaxEarlierBytes = 32
 )
 
 // mayLieInline reports whether a file that the head has just overwritten can do without a row. One that a snapshot has will need
 // a row anyway, and is the likeliest to be read. A staged commit reads its base while the head's history is not yet saved.
-func (s step) mayLieInline(dead *pb.File) bool {
+func (s *Step) mayLieInline(dead *pb.File) bool {
 	return s.Header.Level >= level.One && s.Header.StagedCommit == nil && len(s.unsaved.Versions) > 0 &&
-		len(dead.Earlier) < maxEarlierBytes && !s.pins.readerHas(dead.Birth, s.Header.Head) && dead.SizeVT() <= maxInlineFileBytes
+		len(dead.Earlier) < MaxEarlierBytes && !s.pins.readerHas(dead.Birth, s.Header.Head) && dead.SizeVT() <= maxInlineFileBytes
 }
 
 // buryInline lists the head's change to a path with the file that it has overwritten.
-func (s step) buryInline(path string, dead, successor *pb.File) {
+func (s *Step) buryInline(path string, dead, successor *pb.File) {
 	earlier := dead.Earlier
-	successor.Earlier = binary.AppendUvarint(s.arena.Bytes(binary.MaxVarintLen64 + len(earlier))[:0], s.Header.Head-dead.Birth)
+	successor.Earlier = binary.AppendUvarint(s.Arena.Bytes(binary.MaxVarintLen64 + len(earlier))[:0], s.Header.Head-dead.Birth)
 	if !disposedOf(s.Header, dead.Birth, path) {
 		successor.Earlier = append(successor.Earlier, earlier...)
 	}
-	changed := s.arena.Changed.New()
+	changed := s.Arena.Changed.New()
 	dead.Earlier = nil
-	changed.Birth, changed.File = dead.Birth, s.arena.Bytes(dead.SizeVT())
+	changed.Birth, changed.File = dead.Birth, s.Arena.Bytes(dead.SizeVT())
 	_, err := dead.MarshalToSizedBufferVT(changed.File)
 	s.Rows.Fail(err)
 	s.addChange(s.Header.Head, path, changed)
@@ -49,14 +49,14 @@ func disposedOf(h *pb.Header, version uint64, path string) bool {
 }
 
 // deadFile returns the file that a path had at this version, if that has since died. living is what the table of files has there, or nil.
-func (t tree) deadFile(path string, living *pb.File) *pb.File {
-	if t.at == t.header.Head {
+func (t Tree) deadFile(path string, living *pb.File) *pb.File {
+	if t.Version == t.Header.Head {
 		return nil
 	}
 	if file := t.inlineBefore(path, living); file != nil {
 		return file
 	}
-	dead := t.rows.Scan(schema.DeadFileKey(path, t.at+1), schema.AfterDeadFiles(path))
+	dead := t.Rows.Scan(schema.DeadFileKey(path, t.Version+1), schema.AfterDeadFiles(path))
 	defer dead.Close()
 	if !dead.Valid() {
 		return nil
@@ -65,18 +65,18 @@ func (t tree) deadFile(path string, living *pb.File) *pb.File {
 }
 
 // fileOrEarlier returns the file under a cursor, or if that came after this version, what inlineBefore finds.
-func (t tree) fileOrEarlier(path string, cursor *tables.Cursor) *pb.File {
+func (t Tree) fileOrEarlier(path string, cursor *tables.Cursor) *pb.File {
 	file := &pb.File{}
-	if cursor.Read(file); file.Birth > t.at {
+	if cursor.Read(file); file.Birth > t.Version {
 		return t.inlineBefore(path, file)
 	}
 	return file
 }
 
 // inlineBefore returns the file that a path had at this version, if a later one, which may be nil, leads to it.
-func (t tree) inlineBefore(path string, later *pb.File) *pb.File {
+func (t Tree) inlineBefore(path string, later *pb.File) *pb.File {
 	for birth, death := range earlierLives(later) {
-		if birth <= t.at {
+		if birth <= t.Version {
 			return t.inlineFile(path, birth, death)
 		}
 	}
@@ -96,15 +96,15 @@ func earlierLives(file *pb.File) iter.Seq2[uint64, uint64] {
 	}
 }
 
-func (t tree) inlineFile(path string, birth, death uint64) *pb.File {
-	if disposedOf(t.header, death, path) {
+func (t Tree) inlineFile(path string, birth, death uint64) *pb.File {
+	if disposedOf(t.Header, death, path) {
 		return nil
 	}
-	for _, changed := range changesFrom(t.rows, schema.NumberTextKey(schema.Versions, death, path), death) {
+	for _, changed := range ChangesFrom(t.Rows, schema.NumberTextKey(schema.Versions, death, path), death) {
 		if file := (&pb.File{}); changed.Path == path && file.UnmarshalVT(changed.File) == nil && file.Birth == birth {
 			return file
 		}
 	}
-	t.rows.Fail(fmt.Errorf("the history of version %d lacks the file that died at %q", death, path))
+	t.Rows.Fail(fmt.Errorf("the history of version %d lacks the file that died at %q", death, path))
 	return nil
 }

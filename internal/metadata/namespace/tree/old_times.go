@@ -1,4 +1,4 @@
-package namespace
+package tree
 
 import (
 	"math"
@@ -11,10 +11,10 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// The versions that format 2.10 made note no setbacks, so lastMadeBy can be misled among them. An entry cannot read them all, but
+// The versions that format 2.10 made note no setbacks, so LastMadeBy can be misled among them. An entry cannot read them all, but
 // queries can, a page at a time. So a gateway has a date checked first, and gives the version's number in place of a doubtful one.
 
-const stretchVersions = 1024
+const StretchVersions = 1024
 
 // OldTimes is what one replica has read of those versions' times, which never change. It is safe for concurrent use.
 type OldTimes struct{ known atomic.Pointer[[]stretch] }
@@ -26,10 +26,10 @@ type stretch struct {
 }
 
 // check returns the newest version that was made by a moment, if it is an old one and an earlier version has a later time.
-// Else it returns 0, and lastMadeBy is right however the head and retention move.
+// Else it returns 0, and LastMadeBy is right however the head and retention move.
 func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found uint64, err error) {
-	first, versions := firstCommit(h), &versionReader{rows: rows}
-	halved, _ := lastMadeBy(rows, h, unixMs) // Even that it finds none may be wrong.
+	first, versions := firstCommit(h), &VersionReader{Rows: rows}
+	halved, _ := LastMadeBy(rows, h, unixMs) // Even that it finds none may be wrong.
 	last := lastUnnoted(versions, h, max(halved, first))
 	if last == 0 {
 		return 0, nil
@@ -48,7 +48,7 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 			passed = true
 		case s.latestMs > unixMs:
 			for ordinal := max(s.first, first); ordinal <= s.last; ordinal++ {
-				if version := schema.VersionAt(h, ordinal); versions.read(version).GetUnixMs() > unixMs {
+				if version := schema.VersionAt(h, ordinal); versions.Read(version).GetUnixMs() > unixMs {
 					passed = true
 				} else if passed {
 					found = version
@@ -63,12 +63,12 @@ func (o *OldTimes) check(rows *tables.Reader, h *pb.Header, unixMs int64) (found
 
 // lastUnnoted returns the last version that may be an old one, or 0 if that is before `from`. The first that followed
 // them counts as a setback, and is the earliest.
-func lastUnnoted(versions *versionReader, h *pb.Header, from uint64) uint64 {
+func lastUnnoted(versions *VersionReader, h *pb.Header, from uint64) uint64 {
 	if h.HeadUnixMs == 0 {
 		return h.Head
 	}
 	for setback := h.LastSetback; setback > from; {
-		previous := versions.read(setback).GetPreviousSetback()
+		previous := versions.Read(setback).GetPreviousSetback()
 		if previous == 0 {
 			return schema.VersionsBack(h, setback, 1)
 		}
@@ -78,7 +78,7 @@ func lastUnnoted(versions *versionReader, h *pb.Header, from uint64) uint64 {
 }
 
 // readUpTo goes on from where earlier queries ended, for as long as a page may take. It counts in ordinals.
-func (o *OldTimes) readUpTo(versions *versionReader, h *pb.Header, first, last uint64) ([]stretch, error) {
+func (o *OldTimes) readUpTo(versions *VersionReader, h *pb.Header, first, last uint64) ([]stretch, error) {
 	var stretches []stretch
 	known := o.known.Load()
 	// What is kept has no gap. It may have been begun for a later query than this, by which more versions had expired.
@@ -89,15 +89,15 @@ func (o *OldTimes) readUpTo(versions *versionReader, h *pb.Header, first, last u
 	if first > last {
 		return stretches, nil
 	}
-	for more := true; more; more = first <= last && !schema.PageIsSpent(versions.rows) {
-		s := stretch{first: first, last: min(first+stretchVersions-1, last), earliestMs: math.MaxInt64, latestMs: math.MinInt64}
+	for more := true; more; more = first <= last && !schema.PageIsSpent(versions.Rows) {
+		s := stretch{first: first, last: min(first+StretchVersions-1, last), earliestMs: math.MaxInt64, latestMs: math.MinInt64}
 		for ; first <= s.last; first++ {
-			unixMs := versions.read(schema.VersionAt(h, first)).GetUnixMs()
+			unixMs := versions.Read(schema.VersionAt(h, first)).GetUnixMs()
 			s.earliestMs, s.latestMs = min(s.earliestMs, unixMs), max(s.latestMs, unixMs)
 		}
 		stretches = append(stretches, s)
 	}
-	if versions.rows.Err() == nil {
+	if versions.Rows.Err() == nil {
 		o.known.CompareAndSwap(known, &stretches)
 	}
 	if first <= last {

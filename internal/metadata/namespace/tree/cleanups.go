@@ -1,4 +1,4 @@
-package namespace
+package tree
 
 import (
 	"bytes"
@@ -9,22 +9,22 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// collectionDueMs returns the logged time from which Advance has something to collect.
-func collectionDueMs(h *pb.Header) uint64 {
+// ExpiryDueMs returns the logged time from which Expire or DoCleanups has something to do.
+func ExpiryDueMs(h *pb.Header) uint64 {
 	switch {
-	case h.CleanupsDone < h.CleanupsMade || h.FatesForgotten < h.FatesOld,
+	case h.CleanupsDone < h.CleanupsMade,
 		h.Oldest > h.Origin && !bytes.Equal(h.DisposedTo, schema.NumberKey(schema.Versions, h.Oldest+1)),
 		h.Oldest > h.Origin && !bytes.Equal(h.ForgottenTo, schema.NumberKey(schema.Versions, h.Oldest)),
 		h.Oldest > h.Origin && !bytes.Equal(h.UntracedTo, firstUsefulTrace(h)):
 		return 0
 	case h.Oldest < expiryLimit(h):
-		return min(h.NextExpiryMs, keysDueMs(h))
+		return h.NextExpiryMs
 	}
-	return keysDueMs(h)
+	return schema.Never
 }
 
 // sweep visits a piece's worth of the rows between two keys, and returns where to go on.
-func (s step) sweep(from, to []byte, visit func(*tables.Cursor)) []byte {
+func (s *Step) sweep(from, to []byte, visit func(*tables.Cursor)) []byte {
 	b, rows := s.Budget(), s.Rows.Scan(from, to)
 	defer rows.Close()
 	for n := 0; rows.Valid(); n++ {
@@ -37,10 +37,10 @@ func (s step) sweep(from, to []byte, visit func(*tables.Cursor)) []byte {
 	return to
 }
 
-// addCleanup queues the rows under a prefix, if there are any, to be let go. No more may be added to them.
-func (s step) addCleanup(prefix []byte) { s.addRangeCleanup(prefix, tables.After(prefix)) }
+// AddCleanup queues the rows under a prefix, if there are any, to be let go. No more may be added to them.
+func (s *Step) AddCleanup(prefix []byte) { s.addRangeCleanup(prefix, tables.After(prefix)) }
 
-func (s step) addRangeCleanup(from, to []byte) {
+func (s *Step) addRangeCleanup(from, to []byte) {
 	rows := s.Rows.Scan(from, to)
 	defer rows.Close()
 	if rows.Valid() {
@@ -49,7 +49,8 @@ func (s step) addRangeCleanup(from, to []byte) {
 	}
 }
 
-func (s step) doCleanups() {
+// DoCleanups lets go of a piece of the rows that are queued for that.
+func (s *Step) DoCleanups() {
 	for h, b := s.Header, s.Budget(); h.CleanupsDone < h.CleanupsMade && !b.Spent(); h.CleanupsDone++ {
 		key, cleanup := schema.NumberKey(schema.Cleanups, h.CleanupsDone), &pb.Cleanup{}
 		if !s.Rows.Get(key, cleanup) {
@@ -64,7 +65,7 @@ func (s step) doCleanups() {
 	}
 }
 
-func (s step) letGo(row *tables.Cursor) {
+func (s *Step) letGo(row *tables.Cursor) {
 	key := bytes.Clone(row.Key())
 	if key[0] == schema.Kept {
 		s.dispose(schema.NumberOf(key), (&changeReader{rows: s.Rows}).readRow(row), true)

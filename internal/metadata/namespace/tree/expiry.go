@@ -1,4 +1,4 @@
-package namespace
+package tree
 
 import (
 	"bytes"
@@ -43,21 +43,21 @@ func expiryBefore(h *pb.Header, version uint64) uint64 {
 // historyAfterOldest returns the key from which the first row is the next version's History. Below level 2, at a gap, it may be one of its changes.
 func historyAfterOldest(h *pb.Header) []byte {
 	if h.Level < level.Two {
-		return historyKey(h.Oldest + 1)
+		return HistoryKey(h.Oldest + 1)
 	}
-	return historyKey(schema.VersionAfter(h, h.Oldest))
+	return HistoryKey(schema.VersionAfter(h, h.Oldest))
 }
 
-// countOlder returns how many versions before the head retention covers. Below level 2 it counts those of gaps too.
-func countOlder(h *pb.Header) uint64 {
+// CountOlder returns how many versions before the head retention covers. Below level 2 it counts those of gaps too.
+func CountOlder(h *pb.Header) uint64 {
 	if h.Level < level.Two {
 		return h.Head - h.Oldest
 	}
 	return schema.OrdinalOf(h, h.Head) - schema.OrdinalOf(h, h.Oldest)
 }
 
-// expire lets old versions go. Its cost follows the changes that they made, not the size of the tree.
-func (s step) expire() {
+// Expire lets old versions go. Its cost follows the changes that they made, not the size of the tree.
+func (s *Step) Expire() {
 	h := s.Header
 	if s.raiseOldest(); h.Oldest == h.Origin || foldsSkipped(h) {
 		return
@@ -70,7 +70,7 @@ func (s step) expire() {
 
 // forget deletes the rows between two keys of one table, and returns where to go on. An empty `from` is the table's start.
 // Each range touches the one before, so the tables merge them.
-func (s step) forget(from, to []byte) []byte {
+func (s *Step) forget(from, to []byte) []byte {
 	if len(from) == 0 {
 		from = to[:1]
 	}
@@ -82,7 +82,7 @@ func (s step) forget(from, to []byte) []byte {
 }
 
 // raiseOldest counts a version's age from when the next took its place, so that any moment within the period can be read.
-func (s step) raiseOldest() {
+func (s *Step) raiseOldest() {
 	h, limit := s.Header, expiryLimit(s.Header)
 	if h.Settings.GetKeepForMs() == 0 {
 		h.Oldest = max(h.Oldest, limit)
@@ -99,14 +99,14 @@ func (s step) raiseOldest() {
 		if h.Oldest = min(limit, schema.NumberOf(rows.Key())); h.Oldest == limit || b.Spent() {
 			return
 		}
-		if rows.Next(); rows.Valid() && !isHistory(rows.Key()) {
+		if rows.Next(); rows.Valid() && !IsHistory(rows.Key()) {
 			rows.Seek(historyAfterOldest(h))
 		}
 	}
 }
 
-// firstUndisposed returns the key of the change at which expiry goes on.
-func firstUndisposed(h *pb.Header) []byte {
+// FirstUndisposed returns the key of the change at which expiry goes on.
+func FirstUndisposed(h *pb.Header) []byte {
 	if len(h.DisposedTo) == 0 {
 		return schema.NumberKey(schema.Versions, 0)
 	}
@@ -114,13 +114,13 @@ func firstUndisposed(h *pb.Header) []byte {
 }
 
 // expireChanges goes on through the changes of the versions up to the oldest, whose dead files no retained version has.
-func (s step) expireChanges() {
+func (s *Step) expireChanges() {
 	h, b, first := s.Header, s.Budget(), true
-	from, end := firstUndisposed(h), schema.NumberKey(schema.Versions, h.Oldest+1)
+	from, end := FirstUndisposed(h), schema.NumberKey(schema.Versions, h.Oldest+1)
 	if bytes.Equal(from, end) {
 		return
 	}
-	for version, changed := range changesFrom(s.Rows, from, h.Oldest) {
+	for version, changed := range ChangesFrom(s.Rows, from, h.Oldest) {
 		if !first && b.Spent() {
 			h.DisposedTo = schema.NumberTextKey(schema.Versions, version, changed.Path)
 			return
@@ -130,7 +130,7 @@ func (s step) expireChanges() {
 			s.disposeInline(version, changed)
 		case changed.Birth != 0:
 			s.dispose(version, changed, false)
-		case s.pins.before(version) && !changed.Deleted: // Only an import lists the deletion of a file that it never had.
+		case s.pins.Before(version) && !changed.Deleted: // Only an import lists the deletion of a file that it never had.
 			s.Batch.PutValue(schema.NumberTextKey(schema.Traces, version, changed.Path), nil)
 		}
 	}
@@ -140,8 +140,8 @@ func (s step) expireChanges() {
 // dispose decides what becomes of a dead file that retention no longer covers. While a pinned version has it, it is kept,
 // and comes here again when the last of those goes. Otherwise its blocks are released. A deletion then stays on as a
 // tombstone while some pin needs to know of it.
-func (s step) dispose(death uint64, dead *pb.Changed, kept bool) {
-	path, isTombstone := dead.Path, dead.Birth == tombstoneBirth
+func (s *Step) dispose(death uint64, dead *pb.Changed, kept bool) {
+	path, isTombstone := dead.Path, dead.Birth == TombstoneBirth
 	keep := func(row *pb.Changed) {
 		row.Path = ""
 		s.Batch.Put(schema.NumberTextKey(schema.Kept, death, path), row)
@@ -157,24 +157,24 @@ func (s step) dispose(death uint64, dead *pb.Changed, kept bool) {
 	}
 	if dead.Deleted && s.pins.needDeletion(dead.Created, death) {
 		if !isTombstone {
-			s.Batch.Put(schema.DeadFileKey(path, death), &pb.File{Birth: tombstoneBirth})
-			keep(&pb.Changed{Birth: tombstoneBirth, Deleted: true, Created: dead.Created})
+			s.Batch.Put(schema.DeadFileKey(path, death), &pb.File{Birth: TombstoneBirth})
+			keep(&pb.Changed{Birth: TombstoneBirth, Deleted: true, Created: dead.Created})
 		}
 		return
 	}
 	if s.Batch.Delete(schema.DeadFileKey(path, death)); kept {
 		s.Batch.Delete(schema.NumberTextKey(schema.Kept, death, path))
 	}
-	if dead.Deleted && s.pins.before(dead.Created) {
+	if dead.Deleted && s.pins.Before(dead.Created) {
 		s.Batch.Delete(schema.NumberTextKey(schema.Traces, dead.Created, path))
 		s.noteDeletion(path, death)
 	}
 }
 
 // disposeInline gives the file a row after all, if its version has been pinned since it died.
-func (s step) disposeInline(death uint64, changed *pb.Changed) {
-	file := s.arena.Files.New()
-	s.Rows.Fail(s.arena.Unmarshal(file, changed.File))
+func (s *Step) disposeInline(death uint64, changed *pb.Changed) {
+	file := s.Arena.Files.New()
+	s.Rows.Fail(s.Arena.Unmarshal(file, changed.File))
 	if !s.pins.covers(file.Birth, death) {
 		s.Header.HistoricalBytes -= file.Size
 		s.blocks.Release(file)
@@ -184,7 +184,7 @@ func (s step) disposeInline(death uint64, changed *pb.Changed) {
 	s.Batch.Put(schema.NumberTextKey(schema.Kept, death, changed.Path), s.describeDeath(file, false))
 }
 
-func (s step) releaseDead(death uint64, dead *pb.Changed) {
+func (s *Step) releaseDead(death uint64, dead *pb.Changed) {
 	s.Header.HistoricalBytes -= dead.Size
 	for hash := range slices.Chunk(dead.Hashes, sha256.Size) {
 		s.blocks.ReleaseBlock(hash)
@@ -196,4 +196,9 @@ func (s step) releaseDead(death uint64, dead *pb.Changed) {
 		}
 		s.blocks.Release(file)
 	}
+}
+
+// foldsSkipped holds while the changes of versions that an import has skipped are still being written. Expiry must wait for them.
+func foldsSkipped(h *pb.Header) bool {
+	return h.Mirror != nil && h.StagedCommit.GetVersion() == h.Oldest
 }

@@ -1,4 +1,4 @@
-package namespace
+package tree
 
 import (
 	"bytes"
@@ -15,9 +15,9 @@ import (
 // maxRecentChanges bounds the changes that are gathered in memory to spare a walk of the tree.
 const maxRecentChanges = 50_000
 
-// walk visits, in order, every path under a prefix that has a row which could matter to its tree.
-type walk struct {
-	tree
+// Walk visits, in order, every path under a prefix that has a row which could matter to its tree.
+type Walk struct {
+	Tree
 	prefix       string
 	intents      []*tables.Cursor // one for each layer
 	living, dead *tables.Cursor
@@ -28,28 +28,30 @@ type walk struct {
 	recent   []string
 }
 
-func (t tree) walk(prefix, from string) *walk {
-	w := &walk{tree: t, prefix: prefix}
+// Walk begins at a path. The caller must close it.
+func (t Tree) Walk(prefix, from string) *Walk {
+	w := &Walk{Tree: t, prefix: prefix}
 	scan := func(key func(string) []byte) *tables.Cursor {
-		return t.rows.Scan(key(max(prefix, from)), tables.After(key(prefix)))
+		return t.Rows.Scan(key(max(prefix, from)), tables.After(key(prefix)))
 	}
 	if from > prefix && !strings.HasPrefix(from, prefix) {
 		from = string(tables.After([]byte(prefix)))
 	}
 	w.living = scan(func(path string) []byte { return schema.TextKey(schema.Files, path) })
-	for _, l := range t.layers {
-		w.intents = append(w.intents, scan(func(path string) []byte { return schema.NumberTextKey(schema.Intents, l.lease, path) }))
+	for _, l := range t.Layers {
+		w.intents = append(w.intents, scan(func(path string) []byte { return schema.NumberTextKey(schema.Intents, l.Lease, path) }))
 	}
-	if t.at < t.header.Head {
+	if t.Version < t.Header.Head {
 		w.dead = scan(func(path string) []byte { return schema.TextKey(schema.DeadFiles, path) })
-		if changes := t.header.Changes - t.changesTo(t.at); changes <= maxRecentChanges && !t.withTombstones {
+		if changes := t.Header.Changes - t.changesTo(t.Version); changes <= maxRecentChanges && !t.WithTombstones {
 			w.patience = 1 + int(changes)/4
 		}
 	}
 	return w
 }
 
-func (w *walk) close() {
+// Close ends its cursors.
+func (w *Walk) Close() {
 	for _, cursor := range append(w.intents, w.living, w.dead) {
 		if cursor != nil {
 			cursor.Close()
@@ -57,11 +59,11 @@ func (w *walk) close() {
 	}
 }
 
-// skipTo moves on to the first path at or after the given one.
-func (w *walk) skipTo(path string) {
+// SkipTo moves on to the first path at or after the given one.
+func (w *Walk) SkipTo(path string) {
 	w.living.Seek(schema.TextKey(schema.Files, path))
 	for i, cursor := range w.intents {
-		cursor.Seek(schema.NumberTextKey(schema.Intents, w.layers[i].lease, path))
+		cursor.Seek(schema.NumberTextKey(schema.Intents, w.Layers[i].Lease, path))
 	}
 	if w.dead != nil {
 		w.dead.Seek(schema.TextKey(schema.DeadFiles, path))
@@ -70,7 +72,8 @@ func (w *walk) skipTo(path string) {
 	w.recent = w.recent[first:]
 }
 
-func pathOf(cursor *tables.Cursor, before, after int) string {
+// PathOf returns the key under a cursor without so many bytes at each end, or "" past the last.
+func PathOf(cursor *tables.Cursor, before, after int) string {
 	if !cursor.Valid() {
 		return ""
 	}
@@ -78,9 +81,9 @@ func pathOf(cursor *tables.Cursor, before, after int) string {
 	return string(key[before : len(key)-after])
 }
 
-func (w *walk) deadPath() string {
+func (w *Walk) deadPath() string {
 	if w.dead != nil {
-		return pathOf(w.dead, 1, schema.DeathBytes)
+		return PathOf(w.dead, 1, schema.DeathBytes)
 	}
 	if len(w.recent) > 0 {
 		return w.recent[0]
@@ -96,30 +99,30 @@ func least(a, b string) string {
 	return a
 }
 
-// peek returns the next path, or "" at the end.
-func (w *walk) peek() string {
-	path := least(pathOf(w.living, 1, 0), w.deadPath())
+// Peek returns the next path, or "" at the end.
+func (w *Walk) Peek() string {
+	path := least(PathOf(w.living, 1, 0), w.deadPath())
 	for _, cursor := range w.intents {
-		path = least(path, pathOf(cursor, schema.NumberedBytes, 0))
+		path = least(path, PathOf(cursor, schema.NumberedBytes, 0))
 	}
 	return path
 }
 
-// take passes a path, which is not beyond the next, and returns its file, or nil if it has none in this tree.
-func (w *walk) take(path string) (file *pb.File) {
+// Take passes a path, which is not beyond the next, and returns its file, or nil if it has none in this tree.
+func (w *Walk) Take(path string) (file *pb.File) {
 	decided := false
 	for i, cursor := range w.intents {
-		if pathOf(cursor, schema.NumberedBytes, 0) == path {
+		if PathOf(cursor, schema.NumberedBytes, 0) == path {
 			if intent := (&pb.Intent{}); !decided {
 				cursor.Read(intent)
-				if decided = w.layers[i].has(intent); decided {
-					file = w.layers[i].file(intent)
+				if decided = w.Layers[i].Has(intent); decided {
+					file = w.Layers[i].File(intent)
 				}
 			}
 			cursor.Next()
 		}
 	}
-	if pathOf(w.living, 1, 0) == path {
+	if PathOf(w.living, 1, 0) == path {
 		if !decided {
 			file = w.fileOrEarlier(path, w.living)
 			decided = file != nil
@@ -134,7 +137,7 @@ func (w *walk) take(path string) (file *pb.File) {
 	return file
 }
 
-func (w *walk) takeDead(path string, decided bool) (file *pb.File) {
+func (w *Walk) takeDead(path string, decided bool) (file *pb.File) {
 	if w.dead == nil {
 		if w.recent = w.recent[1:]; !decided {
 			file = w.deadFile(path, nil)
@@ -142,14 +145,14 @@ func (w *walk) takeDead(path string, decided bool) (file *pb.File) {
 		return file
 	}
 	if !decided {
-		if w.dead.Seek(schema.DeadFileKey(path, w.at+1)); w.deadPath() == path {
+		if w.dead.Seek(schema.DeadFileKey(path, w.Version+1)); w.deadPath() == path {
 			file = w.fileOrEarlier(path, w.dead)
 		}
 	}
 	w.dead.Seek(schema.AfterDeadFiles(path))
 	if !decided && file == nil && w.patience > 0 {
 		if w.patience--; w.patience == 0 {
-			if recent, few := w.changedPaths(w.at, w.header.Head, w.prefix, path+"\x00"); few {
+			if recent, few := w.changedPaths(w.Version, w.Header.Head, w.prefix, path+"\x00"); few {
 				w.dead.Close()
 				w.dead, w.recent = nil, recent
 			}
@@ -161,8 +164,8 @@ func (w *walk) takeDead(path string, decided bool) (file *pb.File) {
 // changedPaths returns, in order, paths that include all where two retained versions differ, unless they
 // are too many: the ones under a prefix, from one on. It lacks those that a staged commit has yet to
 // move into the tables.
-func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []string, few bool) {
-	if covered := max(after, t.header.Oldest); covered < upTo && t.changesTo(upTo)-t.changesTo(covered) > maxRecentChanges {
+func (t Tree) changedPaths(after, upTo uint64, prefix, from string) (paths []string, few bool) {
+	if covered := max(after, t.Header.Oldest); covered < upTo && t.changesTo(upTo)-t.changesTo(covered) > maxRecentChanges {
 		return nil, false
 	}
 	found, seen := map[string]struct{}{}, 0
@@ -173,14 +176,14 @@ func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 		return seen <= maxRecentChanges
 	}
 	for _, table := range []byte{schema.Traces, schema.Kept} {
-		expired := t.rows.Scan(schema.NumberKey(table, after+1), schema.NumberKey(table, upTo+1))
-		for expired.Valid() && note(pathOf(expired, schema.NumberedBytes, 0)) {
+		expired := t.Rows.Scan(schema.NumberKey(table, after+1), schema.NumberKey(table, upTo+1))
+		for expired.Valid() && note(PathOf(expired, schema.NumberedBytes, 0)) {
 			expired.Next()
 		}
 		expired.Close()
 	}
-	first := slices.MaxFunc([][]byte{schema.NumberKey(schema.Versions, after+1), t.header.DisposedTo}, bytes.Compare)
-	for _, changed := range changesFrom(t.rows, first, upTo) {
+	first := slices.MaxFunc([][]byte{schema.NumberKey(schema.Versions, after+1), t.Header.DisposedTo}, bytes.Compare)
+	for _, changed := range ChangesFrom(t.Rows, first, upTo) {
 		if !note(changed.Path) {
 			break
 		}
@@ -188,49 +191,49 @@ func (t tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 	return slices.Sorted(maps.Keys(found)), seen <= maxRecentChanges
 }
 
-// compare visits in order, from a path on, every path under a prefix where two trees may differ, with the
+// Compare visits in order, from a path on, every path under a prefix where two trees may differ, with the
 // file of each, for as long as visit returns true. Its cost follows the changes between them if those
 // are few, and otherwise the size of the trees.
-func compare(a, b tree, prefix, from string, visit func(path string, inA, inB *pb.File) bool) {
+func Compare(a, b Tree, prefix, from string, visit func(path string, inA, inB *pb.File) bool) {
 	paths, few := differing(a, b, prefix, from)
 	for _, path := range paths {
-		if !visit(path, a.file(path), b.file(path)) {
+		if !visit(path, a.File(path), b.File(path)) {
 			return
 		}
 	}
 	if !few {
-		walkBoth(a, b, prefix, from, visit)
+		WalkBoth(a, b, prefix, from, visit)
 	}
 }
 
-// walkBoth is compare at the cost of the trees' size. It also visits the paths where they are the same.
-func walkBoth(a, b tree, prefix, from string, visit func(path string, inA, inB *pb.File) bool) {
-	walkA, walkB := a.walk(prefix, from), b.walk(prefix, from)
-	defer walkA.close()
-	defer walkB.close()
+// WalkBoth is compare at the cost of the trees' size. It also visits the paths where they are the same.
+func WalkBoth(a, b Tree, prefix, from string, visit func(path string, inA, inB *pb.File) bool) {
+	walkA, walkB := a.Walk(prefix, from), b.Walk(prefix, from)
+	defer walkA.Close()
+	defer walkB.Close()
 	for {
-		path := least(walkA.peek(), walkB.peek())
-		if path == "" || !visit(path, walkA.take(path), walkB.take(path)) {
+		path := least(walkA.Peek(), walkB.Peek())
+		if path == "" || !visit(path, walkA.Take(path), walkB.Take(path)) {
 			return
 		}
 	}
 }
 
 // differing returns the paths that have changed between two trees' versions or have an intent in either.
-func differing(a, b tree, prefix, from string) (paths []string, few bool) {
-	after, upTo := min(a.at, b.at), max(a.at, b.at)
+func differing(a, b Tree, prefix, from string) (paths []string, few bool) {
+	after, upTo := min(a.Version, b.Version), max(a.Version, b.Version)
 	changed, few := a.changedPaths(after, upTo, prefix, from)
 	if !few {
 		return nil, false
 	}
-	for _, l := range slices.Concat(a.layers, b.layers) {
-		if l.birth <= after {
+	for _, l := range slices.Concat(a.Layers, b.Layers) {
+		if l.Birth <= after {
 			continue // It lies under both.
 		}
-		intents := a.rows.ScanPrefix(schema.NumberTextKey(schema.Intents, l.lease, prefix))
-		intents.Seek(schema.NumberTextKey(schema.Intents, l.lease, from))
+		intents := a.Rows.ScanPrefix(schema.NumberTextKey(schema.Intents, l.Lease, prefix))
+		intents.Seek(schema.NumberTextKey(schema.Intents, l.Lease, from))
 		for ; intents.Valid() && len(paths) <= maxRecentChanges; intents.Next() {
-			paths = append(paths, pathOf(intents, schema.NumberedBytes, 0))
+			paths = append(paths, PathOf(intents, schema.NumberedBytes, 0))
 		}
 		if intents.Close(); len(paths) > maxRecentChanges {
 			return nil, false
@@ -241,8 +244,8 @@ func differing(a, b tree, prefix, from string) (paths []string, few bool) {
 	return slices.Compact(paths), true
 }
 
-// sameContent reports whether two files, either of which may be nil, hold the same.
-func sameContent(a, b *pb.File) bool {
+// SameContent reports whether two files, either of which may be nil, hold the same.
+func SameContent(a, b *pb.File) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
@@ -252,4 +255,24 @@ func sameContent(a, b *pb.File) bool {
 
 func sameBytes(a, b *pb.File) bool {
 	return slices.EqualFunc(a.Blocks, b.Blocks, func(x, y *blockpb.Block) bool { return bytes.Equal(x.Sha256, y.Sha256) })
+}
+
+// WalkAllPaths also visits the paths that have only dead files.
+func (t Tree) WalkAllPaths(prefix, from string) *Walk {
+	t.WithTombstones = true
+	w := t.Walk(prefix, from)
+	if w.dead == nil {
+		w.dead = t.Rows.Scan(schema.TextKey(schema.DeadFiles, prefix), tables.After(schema.TextKey(schema.DeadFiles, prefix)))
+		w.dead.Seek(schema.TextKey(schema.DeadFiles, max(prefix, from)))
+	}
+	return w
+}
+
+// IsEmpty reports whether the head, with no intents over it, has no file under a folder.
+func (t Tree) IsEmpty(folder string) bool { return t.First(folder) == "" }
+
+func (t Tree) First(folder string) (path string) {
+	w := t.Walk(folder, "")
+	defer w.Close()
+	return w.Peek()
 }

@@ -1,4 +1,4 @@
-package namespace
+package tree
 
 import (
 	"cmp"
@@ -10,13 +10,14 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
-// pins mirrors the table of pins, which every dead file is held against.
-type pins struct {
+// Pins mirrors the table of pins, which every dead file is held against.
+type Pins struct {
 	// Every base is also among the versions, and so is each that is pinned only to be read, as by a snapshot.
 	versions, bases, read sets.Ordered
 }
 
-func loadPins(rows *tables.Reader) (p pins) {
+// LoadPins resumes from the rows.
+func LoadPins(rows *tables.Reader) (p Pins) {
 	cursor := rows.ScanPrefix(schema.TableKey(schema.Pins))
 	defer cursor.Close()
 	for ; cursor.Valid(); cursor.Next() {
@@ -27,39 +28,39 @@ func loadPins(rows *tables.Reader) (p pins) {
 	return p
 }
 
-func (p *pins) note(version uint64, pin *pb.Pin) {
+func (p *Pins) note(version uint64, pin *pb.Pin) {
 	p.versions.Set(sets.Rank{Value: version}, pin.Count > 0)
 	p.bases.Set(sets.Rank{Value: version}, pin.Bases > 0)
 	p.read.Set(sets.Rank{Value: version}, pin.Count > pin.Bases)
 }
 
 // covers reports whether some pinned version has a file of that birth and death.
-func (p *pins) covers(birth, death uint64) bool { return p.versions.FirstFrom(birth) < death }
+func (p *Pins) covers(birth, death uint64) bool { return p.versions.FirstFrom(birth) < death }
 
 // readerHas is covers without the bases of transactions. Those mostly end before their versions would expire.
-func (p *pins) readerHas(birth, death uint64) bool { return p.read.FirstFrom(birth) < death }
+func (p *Pins) readerHas(birth, death uint64) bool { return p.read.FirstFrom(birth) < death }
 
 // needDeletion reports whether a path's deletion must be remembered: a transaction with an older base could conflict
 // with it, or it is what will remove the trace of the path's creation, which a diff between two pins still needs.
-func (p *pins) needDeletion(created, death uint64) bool {
-	return p.bases.FirstFrom(0) < death || p.before(created) && p.covers(created, death)
+func (p *Pins) needDeletion(created, death uint64) bool {
+	return p.bases.FirstFrom(0) < death || p.Before(created) && p.covers(created, death)
 }
 
-// before reports whether some pin is older than a version.
-func (p *pins) before(version uint64) bool { return p.versions.FirstFrom(0) < version }
+// Before reports whether some pin is older than a version.
+func (p *Pins) Before(version uint64) bool { return p.versions.FirstFrom(0) < version }
 
-func (s step) notePin(version uint64, pin *pb.Pin) {
+func (s *Step) notePin(version uint64, pin *pb.Pin) {
 	s.pins.note(version, pin)
-	if s.Header.OldestPin = 0; s.pins.before(schema.Never) {
+	if s.Header.OldestPin = 0; s.pins.Before(schema.Never) {
 		s.Header.OldestPin = s.pins.versions.FirstFrom(0) + 1
 	}
 }
 
-// pin keeps a version that is still retained. It touches no file and no block.
-func (s step) pin(version uint64, base bool) *pb.Pin {
+// Pin keeps a version that is still retained. It touches no file and no block.
+func (s *Step) Pin(version uint64, base bool) *pb.Pin {
 	key, pin := schema.NumberKey(schema.Pins, version), &pb.Pin{}
 	if !s.Rows.Get(key, pin) {
-		pin.Version = cmp.Or(readVersion(s.Rows, version), &pb.Version{})
+		pin.Version = cmp.Or(ReadVersion(s.Rows, version), &pb.Version{})
 		pin.Version.Listed = nil
 	}
 	if pin.Count++; base {
@@ -70,9 +71,9 @@ func (s step) pin(version uint64, base bool) *pb.Pin {
 	return pin
 }
 
-// unpin is the inverse. If retention has passed the version, what was kept for it can be looked at again at leisure. That
+// Unpin is the inverse. If retention has passed the version, what was kept for it can be looked at again at leisure. That
 // is only what died before the next pin, which has every later file that this one had.
-func (s step) unpin(version uint64, base bool) {
+func (s *Step) Unpin(version uint64, base bool) {
 	key, pin := schema.NumberKey(schema.Pins, version), &pb.Pin{}
 	if !s.Rows.Get(key, pin) {
 		s.Rows.Fail(fmt.Errorf("version %d is unpinned more often than it was pinned", version))
