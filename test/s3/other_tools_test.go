@@ -15,7 +15,7 @@ import (
 
 func TestOtherToolsWorkOnFilesFromANativeDoor(t *testing.T) {
 	t.Parallel()
-	if output, err := exec.Command("../../scripts/need-python.sh", "test/s3/testdata/requirements.txt").CombinedOutput(); err != nil {
+	if output, err := exec.Command("../../scripts/need-crt.sh").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	c := start(t)
@@ -69,6 +69,7 @@ func s3cmdSyncsChangesOfEqualSize(l *lab) {
 
 func theCRTReadsAnEmptyFile(l *lab) {
 	l.publish(client.Put("_SUCCESS", client.Bytes(nil)), client.Put("part-0", client.Bytes([]byte("rows"))))
+	l.environment = append(l.environment, "PYTHONPATH=../../.tools/crt")
 	l.run("python/bin/python", "testdata/use_crt.py", l.bucket, l.back, "_SUCCESS", "part-0")
 	wantTree(l.T, l.back, map[string][]byte{"_SUCCESS": {}, "part-0": []byte("rows")})
 }
