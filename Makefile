@@ -11,7 +11,8 @@ install = @tool=.tools/$(notdir $(firstword $(subst @, ,$(1)))); \
 	go version -m $$tool 2>/dev/null | awk '$$1 == "mod" { print $$3 }' | grep -qxF $(lastword $(subst @, ,$(1))) || \
 	{ echo go install $(1); GOBIN="$(CURDIR)/.tools" go install $(1); }
 
-.PHONY: build quick test test-tools histories race-node race-others race-build faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
+.PHONY: test test-build shiftable-build race-build test-tools old-builds test-namespace test-histories test-lab test-packages test-race test-faults test-clusters test-cases
+.PHONY: build quick faults promise-check fuzz simulate mutants ordeal model seeds soak bench scale-bench peers lint alerts proto profile reference demo clean
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null)
 # The profile is not named default.pgo, or each build that a test makes with other flags would compile everything again.
@@ -19,11 +20,6 @@ build:
 	CGO_ENABLED=0 go build -pgo=cmd/varve/cpu.pgo -ldflags '-X github.com/tidewater-imaging/varve/internal/base/build.version=$(VERSION)' -o bin/ ./cmd/varve ./cmd/varve-lab
 
 PACKAGES = $$(go list ./... | grep -Ev "^$$(go list -m)/test(/|$$)")
-BUT_NODE = $$(echo "$(PACKAGES)" | grep -v '/internal/node$$')
-CORES = $(shell getconf _NPROCESSORS_ONLN)
-# These start first, so that the others do not end long before them.
-SLOWEST = ./internal/gateway/commit ./internal/metadata/namespace ./internal/storage/store ./internal/metadata/consensus
-LONGEST = ./test/endtoend ./test/promises ./test/ordeal
 
 # The loop for a developer, with Go alone: vet, the packages' tests but for the slow ones, and whole clusters under faults on simulated time.
 # It leaves out the packages that build programs or run clusters on the real clock. Go repeats only the tests that a change can reach.
@@ -33,48 +29,76 @@ quick:
 	go test -parallel 8 -skip "^($$(grep '^Test' scripts/slow-tests.txt | paste -sd '|' -))$$" $(QUICK_PACKAGES)
 	$(MAKE) --no-print-directory simulate SEEDS=4
 
-# The packages' tests run twice: several at a time, since all at once starve each other, and fewer under the race detector, whose shadow memory
-# for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
-# Even the first time internal/node runs alone: its dozens of clusters share one process, and stall beside the compilers (journal 72).
-# Both take 200 seeds of the namespace's model. It has one goroutine, so its 10,000 are run without the race detector.
-# The tests in test/ start real clusters, so they run last and have the machine to themselves, the longest first. Each package bounds its own
-# clusters, and more than two packages at a time swamp the cores and the disk (journal 286). Some scripts of open bugs overload their clusters on purpose, so those run apart.
-# What comes before them all looks at no clock, and so runs side by side. Spin is installed first, since apt runs one at a time.
+# Each stage is a target that also runs alone. Those with ~ look at no clock, and so make do with the time that the others leave.
+# The others must not starve each other, nor meet the compilers (journals 19, 72, 286 and 353). Spin comes first, and brings a C compiler.
+test:
+	scripts/need-spin.sh && scripts/need-etcd.sh
+	scripts/stages.sh '~lint' '~model' '~old-builds' '~shiftable-build' '~test-namespace' '~test-histories' '~test-lab' \
+		build+test-build+race-build test-packages+test-tools test-race test-faults+test-clusters test-cases
+
+CORES = $(shell nproc)
 # No time-out of `go test` is to end a sound run on a slow host. It is there for the stacks of one that hangs.
 TEST_TIMEOUT ?= 80m
-test:
-	scripts/need-spin.sh
-	$(MAKE) --no-print-directory --output-sync -j build lint model test-tools race-build histories
-	go test -timeout $(TEST_TIMEOUT) ./internal/node
-	go test -timeout $(TEST_TIMEOUT) -p $$((2 + $(CORES) / 8)) -parallel 16 $(SLOWEST) $(BUT_NODE)
-	$(MAKE) --no-print-directory --output-sync -j race-node race-others
-	go test -count=1 -timeout $(TEST_TIMEOUT) -p 2 $(LONGEST) $$(go list ./test/... | grep -v '/test/cases$$')
-	go test -count=1 -timeout $(TEST_TIMEOUT) ./test/cases
+TEST = go test -timeout $(TEST_TIMEOUT)
+NAMESPACE = ./internal/metadata/namespace/...
+LAB = ./lab/mutants/... ./lab/simulation/sweep/...
+# $(call but,PACKAGES,OTHERS) lists the packages that are not among the others.
+but = $$(go list $(1) | grep -vxF "$$(go list $(2))")
+TIMED = $(call but,./...,./test/... $(NAMESPACE) $(LAB))
+RACING = $(call but,./...,./test/... $(NAMESPACE))
 
-test-tools:
-	scripts/need-etcd.sh
+test-build:
+	$(TEST) -run '^$$' $(TIMED) >/dev/null
+
+# It fills the build cache for the tests that move a node's clock, which would each compile everything beside running clusters.
+shiftable-build:
+	mkdir -p bin/_shiftable && go run ./lab/processes/shiftable bin/_shiftable
+
+race-build:
+	$(TEST) -run '^$$' -race $(RACING) >/dev/null
+
+test-tools: alerts
 	scripts/need-python.sh test/s3/testdata/requirements.txt
-	scripts/need-python.sh test/python/testdata/requirements.txt
 	scripts/need-fsspec.sh
 	scripts/need-rclone.sh
-	scripts/need-old-builds.sh
 	scripts/need-chromium.sh
-	$(MAKE) --no-print-directory alerts
 
-histories:
-	GOGC=800 go test -count=1 -timeout $(TEST_TIMEOUT) -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
+old-builds:
+	scripts/need-old-builds.sh
 
-# The clusters of internal/node mostly wait for the clock, so a large machine takes them in several processes.
-RACE = -race -timeout $(TEST_TIMEOUT) -parallel 4
-race-node:
-	scripts/in-parts.sh $$((1 + $(CORES) / 16)) ./internal/node $(RACE)
+# The state machine starts no goroutine, and the race detector makes its tests take over 12 minutes. So it gets the detector's other checks alone.
+test-namespace:
+	$(TEST) $(NAMESPACE)
+	$(TEST) -tags poison -gcflags=all=-d=checkptr $(NAMESPACE)
 
-race-others:
-	go test $(RACE) -p $$((3 + $(CORES) / 16)) $(SLOWEST) $(BUT_NODE)
+test-histories:
+	GOGC=800 $(TEST) -count=1 -run TestRandomHistories ./internal/metadata/namespace -seeds.count 10000
 
-# It fills the build cache with every core, where the run itself would compile with four.
-race-build:
-	go test -race -run '^$$' $(PACKAGES)
+# These compile other programs, and run simulations.
+test-lab:
+	$(TEST) $(LAB)
+
+IN_PARTS = scripts/in-parts.sh $$((2 + $(CORES) / 4))
+test-packages:
+	$(IN_PARTS) '-timeout $(TEST_TIMEOUT) -parallel 8' $(TIMED)
+
+# The detector's shadow memory for hundreds of in-memory disks at once stalls a whole process for seconds (journal 19).
+test-race:
+	scripts/in-memory.sh $(IN_PARTS) '-race -timeout $(TEST_TIMEOUT) -parallel 4' $(RACING)
+
+# The runs under load and random faults keep their data on the real disk, whose syncs take time.
+FAULTS = ./test/promises ./test/faults
+test-faults:
+	$(TEST) -count=1 -p 1 $(FAULTS)
+
+# Each package bounds its own clusters. The longest start first, so that the others do not end long before them.
+LONGEST = ./test/ordeal ./test/endtoend ./test/upgrade ./test/python ./test/healing
+test-clusters:
+	scripts/in-memory.sh $(TEST) -count=1 -p 3 $(LONGEST) $(call but,./test/...,$(FAULTS) ./test/cases)
+
+# Some scripts of open bugs overload their clusters on purpose.
+test-cases:
+	$(TEST) -count=1 ./test/cases
 
 # The tests of healing, one at a time and under the whole of publish.json. LOAD should be at least half of what
 # `varve-lab load workloads/publish.json --find-max` finds on this machine. RUN picks tests by name.

@@ -1,10 +1,24 @@
 #!/usr/bin/env bash
-# Runs one package's tests in PARTS processes side by side, and fails if any of them does.
-# Usage: in-parts.sh PARTS PACKAGE [FLAGS of go test]
+# Runs the packages' tests in processes of at most 40 tests, JOBS at once, and fails if any of them does.
+# One process for hundreds of tests grows to tens of GiB, spends most of its time collecting garbage, and ends long after the rest.
+# Usage: in-parts.sh JOBS 'FLAGS of go test' PACKAGE...
 set -euo pipefail
 
-parts=$1 package=$2
+jobs=$1 flags=$2
 shift 2
-go test "$@" -list . "$package" | grep -E '^(Test|Example|Fuzz)' |
-	awk -v parts="$parts" '{ names[NR % parts] = names[NR % parts] "|" $1 } END { for (part in names) print "^(" substr(names[part], 2) ")$" }' |
-	xargs -P "$parts" -n 1 go test "$@" "$package" -run
+# Each package's names come before its "ok". The parts with the highest numbers go first, so the largest packages begin.
+go test $flags -list . "$@" | awk '
+	/^(Test|Example|Fuzz)[^ ]*$/ { names[count++] = $1; next }
+	/^(\?|Benchmark)/ { next }
+	$1 == "ok" {
+		parts = int((count + 39) / 40)
+		for (part = 0; part < parts; part++) {
+			pattern = names[part]
+			for (i = part + parts; i < count; i += parts) pattern = pattern "|" names[i]
+			print part, $2, "-run=^(" pattern ")$"
+		}
+		count = 0
+		next
+	}
+	{ print > "/dev/stderr" }
+' | sort -s -r -n -k 1,1 | cut -d ' ' -f 2- | xargs -r -P "$jobs" -L 1 go test $flags

@@ -1,0 +1,44 @@
+# 353. A short `make test`
+
+**Problem.** `make test` took 41 minutes on 32 cores, and ended at its first failing stage. So a whole run seldom fitted after the last change, and one run showed one failure.
+
+**What it spent.** Each package was timed by the clock and in CPU-seconds, on eight cores of a busy machine. The first column is therefore an upper bound.
+
+| work | seconds | CPU-seconds | looks at a clock |
+| --- | --- | --- | --- |
+| compiling every test, with the race detector | | 830 | no |
+| the six earlier releases; the linter | | 590; 440 | no |
+| the models | | 1,420 | no |
+| 10,000 histories of the namespace (ten times the cost of 1,000) | | 2,650 | no |
+| the mutants' compile test; the simulation's tests | | 310; 210 | no |
+| the namespace's tests, plain; poisoned | | 195; 204 | no |
+| Python's environments | 125 | 95 | no |
+| `internal/node`, 16 at once | 410 | 1,500 | yes |
+| the other packages, added up | 650 | 450 | yes |
+| under the race detector, 4 at once: `commit`; `consensus`; `store` | 654; 347; 181 | 1,210; 420; 350 | yes |
+| `test/ordeal`, 4 at once | 522 | 2,500 | yes |
+| `test/endtoend`; `test/healing`, 4 at once | 441; 241 | 850; 250 | yes |
+
+So 6,500 CPU-seconds look at no clock, and ran before the rest or among it. The tests that do look at one mostly wait: a cluster of `test/endtoend` uses 0.6 of a core.
+
+**What changed.**
+
+- **Work without a clock runs beneath the rest**, in the kernel's idle class. It takes the time that the waiting tests leave, and gives a core up as soon as one of them wakes.
+- **No process takes more than 40 tests.** A twentieth of `internal/node` took 21 CPU-seconds, and the whole took 1,500 and not 420. Even in the small run, two fifths went to collecting garbage, and a long-lived process has more to scan.
+  `commit` grew to 19 GiB, and under the race detector to 28. The parts of all packages go through one queue, so no single package sets the stage's length.
+- **The namespace's tests run poisoned, and with the pointer checks, but without the race detector**, under which they took over 12 minutes. The state machine starts no goroutine.
+  Its use from several goroutines is still raced in `host`, `commit` and `node`. What is lost is Pebble's own assertions under these tests' keys, which the detector's build turns on.
+- **Most clusters keep their data in memory**, and three such packages run at once. `test/promises`, `test/faults` and `test/cases` keep the real disk, and so do all packages' tests in their plain pass.
+- **The build whose clock can be moved is compiled beforehand.** Four tests of `test/scenarios` each compiled the whole program at once, beside running clusters.
+- **A failing stage no longer ends the run**, which closes with each stage's times and every failure.
+
+**Tried or weighed, and left.**
+
+| idea | finding |
+| --- | --- |
+| `GOGC=400` for `internal/node` under the race detector | 58 CPU-seconds for a twentieth of its tests, against 57 |
+| compiling the mutants without optimisation | 8 CPU-seconds for the namespace, against 12. The whole test takes 310, on spare time |
+| one budget of clusters for the machine, by file locks | Not built. A test that holds a cluster while it waits for its subtests' can wait for ever (entry 286), and with fixed neighbours one run says more about the next |
+| installing the tools side by side | Not needed. Only `test/` uses them, so they install beside the packages' tests |
+
+With fewer than 16 cores, every stage runs in turn and at the usual priority. With under 64 GiB, all data stays on the disk.
