@@ -174,7 +174,7 @@ func voteFromOldDisk() mutant {
 // passOverUnasked has a restarted voter do without a silent one after a time-out, with no word from the notaries.
 func passOverUnasked() mutant {
 	return mutant{"pass-over-on-a-time-out", lostCommit(), []edit{
-		{"internal/metadata/consensus/passover.go", "return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().before(q.noted.last)", "return q == r.inquiry"},
+		{"internal/metadata/consensus/passover.go", "return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().Before(q.noted.Last)", "return q == r.inquiry"},
 	}}
 }
 

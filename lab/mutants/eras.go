@@ -14,13 +14,13 @@ func inCluster(name, test, file, find, with string) clause {
 // eraClauses are those of recovering a group whose majority is gone (rule 11).
 func eraClauses() []clause {
 	return []clause{
-		inFile("heed-a-fenced-notary", "TestAnOldMajorityDecidesNothingOnceItsNotariesAreFenced",
-			"metadata/consensus/refound_notaries.go", "Term: era.FirstTerm(next)", "Term: 0"),
+		without("heed-a-fenced-notary", "TestAnOldMajorityDecidesNothingOnceItsNotariesAreFenced",
+			"notary/fence.go", "Term: era.FirstTerm(next)", "Term: 0 * era.FirstTerm(next)"),
 		inFile("keep-any-tail", "TestAnHeirDropsWhatALaterLeaderHasReplaced",
-			"metadata/consensus/refound_notaries.go", " && noted.term <= remains.LastTerm", ""),
+			"metadata/consensus/refound_notaries.go", " && noted.Term <= remains.LastTerm", ""),
 		inFile("take-a-voters-notary-for-its-log", "TestAVotersNotaryDoesNotHelpToProveThatNothingIsLost",
 			"metadata/consensus/refound_notaries.go", "if set.Strict() && ", "if false && "),
-		inFile("trust-a-notarys-disk", "TestOldNotariesDoNotProveThatNothingIsLost", "metadata/consensus/refound_notaries.go", "proved && !position", "(proved || true) && !position"),
+		inFile("trust-a-notarys-disk", "TestOldNotariesDoNotProveThatNothingIsLost", "metadata/consensus/refound_notaries.go", "proved && !quorum.Position", "(proved || true) && !quorum.Position"),
 		inFile("trust-a-survivors-disk", "TestASurvivorOnAnOldDiskDoesNotSayThatNothingIsLost",
 			"metadata/consensus/refound_notaries.go", " || h.replica(group).unsettled.Load()", ""),
 		inCluster("recover-with-nobody-outside", "TestTwoNodesThatAreEachAloneDoNotBothRecoverTheRoot",

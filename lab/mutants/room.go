@@ -15,7 +15,7 @@ func roomClauses() []clause {
 		inFile("leave-large-jobs-out-of-the-quota", "TestAJobThatIsBeingWrittenIsBoundedOnlyByTheQuota", quota, "+s.leases.uncapped.unstored()", ""),
 		inFile("uncap-whatever-is-abandoned", "TestJobsThatVanishFillTheCapAndNoMore", uncapped, "idle <= s.mostIdleBytes()", "true"),
 		without("go-on-after-discarding-the-floor", "TestAReplicaRecoversAgainIfItsRecoveryMayHaveEndedOnWhatWasDiscarded",
-			"discards.go", "floor.index > r.applied.Load()", "false"),
+			"discards.go", "floor.Index > r.applied.Load()", "false"),
 		without("let-commands-take-the-last-segment", "TestTwoVotersWhoseQueuesFindNoRoomElectALeaderWithoutTheThirdAndLoseNothing",
 			"disk.go", "RoomPatience: roomPatience", "RoomPatience: 0"),
 		inFile("erase-what-a-start-could-not-read", "TestAReadErrorThatAStartMeetsInTheLogErasesNothingAndTheShardsAreBackOnceItPasses",

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 )
 
 // runNotaries lets removals be recorded.
@@ -15,10 +15,10 @@ func (r *rig) runNotaries() {
 	r.t.Cleanup(running.Wait)
 	machines := r.maps.Map().Machines()
 	for _, peer := range machines {
-		config := consensus.NotaryConfig{
+		config := notary.Config{
 			FS: vfs.NewMem(), Dir: "/", Net: r.mesh.Net(peer.Node), Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false },
 		}
-		running.Go(func() { consensus.RunNotary(r.t.Context(), config) })
+		running.Go(func() { notary.Serve(r.t.Context(), config) })
 	}
-	r.eventually("the notaries answer", func() bool { return len(consensus.TryNotaries(r.t.Context(), r.net, machines)) == 0 })
+	r.eventually("the notaries answer", func() bool { return len(notary.Try(r.t.Context(), r.net, machines)) == 0 })
 }

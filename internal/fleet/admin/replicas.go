@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/proto/fleetpb"
@@ -154,7 +155,7 @@ func (f *Fleet) jammedNotaries(ctx context.Context, t turnout) map[transport.Pee
 	}
 	ctx, cancel := context.WithTimeout(ctx, syncPatience)
 	defer cancel()
-	return consensus.TryNotaries(ctx, f.net, notaries)
+	return notary.Try(ctx, f.net, notaries)
 }
 
 // keepsNotaries reports whether a group would have enough voters and notaries to hold what it decides.

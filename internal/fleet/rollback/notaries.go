@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
@@ -41,7 +42,7 @@ func (w *Witness) lookAtNotaries() {
 }
 
 func (w *Witness) serveAsNotary(ctx context.Context) {
-	consensus.RunNotary(ctx, consensus.NotaryConfig{
+	notary.Serve(ctx, notary.Config{
 		FS: w.Syncs, Dir: w.Dir, Net: w.Net, Log: w.Log,
 		MustExist: w.HasRun,
 		Deleted:   func(group uint64) bool { return w.Maps.Map().NamespaceByID(group).GetTombstone() != nil },
@@ -163,7 +164,7 @@ func (w *Witness) findJammed(ctx context.Context, host *consensus.Host) {
 		}
 		notesSent, triedAt = host.NotesSent(), time.Now()
 		trial, cancel := context.WithTimeout(ctx, tryNeededEvery)
-		failures := consensus.TryNotaries(trial, w.Net, append(notariesOfLed(host), jammed...))
+		failures := notary.Try(trial, w.Net, append(notariesOfLed(host), jammed...))
 		cancel()
 		maps.DeleteFunc(failures, func(_ transport.Peer, err error) bool { return !errs.Is(err, errs.Full) })
 		jammed = convert(quorum.PlainNotaries(slices.Collect(maps.Keys(failures))), consensus.ReplicaID.Peer)

@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
@@ -25,7 +26,7 @@ func (w *Witness) jammedNotaries(host *consensus.Host, away map[uint32]bool) map
 	ctx, cancel := context.WithTimeout(context.Background(), answerTime/2)
 	defer cancel()
 	jammed := map[transport.Peer]bool{}
-	for peer, err := range consensus.TryNotaries(ctx, w.Net, needed) {
+	for peer, err := range notary.Try(ctx, w.Net, needed) {
 		jammed[peer] = errs.Is(err, errs.Full)
 	}
 	return jammed

@@ -13,6 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -196,7 +197,7 @@ func (s *Salvage) fence(ctx context.Context, group uint64, next uint32) error {
 	if err := s.Member.Fence(); err != nil {
 		return err
 	}
-	_, err := consensus.FenceNotary(ctx, s.Net, s.Net.Self(), group, next)
+	_, err := notary.Fence(ctx, s.Net, s.Net.Self(), group, next)
 	return err
 }
 

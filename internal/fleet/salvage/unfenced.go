@@ -7,7 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
-	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 )
@@ -52,7 +52,7 @@ func (s *Salvage) mayRunOn(ctx context.Context, m *cluster.Map, group uint64, fo
 			known = append(known, quorum.NotariesFromWire(f.Notaries))
 		}
 	}
-	if consensus.FenceWouldHold(ctx, s.Net, group, nodes, known) {
+	if notary.FenceWouldHold(ctx, s.Net, group, nodes, known) {
 		return nil
 	}
 	return unheard

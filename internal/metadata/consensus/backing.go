@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -252,7 +253,7 @@ func (r *replica) promisedStarts() (starts []*consensuspb.Start) {
 		if i := slices.IndexFunc(b.promises, func(p promise) bool { return p.from == ReplicaID(id) }); i >= 0 {
 			start = b.promises[i].start
 		}
-		starts = append(starts, startToWire(peer, start))
+		starts = append(starts, notary.StartToWire(peer, start))
 	}
 	return starts
 }

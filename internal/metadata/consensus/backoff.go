@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -56,8 +57,8 @@ func (r *replica) countElections(previousTerm uint64) {
 
 // rankRival goes by the logs, and then by the IDs.
 func (r *replica) rankRival(m *consensuspb.Message) {
-	switch theirs, mine := (position{m.LogTerm, m.Index}), (position{r.lastTerm, r.last}); {
-	case theirs.before(mine):
+	switch theirs, mine := (quorum.Position{Term: m.LogTerm, Index: m.Index}), r.lastPosition(); {
+	case theirs.Before(mine):
 		r.outrunTerm, r.worseRivalTerm = m.Term, m.Term
 	case theirs == mine && m.From > uint64(r.id):
 		r.worseRivalTerm = m.Term

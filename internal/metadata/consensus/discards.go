@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // roomPatience outlasts a disk that is full for a moment, and not an election.
@@ -45,7 +47,7 @@ func (h *Host) restartAfterDiscard(r *replica) {
 // recoverIfOwed is for a halted replica with discards. Its last recovery may have ended on those: by the vote that it spent, or by the
 // entries that reached its floor. Its successor then goes through recovery again.
 func (r *replica) recoverIfOwed() {
-	if floor := r.returnedTo.Load(); floor != nil && (r.discards.ballot.Load() || floor.index > r.applied.Load()) {
-		r.inquiry, r.served, r.floor = newInquiry(), false, position{}
+	if floor := r.returnedTo.Load(); floor != nil && (r.discards.ballot.Load() || floor.Index > r.applied.Load()) {
+		r.inquiry, r.served, r.floor = newInquiry(), false, quorum.Position{}
 	}
 }

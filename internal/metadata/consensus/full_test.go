@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -162,7 +163,7 @@ func TestAReplicaRecoversAgainIfItsRecoveryMayHaveEndedOnWhatWasDiscarded(t *tes
 	}{{floor: 7}, {floor: 8, again: true}, {floor: 7, ballot: true, again: true}} {
 		r := &replica{standing: standing{served: true}}
 		r.applied.Store(7)
-		r.returnedTo.Store(&position{term: 1, index: c.floor})
+		r.returnedTo.Store(&quorum.Position{Term: 1, Index: c.floor})
 		r.discards.ballot.Store(c.ballot)
 		if r.recoverIfOwed(); r.inRecovery() != c.again {
 			t.Errorf("with %+v it is in recovery: %t", c, r.inRecovery())

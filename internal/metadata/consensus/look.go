@@ -3,8 +3,6 @@ package consensus
 import (
 	"slices"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -51,23 +49,4 @@ func (r *replica) lookPastSlowNote(echoed uint64) {
 func (b *backing) dropLook() {
 	b.look.drop()
 	b.look = look{}
-}
-
-// handleLook answers from memory, which has all that this notary has ever told a restarted voter that it knows.
-func (n *notary) handleLook(_ transport.Peer, request []byte, reply transport.Reply) {
-	notes := n.receive(kindLook, request, reply)
-	if notes == nil {
-		return
-	}
-	n.mu.Lock()
-	for i, note := range notes.Notes {
-		notes.Notes[i] = &consensuspb.Note{Group: note.Group, Term: n.noted[note.Group].term, Starts: n.laterThan(note.Starts)}
-	}
-	closed := n.closed
-	n.mu.Unlock()
-	if closed {
-		reply(nil, errs.New(errs.Unavailable, "this node is shutting down"))
-		return
-	}
-	reply(notes, nil)
 }

@@ -4,8 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
-	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // stallANote leaves a command waiting for the notaries' disks, until the returned function is called.
@@ -42,11 +43,9 @@ func TestALookIsRefusedIfItRestsOnAStartThatIsOvertaken(t *testing.T) {
 	onStrictStage(t, 3, 8, 1, func(s strictStage) {
 		s.cutOff(3)
 		defer s.stallANote()()
-		later := []*consensuspb.Start{startToWire(id(2).Peer(), s.host(2).starts.own.Load()+firstStart+1)}
+		later := notary.StartToWire(id(2).Peer(), s.host(2).starts.own.Load()+notary.FirstStart+1)
 		for _, o := range s.offices {
-			o.notary.mu.Lock()
-			o.notary.learn(later)
-			o.notary.mu.Unlock()
+			o.hand((*notary.Notary).HandleNotes, later, func(transport.Message, error) {})
 		}
 		if s.fresh(1, 1) == nil {
 			s.t.Error("a read is confirmed on the echo of a start that the notaries know to be overtaken")

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
 
@@ -187,8 +188,8 @@ func TestANotaryThatCannotSaveStillTellsOfWhatTwoOldVotersLack(t *testing.T) {
 func TestTheVotersOfAnEraThatHasEndedServeNothingWhenTheyAllComeBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, o := newNotarisedStage(t, 3, Config{})
-		for _, notary := range o.ids() {
-			_, err := FenceNotary(t.Context(), s.mesh.Net(6), notary.Peer(), 1, 1)
+		for _, member := range o.ids() {
+			_, err := notary.Fence(t.Context(), s.mesh.Net(6), member.Peer(), 1, 1)
 			must(t, err)
 		}
 		s.restartTogether(1, 2, 3)

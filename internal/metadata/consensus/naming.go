@@ -4,13 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
-	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -47,7 +46,7 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, set quorum.Notari
 	if err := h.room(); err != nil {
 		return err
 	}
-	if !h.notariesAnswer(ctx, set) {
+	if !notary.EnoughAnswer(ctx, h.config.Net, set, answerWait) {
 		return errs.New(errs.Unavailable, "too few of the nodes %v answer", set)
 	}
 	done := make(chan error, 1)
@@ -58,32 +57,6 @@ func (h *Host) NameNotaries(ctx context.Context, group uint64, set quorum.Notari
 	case <-ctx.Done():
 		return errs.New(errs.Unknown, "the notaries were proposed, but %v", ctx.Err())
 	}
-}
-
-func (h *Host) notariesAnswer(ctx context.Context, set quorum.Notaries) bool {
-	answers, answered := make(chan transport.Peer, len(set)), map[transport.Peer]bool{}
-	for _, id := range set {
-		h.config.Net.Go(id.Peer(), transport.Control, KindNotes, nil, answerWait, func(_ []byte, err error) {
-			if err != nil {
-				id = 0
-			}
-			answers <- id.Peer()
-		})
-	}
-	ctx, cancel := context.WithTimeout(ctx, answerWait+time.Second)
-	defer cancel()
-	has := func(peer transport.Peer) bool { return answered[peer] }
-	for range set {
-		select {
-		case peer := <-answers:
-			if answered[peer] = true; set.CanNote(has) && set.CanAnswer(transport.Peer{}, has) {
-				return true
-			}
-		case <-ctx.Done():
-			return false
-		}
-	}
-	return len(set) == 0
 }
 
 func readNaming(data []byte) (notaries []uint64, err error) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -24,7 +25,7 @@ type office struct {
 	stop func()
 
 	mu       sync.Mutex
-	notary   *notary
+	notary   *notary.Notary
 	holdFrom []int
 	deafTo   int
 	held     []func()
@@ -122,14 +123,16 @@ func (s *stage) openOfficeOn(n int, fs *disktest.FS) *office {
 
 func (o *office) open() {
 	net := o.s.mesh.Net(uint32(o.node))
-	n := openNotary(NotaryConfig{
+	n := notary.Open(notary.Config{
 		FS: o.fs, Dir: "/", MustExist: o.stop != nil, Net: net, Log: slog.New(slog.DiscardHandler),
 		Deleted: func(group uint64) bool { return group == deletedGroup },
 	})
 	o.mu.Lock()
 	o.notary = n
 	o.mu.Unlock()
-	for kind, handle := range map[transport.Kind]func(*notary, transport.Peer, []byte, transport.Reply){KindNotes: (*notary).handle, kindLook: (*notary).handleLook} {
+	for kind, handle := range map[transport.Kind]func(*notary.Notary, transport.Peer, []byte, transport.Reply){
+		notary.KindNotes: (*notary.Notary).HandleNotes, notary.KindReadCheck: (*notary.Notary).HandleReadCheck,
+	} {
 		net.Handle(kind, func(from transport.Peer, request []byte, reply transport.Reply) {
 			o.mu.Lock()
 			defer o.mu.Unlock()
@@ -146,7 +149,7 @@ func (o *office) open() {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	running.Go(func() { n.run(ctx) })
+	running.Go(func() { n.Run(ctx) })
 	o.stop = func() { cancel(); running.Wait() }
 }
 
@@ -189,17 +192,29 @@ func (o *office) awaitHeld() {
 // awaitAsked returns once the notary has heard of a node's present start.
 func (o *office) awaitAsked(n int) {
 	o.s.eventually("the notary is asked", func() bool {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.notary.mu.Lock()
-		defer o.notary.mu.Unlock()
-		return o.notary.starts[id(n).Peer()] == o.s.host(n).starts.own.Load()
+		var known uint64
+		o.hand((*notary.Notary).HandleReadCheck, notary.StartToWire(id(n).Peer(), 0), func(answers transport.Message, err error) {
+			must(o.s.t, err)
+			for _, later := range answers.(*consensuspb.Notes).Notes[0].Starts {
+				known = later.Number
+			}
+		})
+		return known == o.s.host(n).starts.own.Load()
 	})
+}
+
+// hand gives the notary a question that rests on a start, past the network and whatever holds calls up.
+func (o *office) hand(handle func(*notary.Notary, transport.Peer, []byte, transport.Reply), start *consensuspb.Start, reply transport.Reply) {
+	request, err := (&consensuspb.Notes{Notes: []*consensuspb.Note{{Group: 1, Starts: []*consensuspb.Start{start}}}}).MarshalVT()
+	must(o.s.t, err)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	handle(o.notary, transport.Peer{}, request, reply)
 }
 
 // tell returns the answer to one note.
 func (o *office) tell(note *consensuspb.Note) *consensuspb.Note {
-	response, err := o.s.mesh.Net(1).Call(o.s.t.Context(), id(o.node).Peer(), transport.Control, KindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
+	response, err := o.s.mesh.Net(1).Call(o.s.t.Context(), id(o.node).Peer(), transport.Control, notary.KindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
 	must(o.s.t, err)
 	answers := &consensuspb.Notes{}
 	must(o.s.t, answers.UnmarshalVT(response))

@@ -2,16 +2,14 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 const (
-	// notePatience outlasts three of the syncs under which a group still commits: one that is under way, and the note's two.
-	notePatience = 20 * time.Second
 	// maxNotesInACall keep it small when all of a node's groups ask at once.
 	maxNotesInACall = 16 << 10
 	// maxSetsRemembered is far more than the homes that one node leads in.
@@ -44,20 +42,20 @@ type way struct {
 }
 
 // wayTo tries each in turn.
-func (e *errand) wayTo(notary transport.Peer) way {
-	w := way{notary: NewReplicaID(notary, 0), kind: KindNotes}
+func (e *errand) wayTo(peer transport.Peer) way {
+	w := way{notary: NewReplicaID(peer, 0), kind: notary.KindNotes}
 	if e.onlyLooks {
-		w.kind = kindLook
+		w.kind = notary.KindReadCheck
 	}
-	if turn := e.failures[notary] % (len(e.relays) + 1); turn > 0 {
+	if turn := e.failures[peer] % (len(e.relays) + 1); turn > 0 {
 		w.relay = NewReplicaID(e.relays[turn-1].Peer(), 0)
 	}
 	return w
 }
 
 // mayReach reports whether some way to a notary has not failed yet.
-func (e *errand) mayReach(notary transport.Peer) bool {
-	return e.agreed[notary] || e.failures[notary] <= len(e.relays)
+func (e *errand) mayReach(peer transport.Peer) bool {
+	return e.agreed[peer] || e.failures[peer] <= len(e.relays)
 }
 
 // desk is what the loop keeps for one way. Unless it is slow, one call is out at a time, and all that has gathered meanwhile
@@ -71,7 +69,7 @@ type desk struct {
 
 func (r *replica) newErrand(note *consensuspb.Note, sets [][]uint64, heard func(*consensuspb.Note)) *errand {
 	if note.Group = r.group; note.LastIndex > 0 {
-		note.Sets = encodeSets(sets)
+		note.Sets = notary.EncodeSets(sets)
 	}
 	return &errand{
 		replica: r, note: note, sets: sets, heard: heard, out: map[transport.Peer]bool{}, agreed: map[transport.Peer]bool{}, failures: map[transport.Peer]int{},
@@ -87,7 +85,7 @@ func (e *errand) sendToFew(enough func(noted func(transport.Peer) bool) bool) {
 	set, quickest := quorum.NotariesFromWire(e.sets[0]), e.replica.host.loop.quickest[keyOf(e.sets[0])]
 	if len(e.sets) == 1 && len(quickest) > 0 && set.Wide() && set.Bears().Nodes > 0 {
 		var few []transport.Peer
-		among := func(notary transport.Peer) bool { return slices.Contains(few, notary) }
+		among := func(peer transport.Peer) bool { return slices.Contains(few, peer) }
 		for _, peer := range slices.Concat(quickest, set.Peers()) {
 			if e.replica.voterOn(peer) != 0 || among(peer) {
 				continue
@@ -124,11 +122,11 @@ func (e *errand) succeed() {
 	e.drop()
 }
 
-func (e *errand) sendTo(wanted func(notary transport.Peer) bool) {
+func (e *errand) sendTo(wanted func(peer transport.Peer) bool) {
 	l := &e.replica.host.loop
 	for _, set := range e.sets {
-		for _, notary := range set {
-			id := ReplicaID(notary).Peer()
+		for _, member := range set {
+			id := ReplicaID(member).Peer()
 			if e.out[id] || e.agreed[id] || !wanted(id) {
 				continue
 			}
@@ -155,14 +153,14 @@ func (e *errand) drop() {
 	}
 }
 
-func (e *errand) hasAgreed(notary transport.Peer) bool { return e.agreed[notary] }
+func (e *errand) hasAgreed(peer transport.Peer) bool { return e.agreed[peer] }
 
-func (e *errand) hasAnswered(notary transport.Peer) bool {
-	return e.agreed[notary] || slices.Contains(e.faulty, notary)
+func (e *errand) hasAnswered(peer transport.Peer) bool {
+	return e.agreed[peer] || slices.Contains(e.faulty, peer)
 }
 
 // notaries returns those of all its sets that pass the test, as IDs of generation 0.
-func (e *errand) notaries(test func(notary transport.Peer) bool) []ReplicaID {
+func (e *errand) notaries(test func(peer transport.Peer) bool) []ReplicaID {
 	var peers []transport.Peer
 	for _, id := range slices.Concat(e.sets...) {
 		if peer := ReplicaID(id).Peer(); test(peer) {
@@ -201,7 +199,7 @@ func (l *loop) flushNotes() {
 			to, notes.PassTo = w.relay, uint64(w.notary)
 		}
 		l.host.notesSent.Add(1)
-		l.host.config.Net.Go(to.Peer(), transport.Control, w.kind, notes, notePatience, func(response []byte, err error) {
+		l.host.config.Net.Go(to.Peer(), transport.Control, w.kind, notes, notary.CallTimeout, func(response []byte, err error) {
 			answers := &consensuspb.Notes{}
 			if err != nil || answers.UnmarshalVT(response) != nil || len(answers.Notes) != len(errands) {
 				answers.Notes = nil
@@ -226,7 +224,7 @@ func (l *loop) hearNotary(w way, errands []*errand, answers []*consensuspb.Note)
 		}
 		h.learnStarts(answers[i].Starts)
 		for _, later := range answers[i].Starts {
-			if peerOf(later) == h.config.Net.Self() {
+			if notary.PeerOf(later) == h.config.Net.Self() {
 				l.overtake(later.Number)
 			}
 		}
@@ -237,17 +235,17 @@ func (l *loop) hearNotary(w way, errands []*errand, answers []*consensuspb.Note)
 }
 
 // takes reports whether an answer is news. One that is unsaved is a failure too.
-func (e *errand) takes(notary transport.Peer, answer *consensuspb.Note) bool {
-	known := slices.Contains(e.faulty, notary)
-	if !known && (answer.Unsaved || answer.LastTerm == cannotTell) {
-		e.faulty = append(e.faulty, notary)
+func (e *errand) takes(peer transport.Peer, answer *consensuspb.Note) bool {
+	known := slices.Contains(e.faulty, peer)
+	if !known && (answer.Unsaved || answer.LastTerm == notary.CannotTell) {
+		e.faulty = append(e.faulty, peer)
 	}
 	if answer.Unsaved {
-		e.failures[notary]++
+		e.failures[peer]++
 		return !known
 	}
-	if known && answer.LastTerm != cannotTell {
-		e.faulty = slices.DeleteFunc(e.faulty, func(peer transport.Peer) bool { return peer == notary })
+	if known && answer.LastTerm != notary.CannotTell {
+		e.faulty = slices.DeleteFunc(e.faulty, func(other transport.Peer) bool { return other == peer })
 	}
 	return true
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -28,8 +29,8 @@ func (h *Host) RenewNotes(ctx context.Context) error {
 	for _, group := range h.Groups() {
 		if status, _ := h.Status(group); status.Leader == status.Self {
 			for _, id := range status.Notaries {
-				notary := NewReplicaID(id.Peer(), 0)
-				groupsOf[notary] = append(groupsOf[notary], group)
+				member := NewReplicaID(id.Peer(), 0)
+				groupsOf[member] = append(groupsOf[member], group)
 			}
 		}
 	}
@@ -40,13 +41,13 @@ func (h *Host) RenewNotes(ctx context.Context) error {
 	return calls.Wait()
 }
 
-func (h *Host) renewNotesOf(ctx context.Context, notary transport.Peer, groups []uint64) error {
-	if lost, err := h.lostBy(ctx, notary, []uint64{hostGroup}); len(lost) == 0 {
+func (h *Host) renewNotesOf(ctx context.Context, peer transport.Peer, groups []uint64) error {
+	if lost, err := h.lostBy(ctx, peer, []uint64{notary.NoGroup}); len(lost) == 0 {
 		return err
 	}
 	var unproved error
 	for some := range slices.Chunk(groups, renewalsAtOnce) {
-		lost, err := h.lostBy(ctx, notary, some)
+		lost, err := h.lostBy(ctx, peer, some)
 		if err != nil {
 			return err
 		}
@@ -54,7 +55,7 @@ func (h *Host) renewNotesOf(ctx context.Context, notary transport.Peer, groups [
 		for _, note := range notes {
 			note.Removed = max(removed[note.Group], seedIndex) // Even none is news to it.
 		}
-		if _, err := h.config.Net.Call(ctx, notary, transport.Control, KindNotes, &consensuspb.Notes{Notes: notes}); err != nil {
+		if _, err := notary.Call(ctx, h.config.Net, peer, notes...); err != nil {
 			return err
 		}
 		if len(notes) < len(lost) {
@@ -64,7 +65,7 @@ func (h *Host) renewNotesOf(ctx context.Context, notary transport.Peer, groups [
 	return unproved
 }
 
-// removalsKnownToSets returns the last of each group (removals.go). A notary that is renewed would else say that there was none.
+// removalsKnownToSets returns the last of each group (notary.RecordRemoval). A notary that is renewed would else say that there was none.
 func (h *Host) removalsKnownToSets(ctx context.Context, groups []uint64) map[uint64]uint64 {
 	ctx, cancel := context.WithTimeout(ctx, fellowPatience)
 	defer cancel()
@@ -90,26 +91,19 @@ func (h *Host) removalsKnownToSets(ctx context.Context, groups []uint64) map[uin
 	return removed
 }
 
-func (h *Host) notesOf(ctx context.Context, notary transport.Peer, groups []uint64) ([]*consensuspb.Note, error) {
-	questions, answers := &consensuspb.Notes{}, &consensuspb.Notes{}
+func (h *Host) notesOf(ctx context.Context, peer transport.Peer, groups []uint64) ([]*consensuspb.Note, error) {
+	var questions []*consensuspb.Note
 	for _, group := range groups {
-		questions.Notes = append(questions.Notes, &consensuspb.Note{Group: group})
+		questions = append(questions, &consensuspb.Note{Group: group})
 	}
-	response, err := h.config.Net.Call(ctx, notary, transport.Control, KindNotes, questions)
-	if err == nil {
-		err = answers.UnmarshalVT(response)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return answers.Notes, nil
+	return notary.Call(ctx, h.config.Net, peer, questions...)
 }
 
 // lostBy returns those of some groups that a notary cannot tell of.
-func (h *Host) lostBy(ctx context.Context, notary transport.Peer, groups []uint64) (lost []uint64, err error) {
-	notes, err := h.notesOf(ctx, notary, groups)
+func (h *Host) lostBy(ctx context.Context, peer transport.Peer, groups []uint64) (lost []uint64, err error) {
+	notes, err := h.notesOf(ctx, peer, groups)
 	for _, note := range notes {
-		if note.LastTerm == cannotTell {
+		if note.LastTerm == notary.CannotTell {
 			lost = append(lost, note.Group)
 		}
 	}

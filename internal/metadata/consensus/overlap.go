@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
@@ -15,8 +14,6 @@ const (
 	overlapTicks = 5
 	// maxOverlapping notes span the life of a proposal.
 	maxOverlapping = 48
-	// slowSave is how long a notary's write must take for it to answer before the second.
-	slowSave = time.Second
 )
 
 // laterNote was sent while backing.errand was out, and takes its place when that ends.

@@ -2,13 +2,9 @@ package consensus
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
-	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
-	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // countUnanswered has commands meet the notaries' syncs at every phase.
@@ -70,24 +66,4 @@ func TestNoOverlappingNoteCountsBeforeItsNotariesHaveIt(t *testing.T) {
 			}
 		})
 	})
-}
-
-func TestANotaryAnswersAfterOneWriteOnlyIfThatWasSlow(t *testing.T) {
-	for _, c := range []struct {
-		sync   time.Duration
-		writes int
-	}{{0, 2}, {slowSave, 1}} {
-		synctest.Test(t, func(t *testing.T) {
-			disk := disktest.New()
-			n, answered, writes := startQuietNotary(disk, false), false, 0
-			disk.SetHook(slowSyncs("/notes", c.sync))
-			_, err := n.take(&consensuspb.Notes{Notes: []*consensuspb.Note{{Group: 7, LastTerm: 1, LastIndex: 5}}}, func(transport.Message, error) { answered = true })
-			for must(t, err); !answered; writes++ {
-				n.save()
-			}
-			if has, err := startQuietNotary(disk.PowerLoss(0, 0), true).tell(0); writes != c.writes || err != nil || has.LastIndex != 5 {
-				t.Errorf("%+v: it answered after %d writes, and then had %v: %v", c, writes, has, err)
-			}
-		})
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -29,7 +30,7 @@ type passing struct {
 	heardAt map[ReplicaID]uint64
 	errand  *errand
 	askedAt uint64
-	noted   noted
+	noted   notary.Noted
 	// The notes have been ahead of every voter since this tick, and for so long. Else both are 0.
 	aheadSince, aheadTicks uint64
 }
@@ -48,7 +49,7 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 	if slices.ContainsFunc(sets, func(set []uint64) bool { return !quorum.IsStrict(set) }) {
 		return false
 	}
-	return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().before(q.noted.last)
+	return r.askNotaries(sets, missing, q.soundlyAnswers) && !r.newestOfThoseWhoAnswer().Before(q.noted.Last)
 }
 
 func (p *passing) soundlyAnswers(notary transport.Peer) bool {
@@ -84,7 +85,7 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 		}
 		return false, awaited
 	}
-	if !r.summarise(witnesses).newest.before(q.noted.last) || !(position{r.lastTerm, r.last}).before(q.noted.last) {
+	if !r.summarise(witnesses).newest.Before(q.noted.Last) || !r.lastPosition().Before(q.noted.Last) {
 		return true, nil
 	}
 	// The notes may only be newer than the answers, which are asked for again.
@@ -166,13 +167,14 @@ func (r *replica) setsToAsk() [][]uint64 {
 func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(notary transport.Peer) bool) bool {
 	q, self := r.inquiry, r.id.Peer()
 	if q.errand == nil || q.errand.replica != r {
-		question := &consensuspb.Note{Starts: []*consensuspb.Start{startToWire(self, r.start)}}
+		question := &consensuspb.Note{Starts: []*consensuspb.Start{notary.StartToWire(self, r.start)}}
 		q.askedAt = r.host.loop.ticks
 		q.errand = r.newErrand(question, nil, func(answer *consensuspb.Note) {
-			if answer.LastTerm == cannotTell {
+			if answer.LastTerm == notary.CannotTell {
 				answer.LastTerm, answer.LastIndex = 0, 0
 			}
-			if q.noted = q.noted.with(answer); r.inquiry == q && len(answer.Starts) == 0 && !r.overtaken() {
+			q.noted = q.noted.With(answer)
+			if r.inquiry == q && len(answer.Starts) == 0 && !r.overtaken() {
 				r.review()
 			}
 		})
@@ -223,10 +225,10 @@ func (r *replica) hasToldAll(peer transport.Peer, silent []ReplicaID) bool {
 
 // newestOfThoseWhoAnswer counts only logs that could lead, and whose namings were told. If the notaries have noted more,
 // the group may have other notaries by now.
-func (r *replica) newestOfThoseWhoAnswer() position {
-	newest, voters := position{r.lastTerm, r.last}, r.voters()
+func (r *replica) newestOfThoseWhoAnswer() quorum.Position {
+	newest, voters := r.lastPosition(), r.voters()
 	for id, a := range r.inquiry.answers {
-		if last := (position{a.LastTerm, a.LastIndex}); a.MayLead && slices.Contains(voters, id) && newest.before(last) {
+		if last := (quorum.Position{Term: a.LastTerm, Index: a.LastIndex}); a.MayLead && slices.Contains(voters, id) && newest.Before(last) {
 			newest = last
 		}
 	}

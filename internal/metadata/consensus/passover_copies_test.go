@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 )
 
 // The leader has no ticks, as if it were paused too, and never hears of the copy.
@@ -48,7 +50,7 @@ func TestAPausedVoterConfirmsNoReadForTheLeaderThatItsCopyHasPassedOver(t *testi
 				// A last message of the copy's may still be on its way, and depose the leader before any voter has answered.
 				s.eventually("the leader hears of the copy", func() bool {
 					s.inside(1, func(r *replica) { r.backing.overdue = !r.backing.backed.covers(r.backing.due) })
-					return len(read) > 0 || s.host(1).StartOf(id(2).Peer()) > firstStart
+					return len(read) > 0 || s.host(1).StartOf(id(2).Peer()) > notary.FirstStart
 				})
 				s.inside(1, func(*replica) {})
 				if len(read) > 0 && <-read == nil {

@@ -11,9 +11,7 @@ import (
 const (
 	kindBatch = transport.KindConsensus + iota
 	kindSnapshot
-	// KindNotes has Notes, and so has its reply.
-	KindNotes
-	kindLook
+	// The next two are notary.KindNotes and notary.KindReadCheck.
 )
 
 const (

@@ -42,7 +42,7 @@ type inquiry struct {
 type summary struct {
 	witnesses []ReplicaID
 	term      uint64
-	newest    position
+	newest    quorum.Position
 	holder    ReplicaID // of the newest log
 }
 
@@ -148,7 +148,7 @@ func (r *replica) hearAnswer(from ReplicaID, a *consensuspb.Answer) {
 		go r.obeyVerdict("a majority had outvoted its rows before it restarted")
 	case a.Vouches && r.inRecovery() && a.Nonce-q.nonce <= q.round:
 		r.learnMembers(a.Members)
-		r.endRecovery(a.Term, position{a.LastTerm, a.LastIndex})
+		r.endRecovery(a.Term, quorum.Position{Term: a.LastTerm, Index: a.LastIndex})
 	case !a.Vouches && asked && a.Nonce == q.nonce+q.round:
 		if q.noLog[from] = a.NoLog; !a.NoLog {
 			q.answers[from], q.heardAt[from] = a, r.host.loop.ticks
@@ -197,11 +197,11 @@ func (r *replica) review() {
 		r.review()
 		return
 	}
-	if second.newest.before(first.newest) {
+	if second.newest.Before(first.newest) {
 		second.newest, second.holder = first.newest, first.holder
 	}
 	if r.ownUp(asked); r.inRecovery() {
-		r.endRecovery(max(first.term, second.term, q.noted.term), second.newest)
+		r.endRecovery(max(first.term, second.term, q.noted.Term), second.newest)
 	} else if r.floor = second.newest; r.belowFloor() && r.silentTicks >= electionTicks {
 		r.publishStanding([]ReplicaID{second.holder})
 	}
@@ -268,7 +268,7 @@ func (r *replica) summarise(witnesses []ReplicaID) summary {
 	for _, id := range witnesses {
 		a := r.inquiry.answers[id]
 		counts := a.MayLead || len(voters) <= 3 && slices.Contains(voters, id) && !neverCounted(id, a) || a.Stopped && !quorum.IsMajority(leaders, len(voters))
-		if last := (position{a.LastTerm, a.LastIndex}); counts && s.newest.before(last) {
+		if last := (quorum.Position{Term: a.LastTerm, Index: a.LastIndex}); counts && s.newest.Before(last) {
 			s.newest, s.holder = last, id
 		}
 	}

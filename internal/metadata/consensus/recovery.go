@@ -93,20 +93,18 @@ type standing struct {
 	lacksNoted atomic.Bool // it is Status.LacksCommits
 	damaged    atomic.Bool // it has been condemned, or cannot be started from what the disk holds
 	// returnedTo is the floor with which its last recovery ended. Unlike `floor` it stays.
-	returnedTo atomic.Pointer[position]
+	returnedTo atomic.Pointer[quorum.Position]
 
 	start   uint64   // the host's, for which the rest holds
 	inquiry *inquiry // from the start of recovery until the floor is reached
 	served  bool     // it has been through recovery
-	floor   position
+	floor   quorum.Position
 	pleas   map[ReplicaID]struct{} // on a leader: those for whom an entry is on its way
 }
 
-// position names an entry. Raft holds the log that ends at the later position to be the newer.
-type position struct{ term, index uint64 }
-
-func (p position) before(q position) bool {
-	return p.term < q.term || p.term == q.term && p.index < q.index
+// lastPosition is that of the last entry, synced or not.
+func (r *replica) lastPosition() quorum.Position {
+	return quorum.Position{Term: r.lastTerm, Index: r.last}
 }
 
 // takeStanding comes before the replica is known to any other goroutine. old is its halted forerunner, or nil.
@@ -124,7 +122,7 @@ func (r *replica) takeStanding(old *replica) {
 
 func (r *replica) publishStanding(waitingFor []ReplicaID) {
 	early := r.inquiry != nil && len(waitingFor) > 0 && r.tooEarlyToTell(waitingFor)
-	behind := r.inquiry != nil && r.inquiry.errand != nil && r.newestOfThoseWhoAnswer().before(r.inquiry.noted.last)
+	behind := r.inquiry != nil && r.inquiry.errand != nil && r.newestOfThoseWhoAnswer().Before(r.inquiry.noted.Last)
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.BehindNotes = behind && (r.inRecovery() || r.silentTicks >= electionTicks)
@@ -136,7 +134,7 @@ func (r *replica) publishStanding(waitingFor []ReplicaID) {
 
 func (r *replica) inRecovery() bool { return r.inquiry != nil && !r.served }
 
-func (r *replica) belowFloor() bool { return position{r.lastTerm, r.last}.before(r.floor) }
+func (r *replica) belowFloor() bool { return r.lastPosition().Before(r.floor) }
 
 func (r *replica) barredError() error {
 	if r.barred.Load() {
@@ -153,7 +151,7 @@ func (r *replica) beginRecovery() {
 	r.review()
 }
 
-func (r *replica) endRecovery(term uint64, floor position) {
+func (r *replica) endRecovery(term uint64, floor quorum.Position) {
 	// Raft has no call that sets the term and spends the vote, but a request from the replica itself does both.
 	self := uint64(r.id)
 	r.step(&raftpb.Message{
@@ -169,7 +167,7 @@ func (r *replica) endRecovery(term uint64, floor position) {
 // dropFloorIfReached leaves the rest to Raft, which now has a log as good as any that was forgotten.
 func (r *replica) dropFloorIfReached() {
 	if r.served && r.inquiry != nil && !r.belowFloor() {
-		r.inquiry, r.floor = nil, position{}
+		r.inquiry, r.floor = nil, quorum.Position{}
 		r.publishStanding(nil)
 	}
 }
@@ -196,7 +194,7 @@ func (r *replica) screen(m *consensuspb.Message) bool {
 	}
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return position{m.LogTerm, m.Index}.before(r.floor) || r.shuns(m.From)
+		return quorum.Position{Term: m.LogTerm, Index: m.Index}.Before(r.floor) || r.shuns(m.From)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		return r.shuns(m.From)
 	case raftpb.MsgTimeoutNow:

@@ -3,43 +3,18 @@ package consensus
 import (
 	"context"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 // Whatever the old group decides without its survivor rests on a note (backing.go). So its notaries can say what the survivor lacks,
 // and once they hold a term of a later era they back nothing more: an old majority that still runs can neither commit nor read.
-
-// fencePatience is how long a notary that is silent holds a recovery up.
-const fencePatience = 3 * time.Second
-
-// FenceNotary has a node back no more of a group's earlier eras, durably. It returns what the node had noted.
-func FenceNotary(ctx context.Context, net *transport.Net, notary transport.Peer, group uint64, next uint32) (*consensuspb.Note, error) {
-	return tellNotary(ctx, net, notary, fenceFor(group, next))
-}
-
-func fenceFor(group uint64, next uint32) *consensuspb.Note {
-	return &consensuspb.Note{Group: group, Term: era.FirstTerm(next)}
-}
-
-func tellNotary(ctx context.Context, net *transport.Net, notary transport.Peer, note *consensuspb.Note) (*consensuspb.Note, error) {
-	response, err := net.Call(ctx, notary, transport.Control, KindNotes, &consensuspb.Notes{Notes: []*consensuspb.Note{note}})
-	if err != nil {
-		return nil, err
-	}
-	answers := &consensuspb.Notes{}
-	if answers.UnmarshalVT(response) != nil || len(answers.Notes) != 1 {
-		return nil, errs.New(errs.Unavailable, "a notary's answer is not understood")
-	}
-	return answers.Notes[0], nil
-}
 
 // fencedOut reports whether a notary's answer shows that the replica's era has ended. It then counts as no answer, so the
 // replica never takes that term.
@@ -69,34 +44,34 @@ func (h *Host) weighTail(ctx context.Context, group uint64, applied *consensuspb
 	noted, known, proved := h.fenceNotaries(ctx, group, applied, next.Era)
 	keep = applied.Index
 	mayBeOld := next.OnlyCommitted || h.replica(group).unsettled.Load()
-	if known && !mayBeOld && noted.term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
+	if known && !mayBeOld && noted.Term <= remains.LastTerm && slices.Contains(applied.Voters, applied.Replica) && h.onlyCommands(group, keep+1, remains.LastIndex) {
 		keep = remains.LastIndex
-		loss.None = proved && !position{remains.LastTerm, keep}.before(noted)
+		loss.None = proved && !quorum.Position{Term: remains.LastTerm, Index: keep}.Before(noted)
 	}
 	// An entry of the note's term, and all before it, are those that were noted. The log may go on in a later term.
-	for index := min(noted.index, remains.LastIndex); known && index > keep; index-- {
-		if term, err := h.log.Reader(group).Term(index); err == nil && term == noted.term {
+	for index := min(noted.Index, remains.LastIndex); known && index > keep; index-- {
+		if term, err := h.log.Reader(group).Term(index); err == nil && term == noted.Term {
 			keep = index
 		}
 	}
-	if keep = max(keep, next.Committed.Index); !loss.None && era.Of(noted.index) == era.Of(keep) {
-		loss.Entries = max(noted.index, keep) - keep
+	if keep = max(keep, next.Committed.Index); !loss.None && era.Of(noted.Index) == era.Of(keep) {
+		loss.Entries = max(noted.Index, keep) - keep
 	}
 	return keep, loss
 }
 
 // fenceNotaries returns the last entry that any has noted, and whether so many have answered that no other can have been.
 // That takes them at their word. For a proof, a strict set must have answered as it would a restart, which bears old disks among them.
-func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (last position, known, proved bool) {
+func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consensuspb.Applied, next uint32) (last quorum.Position, known, proved bool) {
 	set := quorum.NotariesFromWire(applied.Notaries)
-	notes := tellNotaries(ctx, h.config.Net, set.Peers(), fenceFor(group, next))
-	var all noted
+	notes := notary.FenceAll(ctx, h.config.Net, set.Peers(), group, next)
+	var all notary.Noted
 	silent := map[transport.Peer]bool{}
 	for i, note := range notes {
-		if note == nil || note.LastTerm == cannotTell {
+		if note == nil || note.LastTerm == notary.CannotTell {
 			silent[set[i].Peer()] = true
 		} else {
-			all = all.with(note)
+			all = all.With(note)
 		}
 	}
 	// Another voter holds a decision in its log, of which its notary need know nothing.
@@ -105,8 +80,8 @@ func (h *Host) fenceNotaries(ctx context.Context, group uint64, applied *consens
 			silent[ReplicaID(voter).Peer()] = true
 		}
 	}
-	known = !set.CanNote(func(notary transport.Peer) bool { return silent[notary] })
-	return all.last, known, !set.Strict() || set.CanAnswer(transport.Peer{}, func(notary transport.Peer) bool { return !silent[notary] })
+	known = !set.CanNote(func(peer transport.Peer) bool { return silent[peer] })
+	return all.Last, known, !set.Strict() || set.CanAnswer(transport.Peer{}, func(peer transport.Peer) bool { return !silent[peer] })
 }
 
 // onlyCommands reports whether some entries leave the voters and the notaries as they are.

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/twin"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -21,13 +23,6 @@ import (
 //
 // A host that hears of a later start than its own takes a number beyond that, and begins recovery anew. So an old image
 // needs to know nothing, and a node goes on after a copy of it has run for a while.
-
-const (
-	// firstStart is that of a host that has never recovered. A build that numbers no starts sends 0.
-	firstStart = 1
-	// maxStarts is far more than the incarnations that a node shares groups with.
-	maxStarts = 1 << 16
-)
 
 type starts struct {
 	own atomic.Uint64 // only the loop changes it, until that has ended
@@ -42,7 +37,7 @@ type starts struct {
 	changed chan struct{}
 
 	saving   sync.Mutex
-	file     twin
+	file     twin.Files
 	failing  bool
 	unread   bool        // a host that runs no replica could not read them, and so saves none over them
 	handedOn atomic.Bool // they are saved for the last time
@@ -62,7 +57,7 @@ func (s *starts) note(peer transport.Peer, start uint64) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := s.latest[peer]
-	if start <= max(known, firstStart) || start > math.MaxInt64 || known == 0 && len(s.latest) >= maxStarts {
+	if start <= max(known, notary.FirstStart) || start > math.MaxInt64 || known == 0 && len(s.latest) >= notary.MaxStarts {
 		return known
 	}
 	s.latest[peer] = start
@@ -107,7 +102,7 @@ func (l *loop) holds(from transport.Peer, batch *consensuspb.Batch) bool {
 	news := s.latest[from] != s.saved[from]
 	for _, m := range batch.Messages {
 		for _, start := range m.Starts {
-			news = news || s.latest[peerOf(start)] != s.saved[peerOf(start)]
+			news = news || s.latest[notary.PeerOf(start)] != s.saved[notary.PeerOf(start)]
 		}
 	}
 	if !news {
@@ -125,14 +120,6 @@ func (l *loop) holds(from transport.Peer, batch *consensuspb.Batch) bool {
 	return true
 }
 
-func peerOf(start *consensuspb.Start) transport.Peer {
-	return transport.Peer{Node: start.GetNode(), Incarnation: start.GetIncarnation()}
-}
-
-func startToWire(peer transport.Peer, number uint64) *consensuspb.Start {
-	return &consensuspb.Start{Node: peer.Node, Incarnation: peer.Incarnation, Number: number}
-}
-
 // startsOf returns what the host knows of the starts of a group's members.
 func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) {
 	for _, id := range slices.Concat(rows.Voters, rows.Learners) {
@@ -141,8 +128,8 @@ func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) 
 		if peer == h.config.Net.Self() {
 			start = h.starts.own.Load()
 		}
-		if start > firstStart {
-			known = append(known, startToWire(peer, start))
+		if start > notary.FirstStart {
+			known = append(known, notary.StartToWire(peer, start))
 		}
 	}
 	return known
@@ -151,7 +138,7 @@ func (h *Host) startsOf(rows *consensuspb.Applied) (known []*consensuspb.Start) 
 // learnStarts takes in hearsay. What it says of this host is left out: the peer that knows so drops its batches.
 func (h *Host) learnStarts(known []*consensuspb.Start) {
 	for _, start := range known {
-		if peer := peerOf(start); peer != h.config.Net.Self() {
+		if peer := notary.PeerOf(start); peer != h.config.Net.Self() {
 			h.starts.note(peer, start.GetNumber())
 		}
 	}

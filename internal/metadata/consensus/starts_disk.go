@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/twin"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -16,8 +18,8 @@ const startsSuffix = ".starts"
 // loadStarts does without a file that cannot be read. The peers tell a host what it has forgotten.
 func (h *Host) loadStarts() {
 	c, s, own := h.config, &h.starts, uint64(0)
-	s.file = twin{fs: c.FS, stem: c.Dir + startsSuffix}
-	for _, path := range []string{s.file.path(0), s.file.path(1)} {
+	s.file = twin.Files{FS: c.FS, Stem: c.Dir + startsSuffix}
+	for _, path := range s.file.Paths() {
 		saved, err := s.read(path)
 		switch {
 		case !errors.Is(err, syscall.EIO):
@@ -34,7 +36,7 @@ func (h *Host) loadStarts() {
 			own = max(own, saved.Own)
 		}
 	}
-	if s.own.Store(max(own, firstStart)); c.Recovering {
+	if s.own.Store(max(own, notary.FirstStart)); c.Recovering {
 		s.own.Store(startAfter(own))
 	}
 	s.change()
@@ -43,7 +45,7 @@ func (h *Host) loadStarts() {
 
 func (s *starts) read(path string) (*consensuspb.Starts, error) {
 	saved := &consensuspb.Starts{}
-	body, err := s.file.read(path)
+	body, err := s.file.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -63,13 +65,13 @@ func (h *Host) saveStarts() {
 	latest := maps.Clone(s.latest)
 	s.mu.Unlock()
 	for peer, start := range latest {
-		saved.Peers = append(saved.Peers, startToWire(peer, start))
+		saved.Peers = append(saved.Peers, notary.StartToWire(peer, start))
 	}
 	body, err := saved.MarshalVT()
 	for file := 0; file < 2 && err == nil; file++ {
-		err = s.file.save(body)
+		err = s.file.Save(body)
 		if errs.NoRoom(err) {
-			err = s.file.saveAnew(body)
+			err = s.file.SaveAnew(body)
 		}
 	}
 	// A host that is still opening fails at the next try. Else chance would decide whether its node starts at all.

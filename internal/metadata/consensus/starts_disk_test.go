@@ -77,7 +77,7 @@ func TestStartsOutlastATornWrite(t *testing.T) {
 		h := c.host(1)
 		h.starts.note(id(3).Peer(), start)
 		c.stop(1)
-		overwrite(h.starts.file.path(h.starts.file.saves+1), []byte("torn"))
+		overwrite(h.starts.file.OlderPath(), []byte("torn"))
 		c.start(1)
 		if s := &c.host(1).starts; s.own.Load() != 5 || s.of(id(2).Peer()) != 7 || s.of(id(3).Peer()) != start {
 			t.Fatalf("after start %d it has %d and %v", start, s.own.Load(), s.latest)

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -49,11 +50,11 @@ func (r *replica) tickSuccession() {
 // that grant each other's pre-vote split the vote. So of two with the same log the later in turn gives way, and one
 // that grants a pre-vote before its turn has come lets that pass.
 func (r *replica) keepsTurn(m *consensuspb.Message) bool {
-	s, theirs, mine := r.raft.BasicStatus(), position{m.LogTerm, m.Index}, position{r.lastTerm, r.last}
+	s, theirs, mine := r.raft.BasicStatus(), quorum.Position{Term: m.LogTerm, Index: m.Index}, r.lastPosition()
 	if r.turn.term != s.GetTerm() || m.Term != r.turn.term+1 {
 		return false
 	}
-	if theirs.before(mine) {
+	if theirs.Before(mine) {
 		// Of three voters, it cannot win without this one, so its turn is over.
 		if len(r.seen.Voters) <= 3 {
 			r.turn.ticks = min(r.turn.ticks, 1)

@@ -2,8 +2,13 @@ package consensus
 
 import (
 	"cmp"
+	"context"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
 
 // maxUnappliedBytes bounds what one call of Vouch reads.
@@ -42,8 +47,8 @@ func (h *Host) MayLack(group uint64, matters func(command []byte) bool) bool {
 	if err != nil {
 		return true
 	}
-	reached := position{rows.Term, rows.Index}
-	if !reached.before(floor) {
+	reached := quorum.Position{Term: rows.Term, Index: rows.Index}
+	if !reached.Before(floor) {
 		return false
 	}
 	_, entries := r.unapplied()
@@ -51,7 +56,8 @@ func (h *Host) MayLack(group uint64, matters func(command []byte) bool) bool {
 		if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 && matters(e.GetData()) {
 			return true
 		}
-		if reached = (position{e.GetTerm(), e.GetIndex()}); !reached.before(floor) {
+		reached = quorum.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+		if !reached.Before(floor) {
 			return false
 		}
 	}
@@ -76,4 +82,11 @@ func (r *replica) unapplied() (voters []uint64, entries []*raftpb.Entry) {
 		}
 	}
 	return applied.Voters, entries
+}
+
+// LastRemoval is notary.LastRemoval for this node's replica.
+func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer, group uint64) (index uint64, known bool) {
+	status, _ := h.Status(group)
+	asker := notary.Asker{Group: group, Applied: status.Applied, Self: status.Self.Peer(), Set: status.Notaries}
+	return notary.LastRemoval(ctx, h.config.Net, asker, machines, machineOf)
 }

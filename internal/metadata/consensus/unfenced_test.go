@@ -4,13 +4,14 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
 func TestNotariesAloneCanTellWhetherAFenceWouldHoldAlsoAfterAPowerCut(t *testing.T) {
 	onStrictStage(t, 3, 10, 3, func(s strictStage) {
-		sets := encodeSets([][]uint64{quorum.Notaries(s.status(1, 1).Notaries).ToWire()})
+		sets := notary.EncodeSets([][]uint64{quorum.Notaries(s.status(1, 1).Notaries).ToWire()})
 		for _, o := range s.offices {
 			o.tell(&consensuspb.Note{Group: 2, Term: 2, LastTerm: 2, LastIndex: 2, Sets: sets}) // The file has those once.
 			o.losePower()
@@ -20,7 +21,7 @@ func TestNotariesAloneCanTellWhetherAFenceWouldHoldAlsoAfterAPowerCut(t *testing
 			silent int
 			holds  bool
 		}{{1, 3, true}, {2, 3, true}, {1, 4, false}, {3, 0, false}} {
-			if FenceWouldHold(s.t.Context(), s.mesh.Net(10), c.group, peersOf(upTo(10)[c.silent:]), nil) != c.holds {
+			if notary.FenceWouldHold(s.t.Context(), s.mesh.Net(10), c.group, peersOf(upTo(10)[c.silent:]), nil) != c.holds {
 				s.t.Errorf("want %+v", c)
 			}
 		}
@@ -63,11 +64,11 @@ func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
 		ctx, machines, goBack := s.t.Context(), peersOf(upTo(7)), s.imageWhole(1, 4)
 		s.stop(6)
 		s.stop(7)
-		if unheard := RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9); len(unheard) != 2 {
+		if unheard := notary.RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9); len(unheard) != 2 {
 			s.t.Fatalf("without two of seven, %v are unheard", unheard)
 		}
 		s.bringBack(6)
-		s.eventually("six are enough", func() bool { return RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9) == nil })
+		s.eventually("six are enough", func() bool { return notary.RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9) == nil })
 		s.stop(2)
 		s.stop(3)
 		s.stop(5)
@@ -91,13 +92,13 @@ func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
 func TestARenewedNoteHasItsGroupsRemovals(t *testing.T) {
 	onStrictStage(t, 3, 5, 0, func(s strictStage) {
 		ctx := s.t.Context()
-		if unheard := RecordRemoval(ctx, s.mesh.Net(1), peersOf(upTo(5)), 1, 4); unheard != nil {
+		if unheard := notary.RecordRemoval(ctx, s.mesh.Net(1), peersOf(upTo(5)), 1, 4); unheard != nil {
 			s.t.Fatalf("%v are unheard", unheard)
 		}
 		s.offices[4].loseNotes()
 		s.offices[4].tell(&consensuspb.Note{Group: 1, Term: 2, LastTerm: 2, LastIndex: 5}) // as for a commit
 		must(s.t, s.host(1).RenewNotes(ctx))
-		if note := s.offices[4].tell(&consensuspb.Note{Group: 1}); note.LastTerm == cannotTell || note.Removed != 4 {
+		if note := s.offices[4].tell(&consensuspb.Note{Group: 1}); note.LastTerm == notary.CannotTell || note.Removed != 4 {
 			s.t.Errorf("the notary says %v", note)
 		}
 	})

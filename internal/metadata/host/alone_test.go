@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -27,8 +28,8 @@ func (g *trio) openNotaries() (stop func()) {
 	for _, n := range g.nets[1:] {
 		self := n.Self()
 		members.Nodes = append(members.Nodes, &clusterpb.Node{Id: self.Node, Incarnation: self.Incarnation, Name: fmt.Sprint(self.Node), Meta: true, Epoch: 1})
-		config := consensus.NotaryConfig{FS: vfs.NewMem(), Dir: "/", Net: n, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false }}
-		running.Go(func() { consensus.RunNotary(ctx, config) })
+		config := notary.Config{FS: vfs.NewMem(), Dir: "/", Net: n, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false }}
+		running.Go(func() { notary.Serve(ctx, config) })
 	}
 	for _, maps := range g.maps[1:] {
 		maps.Merge(members)
@@ -74,7 +75,7 @@ func TestAReplicaServesAloneOnlyWhileMostMachinesAnswer(t *testing.T) {
 
 // slowNotary answers a question as a notary that knows of no removal, half a second after it has come.
 func (g *trio) slowNotary(node int) {
-	g.nets[node].Handle(consensus.KindNotes, func(_ transport.Peer, request []byte, reply transport.Reply) {
+	g.nets[node].Handle(notary.KindNotes, func(_ transport.Peer, request []byte, reply transport.Reply) {
 		unchanged := transport.Raw(slices.Clone(request))
 		time.AfterFunc(time.Second/2, func() { reply(unchanged, nil) })
 	})
@@ -92,7 +93,7 @@ func TestAReadThatComesAfterARemovalIsNotConfirmedByARoundFromBefore(t *testing.
 		time.Sleep(time.Second / 10) // Its round has heard nodes 1 and 4, and waits for node 2.
 
 		status, _ := g.hosts[1].Status(g.ns.Id)
-		consensus.RecordRemoval(g.t.Context(), g.nets[4], []transport.Peer{g.nets[4].Self()}, g.ns.Id, status.Applied+1)
+		notary.RecordRemoval(g.t.Context(), g.nets[4], []transport.Peer{g.nets[4].Self()}, g.ns.Id, status.Applied+1)
 		if g.readsAlone() {
 			g.t.Error("a replica that lacks a removal is read")
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/background"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
@@ -30,7 +31,7 @@ func (c *Client) RecordRemoval(ctx context.Context, group uint64, ended bool) (u
 			return nil, err
 		}
 	}
-	for _, peer := range consensus.RecordRemoval(ctx, c.net, machines, group, index) {
+	for _, peer := range notary.RecordRemoval(ctx, c.net, machines, group, index) {
 		unheard = append(unheard, uint64(consensus.NewReplicaID(peer, 0)))
 	}
 	return unheard, nil

@@ -1,5 +1,5 @@
 // Package quorum says who is enough: which voters are a majority, and which members of a set of notaries may decide, or answer
-// a restart. It is arithmetic on IDs, with no state, network or clock.
+// a restart. It is arithmetic on IDs and positions, with no state, network or clock.
 //
 // It promises that those who decide and those who are asked afterwards always meet: two majorities in one voter, and the holders
 // of a decision and those who answer a restart in more disks than may be faulty. model/quorum.pml checks the latter.

@@ -1,4 +1,4 @@
-package consensus
+package notary
 
 import (
 	"context"
@@ -18,12 +18,13 @@ import (
 func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport.Peer, group, index uint64) (unheard []transport.Peer) {
 	const relayAfter, relays = 100 * time.Millisecond, 6
 	answers, awaited := make(chan transport.Peer, (1+relays)*len(machines)), 0
-	tell := func(peer, through transport.Peer) {
+	send := func(peer, through transport.Peer) {
 		notes := &consensuspb.Notes{Notes: []*consensuspb.Note{{Group: group, Removed: index}}}
-		if awaited++; through != peer {
-			notes.PassTo = uint64(NewReplicaID(peer, 0))
+		awaited++
+		if through != peer {
+			notes.PassTo = uint64(quorum.NewReplicaID(peer, 0))
 		}
-		net.Go(through, transport.Control, KindNotes, notes, notePatience, func(_ []byte, err error) {
+		net.Go(through, transport.Control, KindNotes, notes, CallTimeout, func(_ []byte, err error) {
 			if err != nil {
 				peer = transport.Peer{}
 			}
@@ -31,7 +32,7 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 		})
 	}
 	for _, peer := range machines {
-		tell(peer, peer)
+		send(peer, peer)
 	}
 	var heard []transport.Peer
 	unheard = slices.Clone(machines)
@@ -49,7 +50,7 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 			late = nil
 			for _, relay := range heard[:min(len(heard), relays)] {
 				for _, peer := range unheard {
-					tell(peer, relay)
+					send(peer, relay)
 				}
 			}
 		case <-ctx.Done():
@@ -59,14 +60,23 @@ func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport
 	return nil
 }
 
+// Asker is a replica that asks of its group's removals.
+type Asker struct {
+	Group, Applied uint64
+	Self           transport.Peer
+	// Set is the one that its rows name.
+	Set quorum.Notaries
+}
+
 // LastRemoval returns an entry after which no acknowledged removal lies, if enough machines can tell. They must be enough of the
 // replica's own set too, since nodes that have joined later know of no earlier removal. machineOf returns the one of `machines`
 // that speaks for a node, or none if that has been removed.
 //
 // A cluster that is too small for a strict set records nothing. So the rows must have one, and enough of it must still be members.
-func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer, group uint64) (index uint64, known bool) {
-	status, _ := h.Status(group)
-	set := quorum.Notaries(status.Notaries)
+func LastRemoval(
+	ctx context.Context, net *transport.Net, asker Asker, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer,
+) (index uint64, known bool) {
+	set := asker.Set
 	var ofTheSet []transport.Peer
 	for _, peer := range set.Peers() {
 		if machine := machineOf(peer); slices.Contains(machines, machine) {
@@ -76,19 +86,19 @@ func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machi
 	if !set.Strict() || len(ofTheSet) < quorum.LeastStrict {
 		return 0, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, fencePatience)
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	answered, fellows := 0, 0
-	for machine, note := range askEach(ctx, h.config.Net, machines, &consensuspb.Note{Group: group}) {
-		if era.OfTerm(note.Term) > era.Of(status.Applied) {
+	for machine, note := range askEach(ctx, net, machines, &consensuspb.Note{Group: asker.Group}) {
+		if era.OfTerm(note.Term) > era.Of(asker.Applied) {
 			return 0, false
 		}
 		index = max(index, note.Removed)
-		if note.LastTerm == cannotTell {
+		if note.LastTerm == CannotTell {
 			continue
 		}
 		answered++
-		if machine != machineOf(status.Self.Peer()) && slices.Contains(ofTheSet, machine) && !replaces(machine, set) {
+		if machine != machineOf(asker.Self) && slices.Contains(ofTheSet, machine) && !replaces(machine, set) {
 			fellows++
 		}
 		// A read waits for this, so the machines that are silent must not hold it up.

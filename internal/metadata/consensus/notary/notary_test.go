@@ -1,11 +1,10 @@
-package consensus
+package notary
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,16 +12,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
-	"github.com/tidewater-imaging/varve/internal/base/transport/transporttest"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // quietNotary saves only when the test has it do so.
-type quietNotary struct{ *notary }
+type quietNotary struct{ *Notary }
 
 func startQuietNotary(disk vfs.FS, mustExist bool) quietNotary {
-	n := quietNotary{openNotary(NotaryConfig{
+	n := quietNotary{Open(Config{
 		FS: disk, Dir: "/", MustExist: mustExist, Log: slog.New(slog.DiscardHandler), Deleted: func(uint64) bool { return false },
 	})}
 	n.work()
@@ -58,27 +63,6 @@ func TestANotaryWritesAgainWhatAFailedSyncHasLeftInMemory(t *testing.T) {
 	}
 }
 
-func TestAHostWritesAgainTheStartsThatAFailedSyncHasLeftInMemory(t *testing.T) {
-	disk, peer := disktest.NewPageCache(), id(2).Peer()
-	config := Config{FS: disk, Dir: "/meta", Net: transporttest.New(t, 1).Net(1)}.withDefaults()
-	start := func() *Host {
-		h := newHost(config, false)
-		h.loadStarts()
-		return h
-	}
-	h := start()
-	disk.FailNextSync(startsSuffix)
-	h.starts.note(peer, 7)
-	if h.saveStarts(); h.starts.saved[peer] != 0 {
-		t.Fatal("the failure went unnoticed")
-	}
-	counted := start().starts.saved[peer]
-	must(t, disk.Reboot())
-	if kept := start().starts.of(peer); counted != 7 || kept != 7 {
-		t.Fatalf("start %d counted as saved, and the disk has %d", counted, kept)
-	}
-}
-
 func TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell(t *testing.T) {
 	overwrite := func(with []byte, at int64) func(vfs.FS, string) error {
 		return func(disk vfs.FS, path string) error {
@@ -104,7 +88,7 @@ func TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell(t *tes
 			}
 			for range 2 {
 				has, err := startQuietNotary(disk, true).tell(0)
-				if err != nil || len(files) == 1 && (has.LastTerm != 1 || has.LastIndex != 5) || len(files) == 2 && has.LastTerm != cannotTell {
+				if err != nil || len(files) == 1 && (has.LastTerm != 1 || has.LastIndex != 5) || len(files) == 2 && has.LastTerm != CannotTell {
 					t.Errorf("with files %v %s it answers %v: %v", files, name, has, err)
 				}
 			}
@@ -112,46 +96,50 @@ func TestOneHarmedFileCostsANotaryNothingAndWithTwoItSaysThatItCannotTell(t *tes
 	}
 }
 
-func TestNobodyIsPassedOverOnTheWordOfANotaryThatHasLostItsNotes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
-		s.stop(3)
-		image := s.image(2)
-		s.commit(1, 5, 0)
-		s.cutOff(1)
-		o.loseNotes()
-		s.rollBack(2, image, true)
-		s.restart(3, true)
-		o.awaitAsked(2)
-		s.staysInRecovery(2)
-		s.deliverAll()
-		s.verify(1, 1, 2, 3)
-	})
+func TestANotaryAnswersAfterOneWriteOnlyIfThatWasSlow(t *testing.T) {
+	for _, c := range []struct {
+		sync   time.Duration
+		writes int
+	}{{0, 2}, {slowSave, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := disktest.New()
+			n, answered, writes := startQuietNotary(disk, false), false, 0
+			disk.SetHook(func(op disktest.Op, path string) error {
+				if op == disktest.Sync && strings.HasPrefix(path, "/notes") {
+					time.Sleep(c.sync)
+				}
+				return nil
+			})
+			_, err := n.take(&consensuspb.Notes{Notes: []*consensuspb.Note{{Group: 7, LastTerm: 1, LastIndex: 5}}}, func(transport.Message, error) { answered = true })
+			for must(t, err); !answered; writes++ {
+				n.save()
+			}
+			if has, err := startQuietNotary(disk.PowerLoss(0, 0), true).tell(0); writes != c.writes || err != nil || has.LastIndex != 5 {
+				t.Errorf("%+v: it answered after %d writes, and then had %v: %v", c, writes, has, err)
+			}
+		})
+	}
 }
 
-func TestANotaryAnswersForASilentVoterAgainOnceItsNotesAreRenewed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{})
-		o.loseNotes()
-		must(t, s.host(1).RenewNotes(t.Context()))
-		s.stop(1)
-		s.restartTogether(2, 3)
-		s.commit(1, 1, 0)
-	})
-}
+func TestANoteThatRestsOnAnOvertakenStartIsRefusedAlsoAfterARestart(t *testing.T) {
+	disk, voter := vfs.NewMem(), transport.Peer{Node: 2, Incarnation: 1}
+	send := func(n quietNotary, note *consensuspb.Note) *consensuspb.Note {
+		notes := &consensuspb.Notes{Notes: []*consensuspb.Note{note}}
+		_, err := n.take(notes, func(_ transport.Message, err error) { must(t, err) })
+		must(t, err)
+		n.work()
+		return notes.Notes[0]
+	}
+	restingOn := func(start uint64) []*consensuspb.Start { return []*consensuspb.Start{StartToWire(voter, start)} }
+	send(startQuietNotary(disk, false), &consensuspb.Note{Group: 7, Starts: restingOn(9)})
 
-// Node 1 has no ticks, so it leads for as long as it hears nothing else.
-func TestADeposedLeaderRenewsNoNote(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, o := newNotarisedStage(t, 3, Config{Tick: time.Hour})
-		s.cutOff(1)
-		o.loseNotes()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		err := s.host(1).RenewNotes(ctx)
-		tells := func(o *office) bool { return o.tell(&consensuspb.Note{Group: 1}).LastTerm != cannotTell }
-		if err == nil || slices.ContainsFunc(o, tells) {
-			t.Fatalf("a leader that nobody confirms has renewed the note: %v", err)
-		}
-	})
+	n := startQuietNotary(disk, true)
+	refused := send(n, &consensuspb.Note{Group: 7, Term: 1, LastTerm: 1, LastIndex: 5, Starts: restingOn(8)})
+	if refused.LastIndex != 0 || len(refused.Starts) != 1 || refused.Starts[0].Number != 9 {
+		t.Errorf("a note on the voter's former start gave %v", refused)
+	}
+	taken := send(n, &consensuspb.Note{Group: 7, Term: 1, LastTerm: 1, LastIndex: 5, Starts: restingOn(9)})
+	if taken.LastIndex != 5 || len(taken.Starts) > 0 {
+		t.Errorf("a note on its present start gave %v", taken)
+	}
 }
