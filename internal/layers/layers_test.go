@@ -42,7 +42,7 @@ func layers() [][]string {
 		{"internal/metadata/namespace", "internal/metadata/cluster"},
 		{"internal/metadata/namespace/tree"},
 		{"internal/metadata/namespace/blocks"},
-		{"internal/metadata/namespace/leases", "internal/metadata/namespace/protection"},
+		{"internal/metadata/namespace/leases", "internal/metadata/namespace/protection", "internal/metadata/namespace/requests"},
 		{"internal/metadata/namespace/apply", "internal/metadata/namespace/schema", "internal/metadata/namespace/sets"},
 		{"internal/metadata/level/"},
 		{"internal/metadata/consensus"},

@@ -17,7 +17,7 @@ func backupClauses() []clause {
 		inCluster("acknowledge-a-snapshot-before-the-backup", stalled,
 			"metadata/host/backups.go", "reply.GetAwaited(), true", "nil, true"),
 		inCluster("settle-a-snapshot-before-the-backup", "TestWhileTheBackupStallsACommitIsSettledAndASnapshotIsNot",
-			"metadata/namespace/requests.go", "result := s.recorded(id); result != nil {", "§\nresult.Awaited = nil"),
+			"metadata/namespace/once.go", "result := s.requests.Recorded(id); result != nil {", "§\nresult.Awaited = nil"),
 		inCluster("read-a-snapshot-before-the-backup", seen,
 			"metadata/host/backups.go", "reply.Awaited, reply.ProvedAt\n", "nil, reply.ProvedAt\n"),
 		inCluster("show-a-removal-before-the-backup", seen,

@@ -181,8 +181,8 @@ func passOverUnasked() mutant {
 // forgetOutcome forgets an outcome after 20 s, and does not raise the floor.
 func forgetOutcome() mutant {
 	return mutant{"forget-an-outcome", []sign{{"applied-once", ""}, {"refused-is-final", ""}}, []edit{
-		{"internal/metadata/namespace/requests.go", "if result := s.recorded(id); result != nil {",
-			"if result := s.recorded(id); result != nil && s.Header.LoggedMs < id.BirthMs+20_000 {"},
+		{"internal/metadata/namespace/once.go", "if result := s.requests.Recorded(id); result != nil {",
+			"if result := s.requests.Recorded(id); result != nil && s.Header.LoggedMs < id.BirthMs+20_000 {"},
 	}}
 }
 

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/test/harness"
 	"github.com/tidewater-imaging/varve/test/scene"
 )
@@ -18,7 +18,7 @@ func TestACleanUpAfterACommitThatSucceededTakesNothing(t *testing.T) {
 	s := tapped(t, 4, client.CreateOptions{Settings: scene.Keeping(1)}, keepTrash)
 	for _, d := range []doubtful{
 		{folder: "one-request", files: 2},
-		{folder: "spilled", files: namespace.MaxPieceChanges + 1},
+		{folder: "spilled", files: schema.MaxPieceChanges + 1},
 		{folder: "transaction", files: 2, inTransaction: true},
 	} {
 		d.Scene = s

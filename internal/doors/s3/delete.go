@@ -17,12 +17,13 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // maxDeletions is S3's limit, and what one entry holds.
-const maxDeletions = min(1000, namespace.MaxPieceChanges)
+const maxDeletions = min(1000, schema.MaxPieceChanges)
 
 // deletion is of one key, on the conditions that are not empty.
 type deletion struct {

@@ -17,7 +17,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -229,7 +229,7 @@ func TestNoReferenceIsPublishedToABlockThatWasLostUnseen(t *testing.T) {
 			must(r.t, err)
 			r.t.Cleanup(p.Close)
 			must(r.t, p.Add(copyOf("old/", "new/", false), nil))
-			for i := range namespace.MaxPieceChanges {
+			for i := range schema.MaxPieceChanges {
 				must(r.t, p.Add(putOf(fmt.Sprint(i)), upload.Whole{Reader: bytes.NewReader(nil)}))
 			}
 			return func() error { _, err := p.Commit(nil); return err }

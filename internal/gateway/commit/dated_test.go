@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -26,7 +26,7 @@ func TestCommitsThatOverlapHaveTheirTimesInTheOrderOfTheirVersions(t *testing.T)
 				commit.Changes = append(commit.Changes, &pb.Change{Change: putOf(fmt.Sprint(node, "/", i))})
 			}
 			for range 40 {
-				id := &varvepb.RequestId{BirthMs: 1, Nonce: []byte(rand.Text()[:namespace.NonceBytes])}
+				id := &varvepb.RequestId{BirthMs: 1, Nonce: []byte(rand.Text()[:requests.NonceBytes])}
 				// One that is refused makes no version.
 				_, _ = client.Propose(t.Context(), ns, &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}}, new(route.Doubt))
 			}

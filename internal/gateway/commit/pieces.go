@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -13,7 +14,7 @@ import (
 // A commit that outgrows one log entry is staged, piece by piece, in an implicit transaction: one of the gateway's own, called its spill.
 
 const (
-	// One entry carries about this much. Its changes are bounded by namespace.MaxPieceChanges.
+	// One entry carries about this much. Its changes are bounded by schema.MaxPieceChanges.
 	pieceBlocks      = 2000
 	pieceChangeBytes = 2 << 20
 	// A write to a client's transaction cannot be cut into pieces, and may be this large.
@@ -22,11 +23,11 @@ const (
 
 // makeRoom admits one more change, after spilling the piece if that is full.
 func (p *Publish) makeRoom(bytes int64) error {
-	full := len(p.changes) == namespace.MaxPieceChanges
+	full := len(p.changes) == schema.MaxPieceChanges
 	if p.to.Transaction != "" {
 		if full || p.changeBytes > maxChangeBytes || p.blocks > namespace.MaxFileBlocks {
 			return errs.New(errs.Invalid, "one write to a transaction holds at most %d changes, about %d blocks, and %d MiB of names and metadata; split it",
-				namespace.MaxPieceChanges, namespace.MaxFileBlocks, maxChangeBytes>>20)
+				schema.MaxPieceChanges, namespace.MaxFileBlocks, maxChangeBytes>>20)
 		}
 	} else if full || p.changeBytes > pieceChangeBytes || p.blocks > pieceBlocks {
 		if err := p.spillPiece(); err != nil {

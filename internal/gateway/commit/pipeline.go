@@ -57,6 +57,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -198,7 +199,7 @@ func (p *Publish) Add(change *varvepb.Change, content upload.Content) error {
 	added := p.newChange()
 	added.Change, added.IfEtag = change, change.GetIfEtag()
 	if added.IfEtag != "" || change.GetIfSeen() != nil {
-		seenAbsent := added.IfEtag == "" && namespace.ClaimsAbsence(change)
+		seenAbsent := added.IfEtag == "" && requests.ClaimsAbsence(change)
 		seenMove := added.IfEtag == "" && change.GetCopy().GetMove()
 		ofOneFile := change.GetPut() != nil || (seenMove || seenAbsent || change.GetDelete() != nil && !change.GetDelete().MissingOk) && !change.Recursive
 		if !ofOneFile || p.to.Transaction == "" {
@@ -291,8 +292,8 @@ func (p *Publish) commit(options *varvepb.CommitOptions, w *admit.Write) (*varve
 	if err := r.begin(p.ctx, p.pl, p.ns, options.GetRequestId()); err != nil {
 		return nil, err
 	}
-	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != namespace.NonceBytes {
-		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", namespace.NonceBytes)
+	if r.writeName = options.GetWriteName(); len(r.writeName) != 0 && len(r.writeName) != requests.NonceBytes {
+		return nil, errs.New(errs.Invalid, "a write's name needs %d bytes", requests.NonceBytes)
 	}
 	w.ID, options = r.id, logIn(&p.room.options, p.ticket.Flow.Key, options)
 	if p.rerun != nil {

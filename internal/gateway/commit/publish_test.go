@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/read"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -155,7 +155,7 @@ func TestNoClientCanCommitAPartOfAnotherOnesPublish(t *testing.T) {
 	p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
 	must(t, err)
 	defer p.Close()
-	for i := range namespace.MaxPieceChanges + 1 {
+	for i := range schema.MaxPieceChanges + 1 {
 		must(t, p.Add(putOf(fmt.Sprint(i)), upload.Whole{Reader: bytes.NewReader(nil)}))
 	}
 	open, err := r.ListTransactions(t.Context(), &varvepb.ListTransactionsRequest{Namespace: tiles})
@@ -168,7 +168,7 @@ func TestNoClientCanCommitAPartOfAnotherOnesPublish(t *testing.T) {
 		_, _ = r.AbortTransaction(t.Context(), &varvepb.TransactionRequest{Namespace: tiles, Transaction: ref})
 	}
 	_, err = p.Commit(nil)
-	if must(t, err); r.describe().Files != namespace.MaxPieceChanges+1 {
+	if must(t, err); r.describe().Files != schema.MaxPieceChanges+1 {
 		t.Fatalf("the version has %d files", r.describe().Files)
 	}
 }
@@ -179,7 +179,7 @@ func TestACommitOfThousandsOfFolderChangesWaitsForItsOwnJobs(t *testing.T) {
 	for _, deleting := range []bool{false, true} {
 		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, 0)
 		must(t, err)
-		for i := range 2*namespace.MaxPieceChanges + 1 {
+		for i := range 2*schema.MaxPieceChanges + 1 {
 			if deleting {
 				must(t, p.Add(&varvepb.Change{Path: fmt.Sprint(i, "/"), Recursive: true, Op: &varvepb.Change_Delete{Delete: &varvepb.Delete{}}}, nil))
 			} else {
@@ -242,7 +242,7 @@ func TestALargeCommitThatIsSentAgainLeavesNoSpillOpen(t *testing.T) {
 		p, err := r.Begin(t.Context(), Destination{Namespace: tiles}, upload.UnknownSize)
 		must(t, err)
 		defer p.Close()
-		for i := range namespace.MaxPieceChanges + 1 {
+		for i := range schema.MaxPieceChanges + 1 {
 			must(t, p.Add(putOf(fmt.Sprint(i)), upload.Whole{Reader: strings.NewReader(fmt.Sprint(i))}))
 		}
 		return p.Commit(options)

@@ -8,18 +8,16 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/admit"
 	"github.com/tidewater-imaging/varve/internal/gateway/bind"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-const (
-	// clockLife spares most requests without an ID, as all of S3's are, a round trip. A clock is then off by no more than this,
-	// which is far less than an ID's birth may be.
-	clockLife = 10 * time.Second
-)
+// clockLife spares most requests without an ID, as all of S3's are, a round trip. A clock is then off by no more than this,
+// which is far less than an ID's birth may be.
+const clockLife = 10 * time.Second
 
 // clock is a namespace's logged time, on which the IDs of the gateway's own requests are born.
 type clock struct {
@@ -42,7 +40,7 @@ func (pl *Pipeline) readClock(ctx context.Context, ns *clusterpb.Namespace) (*cl
 }
 
 func (c *clock) mint() *varvepb.RequestId {
-	nonce := make([]byte, namespace.NonceBytes)
+	nonce := make([]byte, requests.NonceBytes)
 	rand.Read(nonce)
 	return &varvepb.RequestId{NamespaceId: c.namespace, BirthMs: c.loggedMs + uint64(time.Since(c.heard).Milliseconds()), Nonce: nonce}
 }
@@ -73,8 +71,8 @@ func (r *request) begin(ctx context.Context, pl *Pipeline, ns *clusterpb.Namespa
 		clock, err := pl.readClock(ctx, ns)
 		r.id = clock.mint()
 		return err
-	case len(id.Nonce) != namespace.NonceBytes || id.NamespaceId == 0:
-		return errs.New(errs.Invalid, "a request ID needs the namespace's ID and a nonce of %d bytes", namespace.NonceBytes)
+	case len(id.Nonce) != requests.NonceBytes || id.NamespaceId == 0:
+		return errs.New(errs.Invalid, "a request ID needs the namespace's ID and a nonce of %d bytes", requests.NonceBytes)
 	case id.NamespaceId != ns.Id:
 		// Either the caller or this node is behind. Make sure that next time it is not this node.
 		if _, err := pl.namespaces.LookupFresh(ctx, ns.Name); err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -13,7 +14,7 @@ import (
 // rerun is a publish whose idempotency key has succeeded already. Its first run may have taken the room that its bytes would need,
 // so they are only hashed, and nothing goes to the stores or the log.
 type rerun struct {
-	namespace.Rerun
+	requests.Rerun
 	key        string
 	blockBytes int
 }
@@ -32,7 +33,7 @@ func (p *Publish) LookUp(key string) error {
 	}
 	described, err := p.pl.namespaces.Ask(p.ctx, p.ns, &pb.Query{Op: &pb.Query_Describe{Describe: &pb.Describe{}}})
 	if err == nil {
-		p.rerun = &rerun{namespace.Rerun{Used: found.Call}, key, int(described.Description.GetSettings().GetBlockSize())}
+		p.rerun = &rerun{requests.Rerun{Used: found.Call}, key, int(described.Description.GetSettings().GetBlockSize())}
 	}
 	return err
 }

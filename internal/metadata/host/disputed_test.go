@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/metapb"
@@ -21,7 +22,7 @@ func emptyFiles(nonce byte, paths ...string) *pb.Command {
 	for _, path := range paths {
 		commit.Changes = append(commit.Changes, &pb.Change{Change: &varvepb.Change{Path: path, Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}})
 	}
-	return &pb.Command{Request: &varvepb.RequestId{Nonce: append(make([]byte, namespace.NonceBytes-1), nonce)}, Op: &pb.Command_Commit{Commit: commit}}
+	return &pb.Command{Request: &varvepb.RequestId{Nonce: append(make([]byte, requests.NonceBytes-1), nonce)}, Op: &pb.Command_Commit{Commit: commit}}
 }
 
 // withRowsThatDiffer gives every replica the file "same", and one that is named for its node. No majority can be had of that.

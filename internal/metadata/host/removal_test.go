@@ -11,6 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
@@ -42,7 +43,7 @@ func TestASealedNamespaceLeavesTheDirectoryWithoutItsGateway(t *testing.T) {
 			client, create := route.NewClient(mesh.Net(2), maps), &clusterpb.CreateNamespace{Id: 7, Name: "tiles", Settings: settings}
 			check(client.Root(t.Context(), &clusterpb.Command{Op: &clusterpb.Command_CreateNamespace{CreateNamespace: create}}))
 			put := &pb.Change{Change: &varvepb.Change{Path: "a", Op: &varvepb.Change_Put{Put: &varvepb.Put{}}}}
-			id := &varvepb.RequestId{Nonce: make([]byte, namespace.NonceBytes)}
+			id := &varvepb.RequestId{Nonce: make([]byte, requests.NonceBytes)}
 			commit := &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: &pb.Commit{Changes: []*pb.Change{put}}}}
 			check(client.Propose(t.Context(), maps.Map().NamespaceByID(7), commit, new(route.Doubt)))
 			sealed, err := client.Propose(t.Context(), maps.Map().NamespaceByID(7), &pb.Command{Op: &pb.Command_Seal{Seal: &pb.Seal{}}}, new(route.Doubt))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -16,7 +17,7 @@ import (
 // which is never told, since its copy answers. Those two were enough to vouch.
 func TestALaggardThatWasToldOfARemovalDoesNotVouchBesideAPausedOriginal(t *testing.T) {
 	withTrio(t, func(g *trio) {
-		id := &varvepb.RequestId{NamespaceId: g.ns.Id, Nonce: make([]byte, namespace.NonceBytes)}
+		id := &varvepb.RequestId{NamespaceId: g.ns.Id, Nonce: make([]byte, requests.NonceBytes)}
 		create := &pb.Command{Request: id, Op: &pb.Command_CreateSnapshot{CreateSnapshot: &pb.CreateSnapshot{Name: "draft"}}}
 		if result, err := g.client.Propose(g.t.Context(), g.ns, create, new(route.Doubt)); err != nil || result.Error != nil {
 			g.t.Fatal(result, err)

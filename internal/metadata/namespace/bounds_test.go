@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -145,11 +146,11 @@ func TestAThousandCopiesOfAFileOfManyBlocksAreOneCommit(t *testing.T) {
 	b := newRig(t)
 	b.wantVersion(b.commit(putLong("checkpoint", 260)), 1)
 	var copies []*pb.Change
-	for i := range MaxPieceChanges {
+	for i := range schema.MaxPieceChanges {
 		copies = append(copies, cp("checkpoint", fmt.Sprint("copy", i), false))
 	}
 	b.wantVersion(b.publishBounded(copies...), 2)
-	b.wantFiles(1 + MaxPieceChanges)
+	b.wantFiles(1 + schema.MaxPieceChanges)
 }
 
 func TestHundredsOfRestoresAreOneCommit(t *testing.T) {

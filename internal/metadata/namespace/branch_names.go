@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -89,7 +90,7 @@ func (s step) resting(name string) *pb.Fate {
 // keyMerged reports whether a merge's key has the version of that branch, so that the answer is the same whichever it means.
 func (s step) keyMerged(options *varvepb.CommitOptions, fate *pb.Fate) bool {
 	used := &pb.Key{}
-	return fate.Version != 0 && findKey(s.Rows, s.Header, options.GetIdempotencyKey(), used) != nil && used.Version == fate.Version
+	return fate.Version != 0 && requests.FindKey(s.Rows, s.Header, options.GetIdempotencyKey(), used) != nil && used.Version == fate.Version
 }
 
 func describeFate(fate *pb.Fate) string {
@@ -160,14 +161,14 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 	if s.LoggedBefore(apply.Format4) || !names.IsName(name) || key == "" {
 		return nil
 	}
-	found := findKey(s.Rows, s.Header, key, used) != nil
+	found := requests.FindKey(s.Rows, s.Header, key, used) != nil
 	switch {
 	case fate.Version != 0 && (!found || used.Version == fate.Version):
 		if !found {
-			s.keepKey(key, contents{}.compared(options).key(fate.Version))
+			s.requests.KeepKey(key, requests.Contents{}.Compared(options).Key(fate.Version))
 		}
 		s.noteMerge(name, options)
-		return replayed(fate.Version)
+		return requests.Replayed(fate.Version)
 	case !found:
 		return nil
 	case commit.BranchId == 0 && slices.Contains(used.Branches, name) && !s.isRerun(fate, used):
@@ -179,9 +180,9 @@ func (s step) replayMerge(commit *pb.CommitTransaction, fate *pb.Fate) *pb.Resul
 		if s.Header.Level >= level.One {
 			return apply.Failed(errOtherBranch(key, used.Version, name))
 		} else if len(options.KeyDigest) > 0 {
-			return s.replay(key, contents{}.compared(options))
+			return s.requests.Replay(key, requests.Contents{}.Compared(options))
 		}
-		return replayed(used.Version)
+		return requests.Replayed(used.Version)
 	case fate.Lease != 0:
 		return nil
 	case fate.Version != 0 || fate.Error != nil:
@@ -197,7 +198,7 @@ func errOtherBranch(key string, version uint64, name string) error {
 // isRerun reports whether a branch is open and holds just what the key has published, as when a whole job runs again. Its merge ends it.
 func (s step) isRerun(fate *pb.Fate, used *pb.Key) bool {
 	t := s.leases.Open[fate.Lease].GetTransaction()
-	return t != nil && t.Commit == nil && len(t.Jobs) == 0 && s.contentsOf(t).match(used)
+	return t != nil && t.Commit == nil && len(t.Jobs) == 0 && s.requests.ContentsOf(t).Match(used)
 }
 
 // noteMerge follows a transaction's commit that was answered with a version.
@@ -206,7 +207,7 @@ func (s step) noteMerge(ref string, options *varvepb.CommitOptions) {
 		return
 	}
 	used := &pb.Key{}
-	if key := findKey(s.Rows, s.Header, options.IdempotencyKey, used); key != nil && !slices.Contains(used.Branches, ref) {
+	if key := requests.FindKey(s.Rows, s.Header, options.IdempotencyKey, used); key != nil && !slices.Contains(used.Branches, ref) {
 		used.Branches = append(used.Branches[max(0, len(used.Branches)+1-maxBranchesOfKey):], ref)
 		s.Batch.Put(key, used)
 	}

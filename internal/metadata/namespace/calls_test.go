@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -16,9 +17,9 @@ func (b *rig) call(name, into string, change *pb.Change) *pb.Result {
 
 func TestACallIsRememberedForASpanAndThenLeavesNoRow(t *testing.T) {
 	b := newRig(t)
-	b.nowMs += callSpanMs - b.nowMs%callSpanMs - 1000
+	b.nowMs += requests.CallSpanMs - b.nowMs%requests.CallSpanMs - 1000
 	b.wantVersion(b.call("mine", "", put("a", "one")), 1)
-	b.nowMs += callSpanMs
+	b.nowMs += requests.CallSpanMs
 	b.wantVersion(b.commit(put("a", "two")), 2)
 	b.restart()
 	b.wantVersion(b.call("mine", "", put("a", "one")), 1)
@@ -81,7 +82,7 @@ func TestAFenceStopsAnAttemptThatHasSpilledAlreadyAndOutlastsItsSpan(t *testing.
 		t.Error("an attempt that has only spilled counts as applied")
 	}
 	b.wantCode(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: spill}}}).Error, errs.Unavailable)
-	b.nowMs += callSpanMs
+	b.nowMs += requests.CallSpanMs
 	b.restart()
 	b.wantCode(attempt(2, "").Error, errs.Unavailable)
 	if b.wantVersion(attempt(3, ""), 1); !fence(4) {

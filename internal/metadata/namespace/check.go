@@ -12,13 +12,14 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
 // Bounds on what one entry holds (rule 10). A gateway sends more than that in pieces.
 const (
-	MaxPieceChanges = 1000
 	// A file is one row, so its blocks cannot come in pieces.
 	MaxFileBlocks = 100_000
 
@@ -98,7 +99,7 @@ func errMetadata() error {
 // ListMetadata moves a put's metadata from its map to the change's list, which is appended to room.
 func ListMetadata(c *pb.Change, room []string) {
 	if put := c.Change.GetPut(); len(put.GetMetadata()) > 0 {
-		c.Metadata, put.Metadata = appendMetadata(room, put.Metadata), nil
+		c.Metadata, put.Metadata = schema.AppendMetadata(room, put.Metadata), nil
 	}
 }
 
@@ -128,10 +129,10 @@ func checkCommit(commit *pb.Commit) error {
 		return errs.New(errs.Invalid, "the put that completes an upload comes alone")
 	case len(commit.Call) > sha256.Size:
 		return errs.New(errs.Invalid, "a call's name has at most %d bytes", sha256.Size)
-	case commit.Attempt.SizeVT() > maxAttemptBytes:
-		return errs.New(errs.Invalid, "a call keeps at most %d bytes", maxAttemptBytes)
-	case len(commit.Changes) > MaxPieceChanges:
-		return errs.New(errs.Invalid, "one entry holds at most %d changes", MaxPieceChanges)
+	case commit.Attempt.SizeVT() > requests.MaxAttemptBytes:
+		return errs.New(errs.Invalid, "a call keeps at most %d bytes", requests.MaxAttemptBytes)
+	case len(commit.Changes) > schema.MaxPieceChanges:
+		return errs.New(errs.Invalid, "one entry holds at most %d changes", schema.MaxPieceChanges)
 	case commit.Transaction != "" && (commit.Options.GetMessage() != "" || commit.Options.GetIdempotencyKey() != "" || hasIfHead(commit.Options)):
 		return errs.New(errs.Invalid, "a message, an idempotency key and a condition on the head belong to the transaction's commit, or the branch's merge")
 	}

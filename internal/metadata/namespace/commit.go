@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -24,12 +25,12 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 		}
 		return s.stage(commit, id, froze)
 	}
-	var published contents
+	var published requests.Contents
 	if commit.Options.GetIdempotencyKey() != "" || len(commit.Call) > 0 {
-		published = contents{fingerprint: addChanges(nil, commit.Changes), doorHeaders: s.doorHeadersOf(nil)}
+		published = s.requests.ContentsOfCommit(commit.Changes)
 	}
-	call := newCall(commit.Call, published.fingerprint, commit.Attempt)
-	if decided := cmp.Or(s.replayCall(call), s.prejudge(commit.Options, published)); decided != nil {
+	call := requests.NewCall(commit.Call, published.Fingerprint, commit.Attempt)
+	if decided := cmp.Or(s.requests.ReplayCall(call), s.prejudge(commit.Options, published)); decided != nil {
 		return decided
 	}
 	completed := completedBy(commit.Changes)
@@ -75,7 +76,7 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	}
 	s.judgeGuardsMet()
 	s.complete(completed, s.Header.Head)
-	s.recordCall(call, s.Header.Head)
+	s.requests.RecordCall(call, s.Header.Head)
 	return s.madeVersion(s.Header.Head)
 }
 
@@ -90,8 +91,8 @@ func countOf(file *pb.File) int64 {
 
 // prejudge answers a commit by its idempotency key, which comes before any condition, or by its condition
 // on the head. It is nil if neither decides.
-func (s step) prejudge(options *varvepb.CommitOptions, c contents) *pb.Result {
-	if replayed := s.replay(options.GetIdempotencyKey(), c.compared(options)); replayed != nil {
+func (s step) prejudge(options *varvepb.CommitOptions, c requests.Contents) *pb.Result {
+	if replayed := s.requests.Replay(options.GetIdempotencyKey(), c.Compared(options)); replayed != nil {
 		return replayed
 	}
 	if hasIfHead(options) && *options.IfHead != s.Header.Head {
@@ -103,12 +104,12 @@ func (s step) prejudge(options *varvepb.CommitOptions, c contents) *pb.Result {
 }
 
 // newVersion moves the head. listed is as for AddVersion.
-func (s step) newVersion(options *varvepb.CommitOptions, c contents, changes uint64, listed bool) {
+func (s step) newVersion(options *varvepb.CommitOptions, c requests.Contents, changes uint64, listed bool) {
 	h := s.Header
 	version := s.arena.Versions.New()
 	version.Message, version.Author, version.Committer = options.GetMessage(), options.GetAuthor(), options.GetCommitter()
 	version.UnixMs, version.Changes, version.ChangesBefore = s.UnixMs, changes, h.Changes
 	s.tree.AddVersion(version, listed)
 	h.Changes += changes
-	s.useKey(options.GetIdempotencyKey(), c.compared(options))
+	s.requests.UseKey(options.GetIdempotencyKey(), c.Compared(options))
 }

@@ -16,7 +16,7 @@ func (m *Machine) expectHeader(entry []byte) {
 	prefetch.Bytes(entry[:min(len(entry), mostBytes)])
 	prefetch.Object(m.header)
 	m.leases.Expect()
-	prefetch.Slice(m.outcomes.spans[max(0, len(m.outcomes.spans)-2):])
+	m.outcomes.ExpectSpans()
 }
 
 // expectSettings comes after that.
@@ -35,7 +35,7 @@ func (s step) expectRows(batch *pb.Batch) {
 	s.blocks.ExpectPacks(batch.GetPacks())
 	for _, command := range batch.GetCommands() {
 		s.eachKeyRead(command.GetCommit(), s.Rows.Expect)
-		s.outcomes.expect(command.Request)
+		s.outcomes.Expect(command.Request)
 	}
 	s.leases.ExpectRenewal()
 	if settings := s.Header.Settings; settings != nil {

@@ -137,7 +137,7 @@ func (p *feedPage) placesOfFresh(part *varvepb.FeedVersion) (places []*blockpb.P
 }
 
 func (p *feedPage) full() bool {
-	return max(p.changes, len(p.Versions)) >= MaxPieceChanges || p.bytes > maxPageBytes || schema.PageIsSpent(p.rows)
+	return max(p.changes, len(p.Versions)) >= schema.MaxPieceChanges || p.bytes > maxPageBytes || schema.PageIsSpent(p.rows)
 }
 
 func (p *feedPage) begin(t tree.Tree, after uint64, from string) *varvepb.FeedVersion {
@@ -183,7 +183,7 @@ func (p *feedPage) endsBefore(part *varvepb.FeedVersion, path string) bool {
 func (p *feedPage) add(part *varvepb.FeedVersion, path string, file *pb.File, byLast bool) *varvepb.FeedChange {
 	change := &varvepb.FeedChange{File: &varvepb.File{Path: path}, Deleted: file == nil}
 	if file != nil {
-		describeInto(change.File, path, file).Metadata = metadataMap(file.Metadata)
+		describeInto(change.File, path, file).Metadata = schema.MetadataMap(file.Metadata)
 		for _, b := range file.Blocks {
 			change.File.Blocks = append(change.File.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(b.Sha256), Size: uint64(b.Size), Protection: p.protectionOf(b.Sha256)})
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -30,7 +31,7 @@ func (s step) importVersions(versions []*varvepb.FeedVersion, id *varvepb.Reques
 	}
 	room := s.Budget()
 	room.Extend(piecesPerEntry - 1)
-	for i, version := range versions[:min(len(versions), MaxPieceChanges)] {
+	for i, version := range versions[:min(len(versions), schema.MaxPieceChanges)] {
 		if err := s.importVersion(version, id); err != nil && i == 0 {
 			return apply.Failed(err)
 		} else if err != nil || room.Spent() {
@@ -54,7 +55,7 @@ func (s step) importVersion(v *varvepb.FeedVersion, id *varvepb.RequestId) error
 	}
 	defer s.backdate(entry.UnixMs)()
 	if len(changes) == 0 {
-		s.newVersion(optionsOf(entry), contents{}, 0, true)
+		s.newVersion(optionsOf(entry), requests.Contents{}, 0, true)
 	} else if result := s.commit(&pb.Commit{Changes: changes, Options: optionsOf(entry)}, id); result.Error != nil {
 		result.Error.SendAlone = result.TooLarge
 		return result.Error
@@ -158,7 +159,7 @@ func importedIntent(c *pb.Change, from *varvepb.File) *pb.Intent {
 		return &pb.Intent{}
 	}
 	return &pb.Intent{Uploaded: true, File: &pb.File{
-		Size: from.Size, Blocks: c.Blocks, ContentType: from.ContentType, Metadata: appendMetadata(nil, from.Metadata), Object: c.Object, UnixMs: from.ModifiedUnixMs,
+		Size: from.Size, Blocks: c.Blocks, ContentType: from.ContentType, Metadata: schema.AppendMetadata(nil, from.Metadata), Object: c.Object, UnixMs: from.ModifiedUnixMs,
 	}}
 }
 
@@ -169,10 +170,10 @@ func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 		return // A branch's part has been sent twice.
 	}
 	if s.blocks.Release(old.GetFile()); old.GetSummed() {
-		s.addFile(t, -1, path, old.File)
+		s.requests.AddFile(t, -1, path, old.File)
 	}
 	if intent.Summed = t.Branch && intent.File != nil; intent.Summed {
-		s.addFile(t, 1, path, intent.File)
+		s.requests.AddFile(t, 1, path, intent.File)
 	}
 	if t.Branch && s.Header.Level >= level.Two {
 		countDeletion(t, -1, path, old)
@@ -197,7 +198,7 @@ func (s step) newImportedVersion(changes uint64) {
 		changes = entry.Changes
 	}
 	defer s.backdate(entry.UnixMs)()
-	s.newVersion(optionsOf(entry), contents{}, changes, false)
+	s.newVersion(optionsOf(entry), requests.Contents{}, changes, false)
 	h.Mirror.Transaction, h.Mirror.Staged = "", nil
 }
 

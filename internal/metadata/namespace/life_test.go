@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/hugepages"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
@@ -323,7 +324,7 @@ func (l *life) publish(n *lifeSpace) {
 		if !loses {
 			n.head, l.commits = n.head+1, l.commits+1
 		}
-		id := &varvepb.RequestId{BirthMs: l.nowMs - l.Uint64N(20), Nonce: l.random(NonceBytes)}
+		id := &varvepb.RequestId{BirthMs: l.nowMs - l.Uint64N(20), Nonce: l.random(requests.NonceBytes)}
 		commands = append(commands, &pb.Command{Request: id, Op: &pb.Command_Commit{Commit: commit}})
 	}
 	if packs := l.packs(n, blocks, three()); len(commands) > 1 {

@@ -16,6 +16,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -35,7 +36,7 @@ type Machine struct {
 	leases   leases.Table
 	stores   blocks.Stores
 	pins     tree.Pins
-	outcomes outcomes
+	outcomes requests.Outcomes
 	// pieceWork is the same on every replica. Tests make it small, so that small cases take many pieces.
 	pieceWork int
 	// maxTombstones is so too.
@@ -71,7 +72,7 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	if err := level.Check(m.header.Level); err != nil {
 		return nil, err
 	}
-	m.outcomes, m.owedBytes, m.maxTombstones = loadOutcomes(rows), guessOwed(rows, m.header.StagedCommit), tree.MaxTombstones
+	m.outcomes, m.owedBytes, m.maxTombstones = requests.LoadOutcomes(rows), guessOwed(rows, m.header.StagedCommit), tree.MaxTombstones
 	m.leftWeak = blocks.LeftWeak(rows, m.header)
 	return m, rows.Err()
 }
@@ -172,6 +173,7 @@ func (m *Machine) newStep(memory *scratch, entry apply.Context) step {
 	memory.Context = entry
 	memory.blocks.Begin(&memory.Context, &m.stores, &m.leases, &m.garbage)
 	memory.tree.Begin(&memory.Context, &m.pins, &memory.blocks, m.maxTombstones)
+	memory.requests.Begin(&memory.Context, &m.outcomes)
 	return step{Machine: m, scratch: memory}
 }
 
@@ -227,7 +229,7 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	}
 	s.blocks.Save()
 	s.leasing().CountOpen()
-	s.answered.save(batch, index)
+	s.requests.Save()
 	if result.Outcome != nil {
 		result.Outcome.LoggedMs = s.Header.LoggedMs
 	}
@@ -275,7 +277,7 @@ func (s step) serve(command *pb.Command) *pb.Result {
 // upkeep runs a command that does no harm if it is repeated.
 func (s step) upkeep(command *pb.Command) *pb.Result {
 	if s.Header.SealIndex != 0 && command.GetSeal() == nil {
-		return apply.Failed(errSealed())
+		return apply.Failed(apply.ErrSealed())
 	}
 	if s.Header.Mirror != nil && !s.mirrorTakes(command) {
 		return apply.Failed(errMirror())
@@ -320,7 +322,7 @@ func (s step) upkeep(command *pb.Command) *pb.Result {
 	case *pb.Command_Seal:
 		return s.seal(op.Seal)
 	case *pb.Command_Fence:
-		return s.fence(op.Fence)
+		return s.requests.Fence(op.Fence)
 	}
 	return apply.Failed(errs.New(errs.Invalid, "that command needs a request ID"))
 }
@@ -336,10 +338,10 @@ func (s step) advance() *pb.Result {
 // seal makes the namespace refuse everything from now on, which is what lets the root delete it (rule 5).
 func (s step) seal(seal *pb.Seal) *pb.Result {
 	if s.Header.SealIndex == 0 {
-		if refused := s.refuseFenced(seal.GetTurn()); refused != nil {
+		if refused := s.requests.RefuseFenced(seal.GetTurn()); refused != nil {
 			return refused
 		} else if seal.GetTurn() != nil {
-			s.fence(seal.Turn) // In case it is refused.
+			s.requests.Fence(seal.Turn) // In case it is refused.
 		}
 		if seal.GetIfMirror() && s.Header.Mirror == nil {
 			return apply.Failed(errNoMirror())
@@ -357,16 +359,10 @@ func (s step) seal(seal *pb.Seal) *pb.Result {
 		}
 		s.Header.SealIndex = s.Index
 		if s.Header.Level == level.Zero {
-			s.Rows.Uncounted(func() { s.Header.Retried = s.listRetried() })
+			s.Rows.Uncounted(func() { s.Header.Retried = s.requests.ListRetried() })
 		}
 	}
 	return &pb.Result{Header: s.Header.CloneVT()}
-}
-
-func errSealed() *errs.Error {
-	err := errs.New(errs.NotFound, "the namespace has been deleted")
-	err.StaleRequest = true
-	return err
 }
 
 // TakeGarbage returns what has been let go since the last call.
@@ -374,4 +370,23 @@ func (m *Machine) TakeGarbage() blocks.Garbage {
 	garbage := m.garbage
 	m.garbage = blocks.Garbage{}
 	return garbage
+}
+
+// passTime moves logged time, which never goes back (rule 7), and the floor behind it.
+//
+// A replica sets its clock by each entry of another's. A stamp made before it had seen the last of those may be
+// far ahead of them, and would make what they had just renewed seem old; so it moves nothing.
+func (s step) passTime(entry *pb.Entry) {
+	h := s.Header
+	if entry.Clock != h.Clock {
+		h.Clock, h.OtherClockIndex = entry.Clock, h.Applied
+	}
+	beforeMs := h.LoggedMs
+	if entry.SeenIndex >= h.OtherClockIndex {
+		h.LoggedMs = max(h.LoggedMs, entry.LoggedMs)
+	}
+	s.requests.ForgetOld(beforeMs)
+	if h.LoggedMs >= h.FatesMarkedMs+fateLifeMs {
+		h.FatesOld, h.FatesMarked, h.FatesMarkedMs = h.FatesMarked, h.TransactionsBegun, h.LoggedMs
+	}
 }

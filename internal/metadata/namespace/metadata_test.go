@@ -7,13 +7,14 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 )
 
 func TestListedMetadataMakesTheSameFileAndFingerprintAsAMap(t *testing.T) {
 	b, change, want := newRig(t), put("a", "x"), map[string]string{"z": "1", "a": "", names.TimeKey: "2"}
 	change.Change.GetPut().Metadata = want
-	described := string(describeChange(change))
-	if ListMetadata(change, nil); string(describeChange(change)) != described || len(change.Change.GetPut().Metadata) > 0 {
+	described := string(requests.DescribeChange(change))
+	if ListMetadata(change, nil); string(requests.DescribeChange(change)) != described || len(change.Change.GetPut().Metadata) > 0 {
 		t.Fatalf("%v is not described as %q", change, described)
 	}
 	b.wantCode(b.commit(change).Error, "")

@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -100,7 +101,7 @@ func (s step) importStep(command *pb.Import, id *varvepb.RequestId) *pb.Result {
 	case *varvepb.ImportRequest_EndedBranches:
 		return s.importEnded(step.EndedBranches.GetListed())
 	case *varvepb.ImportRequest_UsedKeys:
-		return s.importKeys(step.UsedKeys.GetListed())
+		return s.requests.ImportKeys(step.UsedKeys.GetListed())
 	case *varvepb.ImportRequest_Finish:
 		return s.finishMirror(step.Finish, command.NextVersion)
 	}
@@ -216,7 +217,7 @@ func (s step) givePlace(begin *pb.Begin) *uint32 {
 	return &place
 }
 
-func takerOf(holder string) uint64 { return binary.BigEndian.Uint64(digestOf([]byte(holder))) }
+func takerOf(holder string) uint64 { return binary.BigEndian.Uint64(requests.DigestOf([]byte(holder))) }
 
 // takePlaceBack does nothing unless that access key was given it.
 func (s step) takePlaceBack(place uint32, holder string) {

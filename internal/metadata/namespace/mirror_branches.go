@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -123,7 +124,7 @@ func (s step) importSums(t *pb.Transaction, encoded []byte) *pb.Result {
 // countDeletion is for a source that tells no sums. A key must not take a branch that deletes for one that does not.
 func countDeletion(t *pb.Transaction, sign int, path string, intent *pb.Intent) {
 	if intent != nil && intent.File == nil {
-		t.Removals = addDigest(t.Removals, sign, digestOf(describeChange(&pb.Change{Change: &varvepb.Change{Path: path}})))
+		t.Removals = requests.AddDigest(t.Removals, sign, requests.DigestOf(requests.DescribeChange(&pb.Change{Change: &varvepb.Change{Path: path}})))
 	}
 }
 
@@ -134,8 +135,8 @@ func splitClaims(part *varvepb.FeedVersion) (written *varvepb.FeedVersion, claim
 			claims, err = append(claims, path), cmp.Or(err, checkClaimed(path))
 		}
 	}
-	if len(claims) > MaxPieceChanges {
-		err = errs.New(errs.Invalid, "one entry holds at most %d changes", MaxPieceChanges)
+	if len(claims) > schema.MaxPieceChanges {
+		err = errs.New(errs.Invalid, "one entry holds at most %d changes", schema.MaxPieceChanges)
 	}
 	changes := slices.DeleteFunc(slices.Clone(part.Changes), func(c *varvepb.FeedChange) bool { return c.GetMerge().GetUnwritten() })
 	return &varvepb.FeedVersion{From: part.From, Next: part.Next, Changes: changes}, claims, err

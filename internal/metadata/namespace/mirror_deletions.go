@@ -62,7 +62,7 @@ func (p deletionPage) scan(table byte) *tables.Cursor {
 
 // endsBefore ends the page if it is full. One always gets past the key that it starts at.
 func (p deletionPage) endsBefore(key []byte) bool {
-	if (len(p.Listed) == MaxPieceChanges || schema.PageIsSpent(p.rows)) && !bytes.Equal(key, p.From) {
+	if (len(p.Listed) == schema.MaxPieceChanges || schema.PageIsSpent(p.rows)) && !bytes.Equal(key, p.From) {
 		p.Next = bytes.Clone(key)
 	}
 	return p.Next != nil
@@ -146,8 +146,8 @@ func (s step) importDeletions(page *varvepb.Deletions) *pb.Result {
 }
 
 func checkDeletions(page *varvepb.Deletions) error {
-	if page == nil || len(page.Listed) > MaxPieceChanges || len(page.Next) > maxDeletionKeyBytes {
-		return errs.New(errs.Invalid, "import at most %d deletions at once, and say where they go on as the feed has", MaxPieceChanges)
+	if page == nil || len(page.Listed) > schema.MaxPieceChanges || len(page.Next) > maxDeletionKeyBytes {
+		return errs.New(errs.Invalid, "import at most %d deletions at once, and say where they go on as the feed has", schema.MaxPieceChanges)
 	}
 	for _, d := range page.Listed {
 		check := names.CheckFolder

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -89,11 +90,11 @@ func TestAMirrorThatLacksAnyPageOfDeletionsDoubtsWhatItCannotKnow(t *testing.T) 
 	source, b := newRig(t), newMirrorRig(t)
 	source.cite()
 	var puts []*pb.Change
-	for i := range 2 * MaxPieceChanges {
+	for i := range 2 * schema.MaxPieceChanges {
 		puts = append(puts, put(fmt.Sprint("d/", i)))
 	}
-	source.commit(puts[:MaxPieceChanges]...)
-	source.commit(puts[MaxPieceChanges:]...)
+	source.commit(puts[:schema.MaxPieceChanges]...)
+	source.commit(puts[schema.MaxPieceChanges:]...)
 	source.commit(put("last"))
 	for some := range slices.Chunk(puts, 100) {
 		for _, change := range some {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -21,7 +23,7 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 	defer fates.Close()
 	for fates.Seek(schema.TextKey(schema.Fates, from)); fates.Valid(); fates.Next() {
 		key, fate := string(fates.Key()[1:]), &pb.Fate{}
-		if key != from && (len(page.Listed) == MaxPieceChanges || schema.PageIsSpent(q.rows)) {
+		if key != from && (len(page.Listed) == schema.MaxPieceChanges || schema.PageIsSpent(q.rows)) {
 			page.Next = key
 			break
 		}
@@ -64,8 +66,8 @@ func hasEnded(fate *pb.Fate) bool { return fate.Version != 0 || fate.Error != ni
 
 // importEnded may be given a page twice.
 func (s step) importEnded(listed []*varvepb.EndedBranch) *pb.Result {
-	if len(listed) > MaxPieceChanges || slices.ContainsFunc(listed, func(e *varvepb.EndedBranch) bool { return !mayRest(e.GetName()) }) {
-		return apply.Failed(errs.New(errs.Invalid, "import at most %d branches that have ended, each with its name", MaxPieceChanges))
+	if len(listed) > schema.MaxPieceChanges || slices.ContainsFunc(listed, func(e *varvepb.EndedBranch) bool { return !mayRest(e.GetName()) }) {
+		return apply.Failed(errs.New(errs.Invalid, "import at most %d branches that have ended, each with its name", schema.MaxPieceChanges))
 	}
 	for _, ended := range listed {
 		if !schema.Marked(s.Rows, schema.TextKey(schema.Snapshots, ended.Name)) { // A source that was recovered may have given the name again.
@@ -112,4 +114,15 @@ func (s step) importFate(ended *varvepb.EndedBranch) {
 
 func errNotBrought() *errs.Error {
 	return errs.New(errs.NotFound, "it ended at the mirror's source, and nothing that it wrote was applied here")
+}
+
+// doubtOfSource is for the commit of a transaction that never was here. If its key has come from a source, it may have committed there.
+func (s step) doubtOfSource(commit *pb.CommitTransaction) error {
+	ref, key, used := commit.GetTransaction(), commit.GetOptions().GetIdempotencyKey(), &pb.Key{}
+	if s.Header.EraOffset == 0 || s.Header.Level < level.Two || key == "" || !names.IsTransaction(ref) || numberOfRef(s.Header, ref) != 0 ||
+		!s.Rows.Get(requests.KeyByDigest(key), used) {
+		return nil
+	}
+	return errs.New(errs.Unknown, "%s did not begin here, and the idempotency key %q made version %d at the mirror's source; if that was this transaction, it is done",
+		ref, key, used.Version)
 }

@@ -41,8 +41,8 @@ func parseLost(lost *varvepb.ImportLost, settings *varvepb.Settings) (parsed []*
 	for i, public := range lost.GetBlocks() {
 		hash, err := hex.DecodeString(public.GetSha256())
 		b := &blockpb.Block{Sha256: hash, Size: uint32(public.GetSize())}
-		if err != nil || blocks.Malformed(b) || public.Size > uint64(settings.GetBlockSize()) || i == MaxPieceChanges {
-			return nil, errs.New(errs.Invalid, "a lost block is malformed, or there are over %d", MaxPieceChanges)
+		if err != nil || blocks.Malformed(b) || public.Size > uint64(settings.GetBlockSize()) || i == schema.MaxPieceChanges {
+			return nil, errs.New(errs.Invalid, "a lost block is malformed, or there are over %d", schema.MaxPieceChanges)
 		}
 		parsed = append(parsed, b)
 	}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -20,7 +21,7 @@ func (s step) collect() {
 	s.Halvings = max(halvings, collectionHalvings)
 	s.tree.Expire()
 	s.tree.DoCleanups()
-	s.forgetKeys(s.Budget())
+	s.requests.ForgetKeys(s.Budget())
 	s.forgetFates(s.Budget())
 	s.Halvings = halvings
 	if h.Behind = collectionDueMs(h) <= h.LoggedMs; !h.Behind {
@@ -78,5 +79,5 @@ func collectionDueMs(h *pb.Header) uint64 {
 	if h.FatesForgotten < h.FatesOld {
 		return 0
 	}
-	return min(tree.ExpiryDueMs(h), keysDueMs(h))
+	return min(tree.ExpiryDueMs(h), requests.KeysDueMs(h))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/sets"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -145,7 +146,7 @@ func (p *plan) add(c *pb.Change, from string) error {
 		file := p.arena.Files.New()
 		file.Blocks, file.ContentType, file.Object = c.Blocks, put.ContentType, c.Object
 		if file.Metadata = c.Metadata; len(put.Metadata) > 0 {
-			file.Metadata = appendMetadata(nil, put.Metadata)
+			file.Metadata = schema.AppendMetadata(nil, put.Metadata)
 		}
 		for _, b := range c.Blocks {
 			file.Size += uint64(b.Size)
@@ -440,7 +441,7 @@ func (p *plan) fitsOneRow() bool {
 			return false
 		}
 	}
-	return p.Header.Level >= level.One && len(p.edited) <= MaxPieceChanges && bytes <= maxListedPathBytes
+	return p.Header.Level >= level.One && len(p.edited) <= schema.MaxPieceChanges && bytes <= maxListedPathBytes
 }
 
 // New paths are listed up to so many bytes. An import's history is then as cheap to write and to expire as its commits are few (journal 243).

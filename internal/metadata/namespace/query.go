@@ -12,8 +12,10 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -69,7 +71,7 @@ func AnswerWith(scratch *QueryScratch, rows *tables.Reader, asked *pb.Query, log
 
 func (q query) run(asked *pb.Query) error {
 	if q.header.SealIndex != 0 {
-		return errSealed()
+		return apply.ErrSealed()
 	}
 	if parts := asked.GetListParts(); parts != nil {
 		return q.listParts(asked.Ref, parts)
@@ -95,7 +97,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_ListUploads:
 		q.answer.Objects = listUploads(q.rows, asked.Ref, op.ListUploads)
 	case *pb.Query_FindCall:
-		q.answer.Call = q.findCall(op.FindCall)
+		q.answer.Call = requests.FindCall(q.rows, q.header, op.FindCall)
 	case *pb.Query_CheckDate:
 		q.answer.DatedVersion, err = tree.CheckDate(q.rows, q.header, q.oldTimes, op.CheckDate.GetUnixMs())
 	case *pb.Query_Log:
@@ -123,7 +125,7 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_Feed:
 		q.answer.Feed, err = q.feed(op.Feed)
 	case *pb.Query_FeedKeys:
-		q.answer.UsedKeys = q.feedKeys(cmp.Or(op.FeedKeys.GetFrom(), &varvepb.KeysPlace{}))
+		q.answer.UsedKeys = requests.FeedKeys(q.rows, q.header, cmp.Or(op.FeedKeys.GetFrom(), &varvepb.KeysPlace{}))
 	case *pb.Query_ListTransactions:
 		q.answer.Transactions = q.listTransactions(op.ListTransactions)
 	case *pb.Query_Census:
@@ -204,9 +206,9 @@ func locateFile(t tree.Tree, scratch *QueryScratch, q *pb.Locate) (*pb.Located, 
 	}
 	found.File, found.At, found.Offset = stampInto(t, &room.file, q.Path, file), t.Version, min(q.Offset, file.Size)
 	found.Expires = t.Header.Settings.GetKeepVersions() > 0 || t.Header.Settings.GetKeepForMs() > 0
-	found.File.Metadata, found.File.Etag = metadataMap(file.Metadata), fileEtag
+	found.File.Metadata, found.File.Etag = schema.MetadataMap(file.Metadata), fileEtag
 	if headers := file.Object.GetHeaders(); len(headers) > 0 {
-		found.File.S3Headers = metadataMap(headers)
+		found.File.S3Headers = schema.MetadataMap(headers)
 	}
 	if q.Etag != "" && q.Etag != found.File.Etag {
 		return nil, errs.New(errs.Conflict, "%q has other contents than it had", q.Path)
@@ -301,7 +303,7 @@ func listFiles(t tree.Tree, q *pb.List) (*varvepb.ListResponse, error) {
 			listed.Blocks = append(listed.Blocks, &varvepb.Block{Sha256: hex.EncodeToString(file.Blocks[i].Sha256), Size: uint64(file.Blocks[i].Size)})
 		}
 		if q.GetMetadata() {
-			listed.Metadata, listed.S3Headers = metadataMap(file.Metadata), metadataMap(file.Object.GetHeaders())
+			listed.Metadata, listed.S3Headers = schema.MetadataMap(file.Metadata), schema.MetadataMap(file.Object.GetHeaders())
 			blocks += len(strings.Join(file.Metadata, "")) / listedBlockBytes
 		}
 		page.Files, blocks, bytes = append(page.Files, listed), blocks+len(listed.Blocks), bytes+listed.SizeVT()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -35,9 +36,9 @@ func digestOfWrite(changes []*pb.Change) uint64 {
 			from := c.Change.GetCopy()
 			c = &pb.Change{Change: &varvepb.Change{Path: c.Change.Path, Op: &varvepb.Change_Copy{Copy: &varvepb.Copy{From: from.From, Move: from.Move}}}}
 		}
-		described = appendFields(described, string(describeChange(c)), needs)
+		described = requests.AppendFields(described, string(requests.DescribeChange(c)), needs)
 	}
-	return binary.BigEndian.Uint64(digestOf(described))
+	return binary.BigEndian.Uint64(requests.DigestOf(described))
 }
 
 // noteRefusal passes over one that the transaction's own writes have caused, which a repeat meets by itself.

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -45,7 +46,7 @@ func (p *plan) excusesCondition(path string) bool {
 
 func takesFiles(c *pb.Change) bool { return c.Change.GetCopy() != nil || c.Change.GetRestore() != nil }
 
-func isClaim(c *pb.Change) bool { return ClaimsAbsence(c.Change) }
+func isClaim(c *pb.Change) bool { return requests.ClaimsAbsence(c.Change) }
 
 func seesFirstRun(t *pb.Transaction) bool { return t.GetRepeat() != nil && t.Base >= t.Repeat.Version }
 
@@ -120,7 +121,7 @@ func (s step) judgeRepeat(t *pb.Transaction, options *varvepb.CommitOptions, res
 		return result
 	}
 	key, used := options.GetIdempotencyKey(), &pb.Key{}
-	found := key != "" && findKey(s.Rows, s.Header, key, used) != nil
+	found := key != "" && requests.FindKey(s.Rows, s.Header, key, used) != nil
 	switch {
 	case !found && t.Repeat.GetExcused():
 		return apply.Failed(errs.New(errs.Invalid, "%s began as the repeat of version %d, and its conditions have not been checked; begin another; nothing was applied",

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -18,7 +19,7 @@ type spilled struct {
 // spill stages changes as a gateway would, and commits them.
 func (b *rig) spill(changes ...*pb.Change) spilled {
 	ref := b.apply(&pb.Command{Op: &pb.Command_Begin{Begin: &pb.Begin{Kind: pb.Transaction_KIND_SPILL, LifeMs: 1000, ExactConditions: true}}}).Outcome.Transaction
-	for piece := range slices.Chunk(changes, MaxPieceChanges) {
+	for piece := range slices.Chunk(changes, schema.MaxPieceChanges) {
 		b.wantVersion(b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Commit{Commit: &pb.Commit{Transaction: ref, Changes: piece}}}), 0)
 	}
 	s := spilled{b, &pb.Command{Request: b.newID(), Op: &pb.Command_CommitTransaction{CommitTransaction: &pb.CommitTransaction{Transaction: ref}}}}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -50,9 +51,9 @@ func TestARequestIsNeverAppliedAgainOnceItsOutcomeIsDropped(t *testing.T) {
 	b.nowMs = 5
 	request := b.request(nil, put("empty"))
 	b.apply(request)
-	b.nowMs += outcomeLifeMs
+	b.nowMs += requests.OutcomeLifeMs
 	b.wantVersion(b.apply(request), 1)
-	b.nowMs += floorStepMs
+	b.nowMs += requests.FloorStepMs
 	b.wantCode(b.apply(request).Error, errs.Unknown)
 
 	// A leader whose count is behind does not bring the floor back down.
@@ -64,7 +65,7 @@ func TestARequestIsNeverAppliedAgainOnceItsOutcomeIsDropped(t *testing.T) {
 func TestARequestFromTheFarFutureIsRefused(t *testing.T) {
 	b := newRig(t)
 	request := b.request(nil, put("empty"))
-	request.Request.BirthMs += farFutureMs + 1
+	request.Request.BirthMs += requests.FarFutureMs + 1
 	if err := b.apply(request).Error; err.GetCode() != errs.Invalid || !err.StaleRequest {
 		t.Fatalf("got %v", err)
 	}
@@ -79,7 +80,7 @@ func TestAnIdempotencyKeyComesBeforeConditionsAndLastsForEver(t *testing.T) {
 	}
 	b.wantCode(keyed(ifVersion(9, put("a", "x"))).Error, errs.Conflict) // A failure does not use the key up.
 	b.wantVersion(keyed(ifVersion(0, put("a", "x")), put("b", "y")), 1)
-	b.nowMs += 1000 * outcomeLifeMs
+	b.nowMs += 1000 * requests.OutcomeLifeMs
 	again := keyed(put("b", "y"), ifVersion(0, put("a", "x")))
 	if b.wantVersion(again, 1); !again.Outcome.Replayed {
 		t.Fatal("the answer does not say that it is a replay")
@@ -120,7 +121,7 @@ func TestEveryOutcomeOfABatchIsFoundLongAfterItsIndexAndItsVersionHaveGone(t *te
 	b, batch := newRig(t), &pb.Batch{}
 	b.apply(&pb.Command{Request: b.newID(), Op: &pb.Command_Configure{Configure: &varvepb.Settings{KeepVersions: new(uint64(1))}}})
 	for i := range 6 {
-		b.nowMs += birthSpanMs / 2
+		b.nowMs += requests.BirthSpanMs / 2
 		batch.Commands = append(batch.Commands, b.request(nil, ifVersion(0, put(fmt.Sprint(i/2)))))
 	}
 	first := resultsOf(b.apply(&pb.Command{Op: &pb.Command_Batch{Batch: batch}}))
@@ -133,9 +134,9 @@ func TestEveryOutcomeOfABatchIsFoundLongAfterItsIndexAndItsVersionHaveGone(t *te
 		}
 		return work
 	}
-	b.nowMs += indexLifeMs
+	b.nowMs += requests.IndexLifeMs
 	b.apply(&pb.Command{Op: &pb.Command_Advance{Advance: &pb.Advance{}}})
-	if spans := len(b.machine.outcomes.spans); spans > 0 || b.describe().Oldest != 3 {
+	if spans := b.machine.outcomes.Indexed(); spans > 0 || b.describe().Oldest != 3 {
 		t.Fatalf("%d spans are still indexed, and the oldest version is %d", spans, b.describe().Oldest)
 	}
 	if unindexed, indexed := wantFirstAnswers(), wantFirstAnswers(); unindexed != indexed {

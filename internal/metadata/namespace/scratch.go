@@ -5,6 +5,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/poison"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 )
 
@@ -16,7 +17,7 @@ type scratch struct {
 	decoded  decoded
 	blocks   blocks.Step
 	tree     tree.Step
-	answered unsavedOutcomes
+	requests requests.Step
 	// key is for the rows that are expected.
 	key []byte
 	// small is the plan of the commit that is being made.
@@ -38,8 +39,8 @@ var scratches = poison.Pool{New: func() any { return &scratch{arena: arena.Arena
 func (s *scratch) giveBack() {
 	s.blocks.Reset()
 	s.tree.Reset()
+	s.requests.Reset()
 	s.arena.Reset()
-	s.answered.reset()
 	s.small.reset()
 	s.applying, s.decoded = applying{}, decoded{}
 	scratches.Put(s)

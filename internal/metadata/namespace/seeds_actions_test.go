@@ -8,6 +8,8 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
@@ -98,7 +100,7 @@ func (s *sim) settleSome() {
 
 func (s *sim) newID() *varvepb.RequestId {
 	s.serial++
-	return &varvepb.RequestId{BirthMs: s.nowMs, Nonce: fmt.Appendf(nil, "%0*d", NonceBytes, s.serial)}
+	return &varvepb.RequestId{BirthMs: s.nowMs, Nonce: fmt.Appendf(nil, "%0*d", requests.NonceBytes, s.serial)}
 }
 
 func (s *sim) drawFolder() string { return oneOf(s, "", "a/", "a/", "a/s/", "b/", "b/", "c/") }
@@ -190,7 +192,7 @@ func withoutDoorHeaders(changes []*pb.Change) (bare []*pb.Change) {
 
 // drawChanges sometimes repeats an earlier request's, as a job that runs again would.
 func (s *sim) drawChanges(tree files) (changes []*pb.Change) {
-	if earlier := s.log[len(s.log)-1-s.IntN(min(len(s.log), 12))].command.GetCommit().GetChanges(); len(earlier) > 0 && len(earlier) < MaxPieceChanges && s.oneIn(3) {
+	if earlier := s.log[len(s.log)-1-s.IntN(min(len(s.log), 12))].command.GetCommit().GetChanges(); len(earlier) > 0 && len(earlier) < schema.MaxPieceChanges && s.oneIn(3) {
 		return withoutDoorHeaders(earlier)
 	}
 	for range oneOf(s, 1, 1, 1, 2, 2, 3, 5) {

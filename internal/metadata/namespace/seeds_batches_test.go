@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
@@ -48,7 +49,7 @@ func (s *sim) batchSome() {
 // judgeBatch holds each commit to all that it would be held to alone, after those before it.
 func (s *sim) judgeBatch(command *pb.Command) *pb.Result {
 	batch := command.GetBatch()
-	if slices.ContainsFunc(batch.Commands, func(c *pb.Command) bool { return c.Request.BirthMs+outcomeLifeMs < s.nowMs }) {
+	if slices.ContainsFunc(batch.Commands, func(c *pb.Command) bool { return c.Request.BirthMs+requests.OutcomeLifeMs < s.nowMs }) {
 		s.deliver(&pb.Command{Op: &pb.Command_TellStores{TellStores: &pb.TellStores{}}})
 	}
 	shared := s.foreseeGate(&pb.Commit{Packs: batch.Packs, Protection: batch.Protection}, nil)

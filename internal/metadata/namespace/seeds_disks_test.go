@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -392,7 +393,7 @@ func (s *sim) releaseAll() {
 		s.deliver(s.removingSnapshot(name))
 	}
 	s.deliver(s.retaining(1, 0, 1))
-	s.nowMs += outcomeLifeMs + floorStepMs + 1
+	s.nowMs += requests.OutcomeLifeMs + requests.FloorStepMs + 1
 	s.settleDown()
 	s.outliveFates()
 	for round := 0; s.machine.header.PackBytes > s.machine.header.StoredBytes; round++ {

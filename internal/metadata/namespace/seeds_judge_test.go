@@ -7,6 +7,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/blocks"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -47,7 +48,7 @@ func (s *sim) deliver(command *pb.Command) (result *pb.Result) {
 // judgeRequest holds the machine to rule 9: one answer for each request, or else no answer.
 func (s *sim) judgeRequest(command *pb.Command) *pb.Result {
 	id := command.Request
-	first, old := s.outcomes[string(id.Nonce)], id.BirthMs+outcomeLifeMs < s.nowMs
+	first, old := s.outcomes[string(id.Nonce)], id.BirthMs+requests.OutcomeLifeMs < s.nowMs
 	for _, t := range s.open {
 		if t.waiting != nil && alike(t.waiting.Request, id) || t.writing != nil && alike(t.writing.Request, id) {
 			return wantInProgress(s.apply(command), errs.Unknown)
@@ -365,7 +366,8 @@ func (s *sim) checkHeader() {
 
 // outcomeOf finds what the log recorded for a request that had to wait.
 func (s *sim) outcomeOf(id *varvepb.RequestId) *pb.Result {
-	result := step{Machine: &Machine{header: s.machine.header, outcomes: loadOutcomes(&s.batch.Reader)}, scratch: &scratch{applying: applying{Context: apply.Context{Header: s.machine.header, Rows: &s.batch.Reader}}}}.recorded(id)
+	reader := &Machine{header: s.machine.header, outcomes: requests.LoadOutcomes(&s.batch.Reader)}
+	result := reader.newStep(&scratch{}, apply.Context{Rows: &s.batch.Reader}).requests.Recorded(id)
 	if result == nil {
 		breakf("a commit has stopped waiting, and has no outcome")
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -270,7 +271,7 @@ func (s *sim) repeatedCall(commit *pb.Commit) (version uint64, found bool) {
 	if len(commit.Call) == 0 {
 		return 0, false
 	}
-	now := s.nowMs / callSpanMs
+	now := s.nowMs / requests.CallSpanMs
 	for span := max(now, 1) - 1; span <= now; span++ {
 		done, made := s.newer.calls[fmt.Sprint(span, callOf(commit))]
 		bothFirst := commit.Attempt.GetFirst() && done.attempt.GetFirst()
@@ -284,7 +285,7 @@ func (s *sim) repeatedCall(commit *pb.Commit) (version uint64, found bool) {
 
 func (s *sim) noteCall(commit *pb.Commit) {
 	if len(commit.Call) > 0 {
-		s.newer.calls[fmt.Sprint(s.nowMs/callSpanMs, callOf(commit))] = modelCall{version: s.newest(), attempt: commit.Attempt}
+		s.newer.calls[fmt.Sprint(s.nowMs/requests.CallSpanMs, callOf(commit))] = modelCall{version: s.newest(), attempt: commit.Attempt}
 	}
 }
 

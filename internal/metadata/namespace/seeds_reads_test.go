@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -173,7 +174,7 @@ func (r reader) checkFile(in sight, path string) {
 
 func (r reader) checkLocated(query *pb.Query, found *pb.Located, file *plainFile) {
 	want := r.described(query.GetLocate().Path, file)
-	want.Metadata, want.S3Headers, want.Etag = file.put.Metadata, metadataMap(file.object.GetHeaders()), found.File.Etag
+	want.Metadata, want.S3Headers, want.Etag = file.put.Metadata, schema.MetadataMap(file.object.GetHeaders()), found.File.Etag
 	wantSame(query, []*varvepb.File{withoutOwnTime(found.File)}, []*varvepb.File{want})
 	var blocks []*blockpb.Block
 	for _, place := range found.Places {

@@ -116,7 +116,7 @@ func (s *sim) overfillsJobs(t *modelTxn, commit *pb.Commit) bool {
 			jobs++
 		}
 	}
-	return t.kind == pb.Transaction_KIND_SPILL && jobs > MaxPieceChanges
+	return t.kind == pb.Transaction_KIND_SPILL && jobs > schema.MaxPieceChanges
 }
 
 // spillSights returns what spills must hold, though no query may read it.
@@ -244,7 +244,7 @@ func (s *sim) fillJobs() {
 	}
 	t, nothing := s.beginNow(pb.Transaction_KIND_SPILL), deleting("none/")
 	nothing.Change.Recursive, nothing.Change.GetDelete().MissingOk = true, true
-	s.write(t.ref, slices.Repeat([]*pb.Change{nothing}, MaxPieceChanges)...)
+	s.write(t.ref, slices.Repeat([]*pb.Change{nothing}, schema.MaxPieceChanges)...)
 	s.write(t.ref, nothing, s.putting(s.drawPath(nil)))
 	jobs := func() int { return len(s.machine.leases.Open[t.lease].GetTransaction().GetJobs()) }
 	before := jobs()

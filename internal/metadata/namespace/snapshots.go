@@ -5,6 +5,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -23,7 +24,7 @@ func (s step) createSnapshot(create *pb.CreateSnapshot) *pb.Result {
 	if s.Rows.Get(key, earlier) {
 		if s.Header.Level >= level.One && !earlier.Deleted {
 			if version, err := tree.Resolve(s.Rows, s.Header, create.GetRef()); err == nil && version == earlier.Version {
-				return replayed(version)
+				return requests.Replayed(version)
 			}
 		}
 		if s.Header.EraOffset != 0 && earlier.Deleted { // A mirror may not have been told of which version.

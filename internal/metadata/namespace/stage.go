@@ -9,6 +9,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -28,7 +29,7 @@ const (
 func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Result {
 	var fingerprint []byte
 	if len(commit.Call) > 0 {
-		fingerprint = addChanges(nil, commit.Changes)
+		fingerprint = requests.AddChanges(nil, commit.Changes)
 	}
 	lease, err := s.use(commit.Transaction)
 	if err != nil {
@@ -49,13 +50,13 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		t.Failure = nil
 		return told
 	}
-	completed, call := completedBy(commit.Changes), newCall(commit.Call, fingerprint, commit.Attempt)
+	completed, call := completedBy(commit.Changes), requests.NewCall(commit.Call, fingerprint, commit.Attempt)
 	if t.Kind == pb.Transaction_KIND_SPILL {
 		t.Completes, completed = cmp.Or(completed, t.Completes), nil // It is the spill's commit that applies the put.
-		t.Call, t.Attempt, call.name, call.attempt = call.name, call.attempt, nil, nil
+		t.Call, t.Attempt, call.Name, call.Attempt = call.Name, call.Attempt, nil, nil
 		t.WatchesCopies = t.WatchesCopies || commit.CopiesHead != nil
 	}
-	if replayed := s.replayCall(call); replayed != nil {
+	if replayed := s.requests.ReplayCall(call); replayed != nil {
 		return replayed
 	}
 	if err := s.checkCompletion(completed); err != nil {
@@ -108,7 +109,7 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 			jobs[0].CopiesHead = commit.CopiesHead
 		}
 		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
-			return await(jobs[0], &pb.Waiter{Request: id.CloneVT(), Change: commit.Changes[0].Change.CloneVT(), DatedRef: commit.Changes[0].DatedRef, Call: call.name})
+			return await(jobs[0], &pb.Waiter{Request: id.CloneVT(), Change: commit.Changes[0].Change.CloneVT(), DatedRef: commit.Changes[0].DatedRef, Call: call.Name})
 		}
 		p.markConditions(commit.Changes)
 		err = s.intend(lease, p)
@@ -117,15 +118,15 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		}
 		s.inheritParts(lease, completed)
 		s.complete(completed, 0)
-		s.recordCall(call, 0)
+		s.requests.RecordCall(call, 0)
 	}
 	if t.Kind == pb.Transaction_KIND_LONG {
-		s.addRemovals(t, commit.Changes)
+		s.requests.AddRemovals(t, commit.Changes)
 		if p.inDoubt && !slices.ContainsFunc(commit.Changes, takesFiles) {
-			t.Absences = addChanges(t.Absences, slices.DeleteFunc(slices.Clone(commit.Changes), isClaim)) // The first run may have gone on without them.
+			t.Absences = requests.AddChanges(t.Absences, slices.DeleteFunc(slices.Clone(commit.Changes), isClaim)) // The first run may have gone on without them.
 		}
 	} else {
-		t.Fingerprint = addChanges(t.Fingerprint, commit.Changes)
+		t.Fingerprint = requests.AddChanges(t.Fingerprint, commit.Changes)
 		for _, change := range commit.Changes {
 			s.noteSource(t, change.Change)
 		}
@@ -158,7 +159,7 @@ func (s step) planStage(lease *pb.Lease, changes []*pb.Change) (p *plan, jobs []
 	}
 	switch waiting := len(lease.Transaction.Jobs); {
 	case err != nil || len(large) == 0:
-	case waiting+len(large) > MaxPieceChanges:
+	case waiting+len(large) > schema.MaxPieceChanges:
 		err = errBusy(lease.Transaction.Ref)
 	case waiting == 0 && len(s.Header.Working) >= maxWorking:
 		err = errs.New(errs.Overloaded, "the namespace is at work on too many large changes")
@@ -330,10 +331,10 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 		case t.Kind == pb.Transaction_KIND_LONG:
 			s.blocks.Release(old.GetFile())
 			if old.GetSummed() {
-				s.addFile(t, -1, path, old.File)
+				s.requests.AddFile(t, -1, path, old.File)
 			}
 			if intent.Summed = e.after != nil && !e.restored; intent.Summed {
-				s.addFile(t, 1, path, e.after)
+				s.requests.AddFile(t, 1, path, e.after)
 			}
 			if e.after != nil {
 				e.after.UnixMs, t.Written = s.UnixMs, s.Index

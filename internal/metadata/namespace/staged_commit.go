@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -38,7 +39,7 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 	case byKey != nil:
 		return byKey
 	case fate.Version != 0:
-		return replayed(fate.Version)
+		return requests.Replayed(fate.Version)
 	case doubt != nil:
 		return apply.Failed(doubt)
 	case err != nil && commit.GetBranchId() != 0:
@@ -155,7 +156,7 @@ func (s step) commitAtOnce(lease *pb.Lease, options *varvepb.CommitOptions, unre
 // prejudgeTransaction answers a commit that is decided without looking at its intents, and is else nil.
 func (s step) prejudgeTransaction(lease *pb.Lease, options *varvepb.CommitOptions) *pb.Result {
 	t := lease.Transaction
-	result := cmp.Or(s.replayCall(newCall(t.Call, fingerprintOf(t), t.Attempt)), s.judgeRepeat(t, options, s.prejudge(options, s.contentsOf(t))))
+	result := cmp.Or(s.requests.ReplayCall(requests.NewCall(t.Call, requests.FingerprintOf(t), t.Attempt)), s.judgeRepeat(t, options, s.prejudge(options, s.requests.ContentsOf(t))))
 	switch ended := s.checkCompletion(t.Completes); {
 	case result.GetOutcome() != nil:
 		s.noteMerge(t.Ref, options)
@@ -202,7 +203,7 @@ func (s step) conclude(lease *pb.Lease, result *pb.Result) {
 
 // stopWaiting answers the request that a transaction has waited to commit for.
 func (s step) stopWaiting(lease *pb.Lease, result *pb.Result) {
-	s.recordLate(lease.Transaction.Commit.RequestId, result)
+	s.requests.RecordLate(lease.Transaction.Commit.RequestId, result)
 	lease.Transaction.Commit, s.Header.Committing = nil, without(s.Header.Committing, lease.Id)
 	lease.Transaction.AskAgain, lease.Transaction.UnreadIndex = false, 0
 	s.leases.Renew(lease, s.Header.LoggedMs)
@@ -216,10 +217,10 @@ func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.Comm
 	if s.Header.Mirror != nil {
 		s.newImportedVersion(l.Changes)
 	} else {
-		s.newVersion(options, s.contentsOf(lease.Transaction), l.Changes, false)
+		s.newVersion(options, s.requests.ContentsOf(lease.Transaction), l.Changes, false)
 	}
 	s.noteMerge(lease.Transaction.Ref, options)
-	s.recordCall(newCall(lease.Transaction.Call, fingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.Header.Head)
+	s.requests.RecordCall(requests.NewCall(lease.Transaction.Call, requests.FingerprintOf(lease.Transaction), lease.Transaction.Attempt), s.Header.Head)
 	s.Header.Files += uint64(l.Files)
 	s.Header.Bytes += uint64(l.Bytes)
 	l.Version, l.UnixMs, l.From = s.Header.Head, s.UnixMs, ""

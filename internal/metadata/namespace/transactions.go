@@ -12,6 +12,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/leases"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -76,7 +77,7 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		return apply.Failed(errs.New(errs.Invalid, "a read-only transaction uploads nothing, and so has no size"))
 	}
 	firstRun := &pb.Key{}
-	if s.Header.Level >= level.Two && begin.IdempotencyKey != "" && findKey(s.Rows, s.Header, begin.IdempotencyKey, firstRun) != nil {
+	if s.Header.Level >= level.Two && begin.IdempotencyKey != "" && requests.FindKey(s.Rows, s.Header, begin.IdempotencyKey, firstRun) != nil {
 		begin.ReserveBytes = 0 // That may have taken the room.
 	}
 	base, err := s.baseOf(begin, firstRun)
@@ -88,10 +89,10 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	if err != nil {
 		return apply.Failed(err)
 	}
-	if refused := s.refuseFenced(begin.Turn); refused != nil {
+	if refused := s.requests.RefuseFenced(begin.Turn); refused != nil {
 		return refused
 	} else if begin.Turn != nil {
-		s.fence(begin.Turn)
+		s.requests.Fence(begin.Turn)
 	}
 	if s.Header.TransactionsBegun == 0 {
 		s.Header.RefSalt = begin.Salt

@@ -258,7 +258,7 @@ func TestLocateCoversARangeAPageAtATime(t *testing.T) {
 func TestACommitBeyondItsBoundAppliesNothing(t *testing.T) {
 	b := newRig(t)
 	var changes []*pb.Change
-	for i := range MaxPieceChanges {
+	for i := range schema.MaxPieceChanges {
 		changes = append(changes, put(fmt.Sprint("a/", i)))
 	}
 	b.wantVersion(b.commit(changes...), 1)
@@ -274,12 +274,12 @@ func TestACommitBeyondItsBoundAppliesNothing(t *testing.T) {
 func TestPuttingThousandsOfTinyFilesAgainCostsNoMoreThanTheFirstTime(t *testing.T) {
 	b := newRig(t)
 	var changes []*pb.Change
-	for i := range MaxPieceChanges {
+	for i := range schema.MaxPieceChanges {
 		changes = append(changes, put(fmt.Sprint("a/", i), fmt.Sprint(i)))
 	}
 	b.wantVersion(b.commit(changes...), 1)
 	b.wantVersion(b.commit(changes...), 2)
-	if b.work > 20*MaxPieceChanges {
+	if b.work > 20*schema.MaxPieceChanges {
 		t.Fatalf("the second commit did %d work", b.work)
 	}
 }
@@ -289,7 +289,7 @@ func TestRowsThatACommitOnlyReadsCountTowardsItsBound(t *testing.T) {
 	huge := put("a", "x")
 	huge.Blocks = slices.Repeat(huge.Blocks, MaxFileBlocks)
 	b.wantVersion(b.commit(huge), 1)
-	b.wantCode(b.commit(slices.Repeat([]*pb.Change{del("a")}, MaxPieceChanges)...).Error, errs.Invalid)
+	b.wantCode(b.commit(slices.Repeat([]*pb.Change{del("a")}, schema.MaxPieceChanges)...).Error, errs.Invalid)
 	if b.work > 2*maxEntryWork {
 		t.Fatalf("the commit did %d work", b.work)
 	}

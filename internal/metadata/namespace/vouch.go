@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -38,7 +39,7 @@ func Questions(rows *tables.Reader) (open []Question) {
 	for _, id := range h.Committing {
 		lease := &pb.Lease{}
 		rows.Get(schema.NumberKey(schema.Leases, id), lease)
-		if slices.ContainsFunc(ahead, func(first *pb.Transaction) bool { return repeats(lease.Transaction, first) }) {
+		if slices.ContainsFunc(ahead, func(first *pb.Transaction) bool { return requests.Repeats(lease.Transaction, first) }) {
 			continue
 		}
 		ahead = append(ahead, lease.Transaction)
@@ -75,7 +76,7 @@ func (m *Machine) commitCanAdvance() bool {
 func (s step) prejudgeUnread() {
 	for _, id := range slices.Clone(s.Header.Committing) {
 		lease := s.leases.Open[id]
-		if t := lease.Transaction; s.unread(id) && len(t.Jobs) == 0 || repeatable(t) && len(t.Jobs) > 0 {
+		if t := lease.Transaction; s.unread(id) && len(t.Jobs) == 0 || requests.Repeatable(t) && len(t.Jobs) > 0 {
 			s.prejudgeTransaction(lease, t.Commit)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -32,22 +33,22 @@ func (s step) endPiece(lease *pb.Lease, job *pb.Job, trial bool, err error) {
 	case waiter == nil || slices.Contains(t.Jobs, job):
 		s.fail(lease, err)
 	case err != nil:
-		if s.recordLate(waiter.Request, apply.Failed(errs.Copy(err))); !trial {
+		if s.requests.RecordLate(waiter.Request, apply.Failed(errs.Copy(err))); !trial {
 			s.fail(lease, err)
 		}
 	default:
 		asked := []*pb.Change{{Change: waiter.Change, DatedRef: waiter.DatedRef}}
 		s.claim(lease, asked[0])
-		s.addRemovals(t, asked)
-		s.recordCall(newCall(waiter.Call, addChanges(nil, asked), nil), 0)
-		s.recordLate(waiter.Request, apply.Succeeded(0))
+		s.requests.AddRemovals(t, asked)
+		s.requests.RecordCall(requests.NewCall(waiter.Call, requests.AddChanges(nil, asked), nil), 0)
+		s.requests.RecordLate(waiter.Request, apply.Succeeded(0))
 	}
 }
 
 // dismissWaiter comes before a transaction's end.
 func (s step) dismissWaiter(t *pb.Transaction) {
 	if waiter := waiterOf(t); waiter != nil {
-		s.recordLate(waiter.Request, apply.Failed(errs.New(errs.NotFound, "%s has ended while the change was being carried out; nothing was applied", t.Ref)))
+		s.requests.RecordLate(waiter.Request, apply.Failed(errs.New(errs.NotFound, "%s has ended while the change was being carried out; nothing was applied", t.Ref)))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/names"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
@@ -94,7 +95,7 @@ func TestALargeChangeIsNeitherCancelledNorRepeatedAndItsOutcomeOutlastsTheFloor(
 		move := b.awaitedWrite(ref, folderCopy("e/", true))
 		settle := &pb.Command{Request: move.Request, Op: &pb.Command_Settle{Settle: &pb.Settle{}}}
 		b.wantInProgress(b.apply(move))
-		b.nowMs += 2 * outcomeLifeMs
+		b.nowMs += 2 * requests.OutcomeLifeMs
 		b.restart()
 		b.wantInProgress(b.apply(settle))
 		b.wantInProgress(b.apply(move))

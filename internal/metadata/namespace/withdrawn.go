@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/names"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/apply"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/schema"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace/tree"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -46,7 +47,7 @@ func ReadOf(snapshot string) *pb.Query {
 // the query reads none of that. `told` is asked about snapshots, and about "" for the namespace.
 func AnswerIfWithdrawn(asked *pb.Query, told func(snapshot string) bool) *pb.Answer {
 	if told("") {
-		return &pb.Answer{Error: errSealed(), Withdrawn: true}
+		return &pb.Answer{Error: apply.ErrSealed(), Withdrawn: true}
 	}
 	for _, name := range snapshotsOf(asked) {
 		if told(name) {

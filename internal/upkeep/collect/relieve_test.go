@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/commit"
-	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
+	"github.com/tidewater-imaging/varve/internal/metadata/namespace/requests"
 	"github.com/tidewater-imaging/varve/internal/storage/store"
 	"github.com/tidewater-imaging/varve/proto/blockpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
@@ -71,7 +71,7 @@ func TestAPackThatIsLostOnItsWayToTheLogDestroysNoOlderCopy(t *testing.T) {
 						}
 					}
 				}
-				r.propose(ns, takeOver(old, fresh, &varvepb.RequestId{NamespaceId: ns.Id, BirthMs: reserved.Header.LoggedMs, Nonce: random(namespace.NonceBytes)}))
+				r.propose(ns, takeOver(old, fresh, &varvepb.RequestId{NamespaceId: ns.Id, BirthMs: reserved.Header.LoggedMs, Nonce: random(requests.NonceBytes)}))
 
 				r.run(firstMeta, gatewayNode, nil)
 				r.awaitHolding(ns.Id, old, holding{})

@@ -13,3 +13,10 @@ func Failed(err error) *pb.Result { return &pb.Result{Error: errs.From(err, errs
 func Succeeded(version uint64) *pb.Result {
 	return &pb.Result{Outcome: &varvepb.Outcome{Version: version}}
 }
+
+// ErrSealed answers all that comes after the seal.
+func ErrSealed() *errs.Error {
+	err := errs.New(errs.NotFound, "the namespace has been deleted")
+	err.StaleRequest = true
+	return err
+}

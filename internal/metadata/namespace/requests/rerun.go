@@ -1,6 +1,7 @@
-package namespace
+package requests
 
 import (
+	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -14,21 +15,21 @@ type Rerun struct {
 
 // Add counts a change in. A put has its blocks.
 func (r *Rerun) Add(change *pb.Change) {
-	r.fingerprint = addChanges(r.fingerprint, []*pb.Change{change})
+	r.fingerprint = AddChanges(r.fingerprint, []*pb.Change{change})
 }
 
 // Result is the key's version, or the refusal of a commit that differs from the first.
 func (r *Rerun) Result(options *varvepb.CommitOptions) *pb.Result {
-	published := contents{fingerprint: r.fingerprint, doorHeaders: []byte{0}}
-	return replayUsed(options.GetIdempotencyKey(), r.Used, published.compared(options))
+	published := Contents{Fingerprint: r.fingerprint, doorHeaders: []byte{0}}
+	return replayUsed(options.GetIdempotencyKey(), r.Used, published.Compared(options))
 }
 
-// findCall returns the row of an idempotency key or a call that has succeeded, or nil.
-func (q query) findCall(asked *pb.FindCall) *pb.Key {
+// FindCall returns the row of an idempotency key or a call that has succeeded, or nil.
+func FindCall(rows *tables.Reader, h *pb.Header, asked *pb.FindCall) *pb.Key {
 	if asked.GetIdempotencyKey() == "" {
-		return call{name: asked.GetCall(), attempt: asked.GetAttempt()}.find(q.rows, q.header)
+		return call{Name: asked.GetCall(), Attempt: asked.GetAttempt()}.find(rows, h)
 	}
-	if used := (&pb.Key{}); findKey(q.rows, q.header, asked.IdempotencyKey, used) != nil {
+	if used := (&pb.Key{}); FindKey(rows, h, asked.IdempotencyKey, used) != nil {
 		return used
 	}
 	return nil

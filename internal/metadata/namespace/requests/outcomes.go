@@ -1,4 +1,4 @@
-package namespace
+package requests
 
 import (
 	"cmp"
@@ -15,19 +15,19 @@ import (
 )
 
 const (
-	// birthSpanMs is how far apart requests may be born and share a row. Indexing one span's takes about a millisecond
+	// BirthSpanMs is how far apart requests may be born and share a row. Indexing one span's takes about a millisecond
 	// at 10,000 requests a second.
-	birthSpanMs = 512
+	BirthSpanMs = 512
 	// A span's index is dropped once it has gone unused for so long.
-	indexLifeMs = 3000
+	IndexLifeMs = 3000
 	// An entry leaves this much memory for results to the next.
 	keptResultBytes = 64 << 10
 )
 
-// outcomes finds and records what became of requests. An entry writes one row for all those that were born in the same
+// Outcomes finds and records what became of requests. An entry writes one row for all those that were born in the same
 // span of time. Nearly every request is new and only just born, so memory has an index of the few spans in use, and any
 // other is indexed from its rows when a request of that age comes. The index changes no result and no budget of work.
-type outcomes struct {
+type Outcomes struct {
 	// spans are in order.
 	spans []spanIndex
 	seed  maphash.Seed
@@ -38,8 +38,9 @@ type outcomes struct {
 
 type requestKey [8 + NonceBytes]byte
 
-func loadOutcomes(rows *tables.Reader) outcomes {
-	o := outcomes{seed: maphash.MakeSeed()}
+// LoadOutcomes resumes from the rows.
+func LoadOutcomes(rows *tables.Reader) Outcomes {
+	o := Outcomes{seed: maphash.MakeSeed()}
 	newest := rows.Last(schema.TableKey(schema.Outcomes), tables.After(schema.TableKey(schema.Outcomes)))
 	defer newest.Close()
 	if newest.Valid() {
@@ -57,7 +58,7 @@ func keyOfRequest(id *varvepb.RequestId) (key requestKey) {
 func outcomesKey(span, entry uint64) []byte { return schema.NumberKey(schema.Outcomes, span, entry) }
 
 // indexOf returns one that is good until the next call.
-func (o *outcomes) indexOf(rows *tables.Reader, span uint64) *spanIndex {
+func (o *Outcomes) indexOf(rows *tables.Reader, span uint64) *spanIndex {
 	at := len(o.spans) - 1
 	if found := at >= 0 && o.spans[at].span == span; !found {
 		at, found = slices.BinarySearchFunc(o.spans, span, func(index spanIndex, span uint64) int { return cmp.Compare(index.span, span) })
@@ -70,7 +71,7 @@ func (o *outcomes) indexOf(rows *tables.Reader, span uint64) *spanIndex {
 	return &o.spans[at]
 }
 
-func (o *outcomes) load(rows *tables.Reader, at int) {
+func (o *Outcomes) load(rows *tables.Reader, at int) {
 	index := &o.spans[at]
 	if index.span >= o.emptyFrom {
 		if at > 0 && o.spans[at-1].span+1 == index.span {
@@ -90,10 +91,16 @@ func (o *outcomes) load(rows *tables.Reader, at int) {
 	}
 }
 
-// expect asks for the line of the processor's cache that a request of the newest spans will need.
-func (o *outcomes) expect(id *varvepb.RequestId) {
+// ExpectSpans asks the processor for the newest spans, which Expect will need.
+func (o *Outcomes) ExpectSpans() { prefetch.Slice(o.spans[max(0, len(o.spans)-2):]) }
+
+// Indexed counts the spans that have an index in memory.
+func (o *Outcomes) Indexed() int { return len(o.spans) }
+
+// Expect asks for the line of the processor's cache that a request of the newest spans will need.
+func (o *Outcomes) Expect(id *varvepb.RequestId) {
 	for at := max(0, len(o.spans)-2); at < len(o.spans) && id != nil; at++ {
-		if index := &o.spans[at]; index.span == id.BirthMs/birthSpanMs && len(index.slots) > 0 {
+		if index := &o.spans[at]; index.span == id.BirthMs/BirthSpanMs && len(index.slots) > 0 {
 			key := keyOfRequest(id)
 			prefetch.Object(&index.slots[int(tagOf(o.seed, &key))&(len(index.slots)-1)])
 			prefetch.Slice(index.entries[max(0, len(index.entries)-1):])
@@ -102,11 +109,11 @@ func (o *outcomes) expect(id *varvepb.RequestId) {
 }
 
 // findOutcome returns a request's, or nil. The request must not have been born before the floor.
-func (s step) findOutcome(id *varvepb.RequestId) *pb.Result {
+func (s *Step) findOutcome(id *varvepb.RequestId) *pb.Result {
 	if len(id.Nonce) != NonceBytes {
 		return nil
 	}
-	span, key := id.BirthMs/birthSpanMs, keyOfRequest(id)
+	span, key := id.BirthMs/BirthSpanMs, keyOfRequest(id)
 	for entry := range s.outcomes.indexOf(s.Rows, span).candidates(tagOf(s.outcomes.seed, &key)) {
 		// Tags differ between replicas, so only the look that finds it may count.
 		var found *pb.Result
@@ -118,7 +125,7 @@ func (s step) findOutcome(id *varvepb.RequestId) *pb.Result {
 }
 
 // outcomeIn returns what an entry answered to a request, or nil if it only had others of that span.
-func (s step) outcomeIn(span, entry uint64, key requestKey) *pb.Result {
+func (s *Step) outcomeIn(span, entry uint64, key requestKey) *pb.Result {
 	row, result := &pb.Outcomes{}, &pb.Result{}
 	if at := slices.Index(s.answered.spans, span); at >= 0 && entry == s.Index {
 		row = s.answered.rows[at]
@@ -143,17 +150,17 @@ func resultIn(row *pb.Outcomes, key requestKey) (encoded []byte, found bool) {
 	return nil, false
 }
 
-func (s step) addOutcome(id *varvepb.RequestId, result *pb.Result) {
-	o, span, key := &s.outcomes, id.BirthMs/birthSpanMs, keyOfRequest(id)
+func (s *Step) addOutcome(id *varvepb.RequestId, result *pb.Result) {
+	o, span, key := s.outcomes, id.BirthMs/BirthSpanMs, keyOfRequest(id)
 	o.indexOf(s.Rows, span).add(tagOf(o.seed, &key), s.Index)
 	o.emptyFrom = max(o.emptyFrom, span+1)
 	s.Rows.Fail(s.answered.add(span, &key, result))
 }
 
 // passTime begins an entry.
-func (o *outcomes) passTime(nowMs uint64) {
-	if nowMs/birthSpanMs != o.nowMs/birthSpanMs {
-		o.spans = slices.DeleteFunc(o.spans, func(index spanIndex) bool { return schema.Later(index.usedMs, indexLifeMs) <= nowMs })
+func (o *Outcomes) passTime(nowMs uint64) {
+	if nowMs/BirthSpanMs != o.nowMs/BirthSpanMs {
+		o.spans = slices.DeleteFunc(o.spans, func(index spanIndex) bool { return schema.Later(index.usedMs, IndexLifeMs) <= nowMs })
 	}
 	o.nowMs = nowMs
 }
@@ -186,10 +193,10 @@ func (u *unsavedOutcomes) add(span uint64, key *requestKey, result *pb.Result) e
 	return err
 }
 
-// save ends an entry.
-func (u *unsavedOutcomes) save(batch *tables.Batch, entry uint64) {
-	for at, span := range u.spans {
-		batch.Put(outcomesKey(span, entry), u.rows[at])
+// Save ends an entry.
+func (s *Step) Save() {
+	for at, span := range s.answered.spans {
+		s.Batch.Put(outcomesKey(span, s.Index), s.answered.rows[at])
 	}
 }
 

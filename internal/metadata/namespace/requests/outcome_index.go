@@ -1,4 +1,4 @@
-package namespace
+package requests
 
 import (
 	"hash/maphash"

@@ -1,4 +1,4 @@
-package namespace
+package requests
 
 import (
 	"encoding/binary"
@@ -15,23 +15,24 @@ import (
 // An S3 client has no request IDs, but may name each call. Such a name has no birth, and comes with nearly every write, so
 // it can be neither an outcome nor an idempotency key. Those that have succeeded are kept by the span of logged time in which
 // they did, through that span and the next.
-const callSpanMs = 3600_000
+const CallSpanMs = 3600_000
 
-// maxAttemptBytes has a byte for each change of a piece, and holds an object's sums.
-const maxAttemptBytes = MaxPieceChanges + 1024
+// MaxAttemptBytes has a byte for each change of a piece, and holds an object's sums.
+const MaxAttemptBytes = schema.MaxPieceChanges + 1024
 
 // callKey takes in the changes too, so that a name that is used again for others does not lose them.
 func callKey(span uint64, name, fingerprint []byte) []byte {
-	return schema.NumberTextKey(schema.Calls, span, digestOf(slices.Concat(fingerprint, name))[:NonceBytes])
+	return schema.NumberTextKey(schema.Calls, span, DigestOf(slices.Concat(fingerprint, name))[:NonceBytes])
 }
 
 // call is a write that has a name. The fingerprint is of its changes.
 type call struct {
-	name, fingerprint []byte
-	attempt           *pb.Attempt
+	Name, fingerprint []byte
+	Attempt           *pb.Attempt
 }
 
-func newCall(name, fingerprint []byte, attempt *pb.Attempt) call {
+// NewCall leaves the fingerprint out if the attempt brings its own reply.
+func NewCall(name, fingerprint []byte, attempt *pb.Attempt) call {
 	if len(attempt.GetReply()) > 0 {
 		fingerprint = nil
 	}
@@ -40,13 +41,13 @@ func newCall(name, fingerprint []byte, attempt *pb.Attempt) call {
 
 // find returns the row of an attempt that has succeeded, and that this one repeats, or nil.
 func (c call) find(rows *tables.Reader, h *pb.Header) *pb.Key {
-	if len(c.name) == 0 {
+	if len(c.Name) == 0 {
 		return nil
 	}
-	now := h.LoggedMs / callSpanMs
+	now := h.LoggedMs / CallSpanMs
 	for span := max(now, 1) - 1; span <= now; span++ {
 		done := &pb.Key{}
-		if rows.Get(callKey(span, c.name, c.fingerprint), done) && mayRepeat(c.attempt, done.Attempt, h.Level) {
+		if rows.Get(callKey(span, c.Name, c.fingerprint), done) && mayRepeat(c.Attempt, done.Attempt, h.Level) {
 			return done
 		}
 	}
@@ -59,44 +60,44 @@ func mayRepeat(attempt, earlier *pb.Attempt, atLevel uint32) bool {
 		attempt.ResentAs != "" && (attempt.ResentAs == earlier.ResentAs || atLevel >= level.Two && attempt.ResentAs < earlier.ResentAs)
 }
 
-// replayCall answers a write whose call has already succeeded, or that has been fenced. It is nil for any other.
-func (s step) replayCall(c call) *pb.Result {
+// ReplayCall answers a write whose call has already succeeded, or that has been fenced. It is nil for any other.
+func (s *Step) ReplayCall(c call) *pb.Result {
 	if done := c.find(s.Rows, s.Header); done != nil {
-		s.noteRetry(c.attempt.GetTurn())
-		return replayed(done.Version)
+		s.noteRetry(c.Attempt.GetTurn())
+		return Replayed(done.Version)
 	}
-	return s.refuseFenced(c.attempt.GetTurn())
+	return s.RefuseFenced(c.Attempt.GetTurn())
 }
 
-// recordCall follows a write that was applied. In a transaction it has no version.
-func (s step) recordCall(c call, version uint64) {
-	if turn := c.attempt.GetTurn(); turn != nil {
+// RecordCall follows a write that was applied. In a transaction it has no version.
+func (s *Step) RecordCall(c call, version uint64) {
+	if turn := c.Attempt.GetTurn(); turn != nil {
 		row := s.readTurns(turn)
 		row.Applied = true
 		s.writeTurns(turn, row)
-		c.attempt = c.attempt.CloneVT()
-		c.attempt.Turn = nil
+		c.Attempt = c.Attempt.CloneVT()
+		c.Attempt.Turn = nil
 	}
-	if len(c.name) > 0 {
-		s.Batch.Put(callKey(s.Header.LoggedMs/callSpanMs, c.name, c.fingerprint), &pb.Key{Version: version, Attempt: c.attempt})
+	if len(c.Name) > 0 {
+		s.Batch.Put(callKey(s.Header.LoggedMs/CallSpanMs, c.Name, c.fingerprint), &pb.Key{Version: version, Attempt: c.Attempt})
 	}
 }
 
 // A call that is answered without a commit has no such row, and an attempt that its client gave up on may still be on its way.
 // So that answer waits for a fence. It shuts out the attempts up to the one answered, and no later one, since the answer may be lost.
 
-// fence has the outcome "replayed" if it comes too late.
-func (s step) fence(turn *pb.Turn) *pb.Result {
+// Fence has the outcome "replayed" if it comes too late.
+func (s *Step) Fence(turn *pb.Turn) *pb.Result {
 	row := s.readTurns(turn)
 	row.Fenced = max(row.Fenced, turn.GetNumber())
 	if s.writeTurns(turn, row); row.Applied {
-		return replayed(0)
+		return Replayed(0)
 	}
 	return apply.Succeeded(0)
 }
 
-// refuseFenced is nil if the attempt may go on, as one without a turn may.
-func (s step) refuseFenced(turn *pb.Turn) *pb.Result {
+// RefuseFenced is nil if the attempt may go on, as one without a turn may.
+func (s *Step) RefuseFenced(turn *pb.Turn) *pb.Result {
 	if turn == nil || s.readTurns(turn).Fenced < turn.Number {
 		return nil
 	}
@@ -107,16 +108,16 @@ func errFenced() error {
 	return errs.New(errs.Unavailable, "this attempt at the call, or a later one, has been answered already; nothing was applied")
 }
 
-func (s step) readTurns(turn *pb.Turn) *pb.Key {
-	row, now := &pb.Key{}, s.Header.LoggedMs/callSpanMs
+func (s *Step) readTurns(turn *pb.Turn) *pb.Key {
+	row, now := &pb.Key{}, s.Header.LoggedMs/CallSpanMs
 	if !s.Rows.Get(turnsKey(now, turn), row) && now > 0 {
 		s.Rows.Get(turnsKey(now-1, turn), row)
 	}
 	return row
 }
 
-func (s step) writeTurns(turn *pb.Turn, row *pb.Key) {
-	s.Batch.Put(turnsKey(s.Header.LoggedMs/callSpanMs, turn), row)
+func (s *Step) writeTurns(turn *pb.Turn, row *pb.Key) {
+	s.Batch.Put(turnsKey(s.Header.LoggedMs/CallSpanMs, turn), row)
 	s.noteRetry(turn)
 }
 
@@ -135,19 +136,19 @@ func retriedPrefix(span uint64) []byte {
 	return schema.NumberTextKey(schema.Calls, span, make([]byte, halfBytes))
 }
 
-func halfOf(turn *pb.Turn) []byte { return digestOf(turn.GetName())[:halfBytes] }
+func halfOf(turn *pb.Turn) []byte { return DigestOf(turn.GetName())[:halfBytes] }
 
-func (s step) noteRetry(turn *pb.Turn) {
+func (s *Step) noteRetry(turn *pb.Turn) {
 	if s.Header.Level == level.Zero && turn.GetNumber() > 1 {
-		key, row := append(retriedPrefix(s.Header.LoggedMs/callSpanMs), halfOf(turn)...), &pb.Key{}
+		key, row := append(retriedPrefix(s.Header.LoggedMs/CallSpanMs), halfOf(turn)...), &pb.Key{}
 		s.Rows.Get(key, row)
 		s.Batch.Put(key, &pb.Key{Fenced: max(row.Fenced, turn.Number)})
 	}
 }
 
-// listRetried begins with the present span.
-func (s step) listRetried() (list []byte) {
-	now := s.Header.LoggedMs / callSpanMs
+// ListRetried begins with the present span.
+func (s *Step) ListRetried() (list []byte) {
+	now := s.Header.LoggedMs / CallSpanMs
 	for back := range min(now, 1) + 1 {
 		rows := s.Rows.ScanPrefix(retriedPrefix(now - back))
 		for ; rows.Valid() && len(list) < maxRetried*retriedBytes; rows.Next() {
@@ -161,8 +162,8 @@ func (s step) listRetried() (list []byte) {
 }
 
 // forgetCalls follows a step of logged time.
-func (s step) forgetCalls(beforeMs uint64) {
-	if from, to := max(beforeMs/callSpanMs, 1)-1, max(s.Header.LoggedMs/callSpanMs, 1)-1; from < to {
+func (s *Step) forgetCalls(beforeMs uint64) {
+	if from, to := max(beforeMs/CallSpanMs, 1)-1, max(s.Header.LoggedMs/CallSpanMs, 1)-1; from < to {
 		s.Batch.DeleteRange(schema.NumberKey(schema.Calls, from), schema.NumberKey(schema.Calls, to))
 	}
 }
