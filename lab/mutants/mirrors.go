@@ -22,7 +22,7 @@ func mirrorClauses() []clause {
 		inFile("mirror-recovers-into-its-sources-numbers", "TestARecoveredMirrorKeepsApartFromItsRecoveredSource", life, "era.Offset(next)", "era.Offset(0)"),
 		inCluster("mirror-recovers-below-its-head", "TestAMirrorOfARecoveredSourceIsItselfRecovered",
 			"metadata/cluster/mirrors.go", "case reserve.Era > ns.VersionEra:", "case false:"),
-		inMirror("mirror-takes-writes", "TestAnUnfinishedMirrorIsReadButNotWritten", life, "return len(op.Commit.GetChanges()) == 0", "return true"),
+		inMirror("mirror-takes-writes", "TestAnUnfinishedMirrorIsReadButNotWritten", life, "return len(c.GetCommit().GetChanges()) == 0", "return true"),
 		inMirror("mirror-goes-on-at-its-sources-numbers", "TestAFinishedMirrorGoesOnAtNumbersOfItsOwn", life, "ResumedVersion: next,", "ResumedVersion: h.Head + 1,"),
 		inMirror("mirror-gives-a-names-numbers-again", "TestAMirrorTakesNoNumberThatItsNameHasHad",
 			"metadata/cluster/mirrors.go", "create.Origin < freed.Origin", "false"),

@@ -55,9 +55,6 @@ func keepsNoStrings(command *pb.Command) bool {
 // decode is for an entry that is only looked at.
 func decode(data []byte) *decoded { return new(decoded).read(&arena.Arena{}, data, nil) }
 
-// isPiece reports whether the entry does a piece of large work, and nothing else that takes long.
-func (d *decoded) isPiece() bool { return d.command.GetAdvance() != nil || d.command.GetVouch() != nil }
-
 // checkRules fails for an entry that this build cannot apply as every other replica does.
 func (d *decoded) checkRules() error {
 	if d.entryErr != nil || d.entry.Format != EntryFormat {

@@ -5,11 +5,24 @@
 // network or goroutine: entries come in, rows and results go out, and every replica reaches the same
 // state. A command checks all that it needs before it writes anything, so it applies whole or not at all.
 // No entry does unbounded work: what is larger is done a piece at a time, by Advance.
+//
+// This package decides what may be committed: commands.go has the table of commands, and the rest plans, stages and checks commits,
+// transactions, branches and imports, and answers queries. Each of the parts below it owns some tables, and uses only those after it:
+//
+//	tree        files, versions, pins and expiry
+//	blocks      blocks, packs, stores, the gate and garbage
+//	leases      leases, the cap on staged bytes and the quota
+//	requests    outcomes, calls and idempotency keys
+//	protection  what scheme a block is owed
+//	apply       the context of one entry, and its budget
+//	schema      keys, and the gaps among versions
+//	sets        containers
+//
+// The parts are tested here, through the whole machine.
 package namespace
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
@@ -77,88 +90,6 @@ func Open(rows *tables.Reader) (*Machine, error) {
 	return m, rows.Err()
 }
 
-// Progress is what a leader needs to know of the state to prepare its next entries.
-type Progress struct {
-	LoggedMs, NodesEpoch, Head uint64
-	// Level is that of the rules by which the last entry was applied.
-	Level uint32
-	// No lease falls idle before logged time LeasesDueMs.
-	LeasesDueMs uint64
-	// Applied is the last entry, and Clock the one that stamped it. OtherClockIndex is the last that another stamped.
-	Applied, Clock, OtherClockIndex uint64
-	// StoredBytes of PackBytes are live.
-	StoredBytes, PackBytes uint64
-	// Urgent says that a client waits for Advance. Collection has nothing to do before logged time DueMs, and until
-	// AdvanceMs it may wait for some entry to do it on the side.
-	Urgent           bool
-	DueMs, AdvanceMs uint64
-	// Mending says that a commit waits for the packs that a Survey names to be rewritten, and gives up after some Advances.
-	Mending bool
-	// Asking says that a commit waits for the stores' word, and Questions finds it.
-	Asking bool
-	// Paused says that a job waits for an Advance that is not short of room.
-	Paused bool
-
-	// Packs may be in need, which Inspect finds, while TroubleIndex is above MendedIndex or there are FaultyPacks.
-	TroubleIndex, MendedIndex, FaultyPacks uint64
-	// CrashIndex is the entry that told of the newest crash of a store that is up and has not been Checked, or 0.
-	CrashIndex uint64
-	// RecodableBytes wait to be re-coded, and a Survey finds them. They lie in RecodablePackBytes. Both are 0 while
-	// the settings or the zones rule that out.
-	RecodableBytes, RecodablePackBytes uint64
-	// Raising says that blocks may be weaker than the settings ask, and a Survey finds them.
-	Raising bool
-	// Relieving says that there are fallbacks, which a Survey finds.
-	Relieving bool
-	// SealIndex and HadSnapshot are what the root's tombstone cites, once the namespace is sealed.
-	SealIndex   uint64
-	HadSnapshot bool
-	Backup      Backup
-}
-
-// TidyShare says how tightly a quiet namespace is packed: no more than one part in so many stays dead.
-const TidyShare = 64
-
-// NeedsUpkeep reports whether upkeep or repair has any reason to look at the namespace.
-func (p Progress) NeedsUpkeep() bool {
-	return p.Mending || p.Raising || p.Relieving || p.RecodableBytes > 0 || p.PackBytes-p.StoredBytes > p.PackBytes/TidyShare ||
-		p.TroubleIndex > p.MendedIndex || p.FaultyPacks > 0 || p.CrashIndex != 0
-}
-
-// AwaitsRise reports whether the namespace needs an entry only to reach a level, whose rules may mend what it has stored.
-func (p Progress) AwaitsRise(to uint32) bool {
-	return p.Level < to && p.Applied != 0 && p.SealIndex == 0
-}
-
-// Progress must not be called during Apply.
-func (m *Machine) Progress() Progress {
-	h := m.header
-	p := Progress{
-		LoggedMs: h.LoggedMs, NodesEpoch: h.NodesEpoch, Head: h.Head, Level: h.Level,
-		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: schema.Never, AdvanceMs: schema.Never, LeasesDueMs: schema.Never,
-		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
-	}
-	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
-		p.LeasesDueMs = m.leases.DueMs()
-		p.Mending = len(h.StagedCommit.GetMend()) > 0
-		p.DueMs, p.AdvanceMs = collectionTimes(h)
-		p.Asking = awaitsVouch(h.StagedCommit) || slices.ContainsFunc(h.Committing, m.unread)
-		p.Paused = slices.ContainsFunc(h.Working, m.paused)
-		p.Urgent = m.anyGoesOn(h.Working) || len(h.StagedCommit.GetStale()) > 0 || !p.Mending && m.commitCanAdvance()
-		p.Raising, p.Relieving = blocks.MayBeWeak(h) || m.leftWeak, h.Fallbacks > 0
-		p.TroubleIndex, p.MendedIndex, p.FaultyPacks, p.CrashIndex = h.TroubleIndex, h.MendedIndex, h.FaultyPacks, m.stores.CrashIndex
-		if h.RecodableBytes > 0 && m.stores.Policy(h).RecodesNow() {
-			p.RecodableBytes, p.RecodablePackBytes = h.RecodableBytes, h.RecodablePackBytes
-		}
-	}
-	return p
-}
-
-// Trouble returns what repair is started by, as of the last entry.
-func (m *Machine) Trouble() [3]uint64 {
-	return [...]uint64{m.header.TroubleIndex, m.header.MendedIndex, m.header.FaultyPacks}
-}
-
 // step is the application of one entry. It is small enough to be passed in registers.
 type step struct {
 	*Machine
@@ -207,7 +138,9 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 	s.passTime(entry)
 	s.Header.Applied, s.shortOfRoom = index, entry.ShortOfRoom
 	s.blocks.RecheckRaises()
-	if m.wasPiece = d.isPiece(); m.wasPiece {
+	kind := traitsOf(command)
+	m.wasPiece = kind.isPiece
+	if kind.isPiece {
 		s.Halvings = int(min(entry.Halvings, MaxHalvings))
 	}
 	started := s.WorkDone()
@@ -216,15 +149,14 @@ func (m *Machine) Apply(batch *tables.Batch, index uint64, data []byte) *pb.Resu
 		result = s.once(command)
 		s.dropUnusedSpill(command.GetCommitTransaction())
 	} else {
-		result = s.upkeep(command)
+		result = s.upkeep(kind, command)
 	}
 	s.tree.SaveHistory()
 	s.tendLeases(command, result)
 	if result.Error != nil {
 		s.garbage.AddEarly(command.GetCommit().GetPacks()...)
 	}
-	// A swap or a release is long enough as it is, and makes nothing to collect.
-	if command.GetAdvance() == nil && command.GetSwap() == nil && (command.GetRelieve() == nil || s.Header.Level == level.Zero) {
+	if kind.carriesCollection(s.Header.Level) {
 		s.payDebt(s.WorkDone() - started)
 	}
 	s.blocks.Save()
@@ -244,125 +176,6 @@ func (m *Machine) Finish(batch *tables.Batch) {
 	batch.Put(schema.TableKey(schema.Header), m.header)
 	m.leases.Save(batch)
 	m.leftWeak = blocks.LeftWeak(&batch.Reader, m.header)
-}
-
-// serve runs a client's request.
-func (s step) serve(command *pb.Command) *pb.Result {
-	if s.Header.Mirror != nil && !s.mirrorTakes(command) {
-		return apply.Failed(errMirror())
-	}
-	switch op := command.Op.(type) {
-	case *pb.Command_Import:
-		return s.importStep(op.Import, command.Request)
-	case *pb.Command_Commit:
-		return s.commit(op.Commit, command.Request)
-	case *pb.Command_Begin:
-		return s.begin(op.Begin)
-	case *pb.Command_CommitTransaction:
-		return s.commitTransaction(op.CommitTransaction, command.Request)
-	case *pb.Command_Abort:
-		return s.abort(op.Abort)
-	case *pb.Command_CreateSnapshot:
-		return s.createSnapshot(op.CreateSnapshot)
-	case *pb.Command_DeleteSnapshot:
-		return s.deleteSnapshot(op.DeleteSnapshot)
-	case *pb.Command_Configure:
-		return s.configure(op.Configure, command.IfRetention)
-	case *pb.Command_Settle:
-		return apply.Failed(errs.New(errs.Unavailable, "the request had not reached the log, and is now cancelled; nothing was applied"))
-	}
-	return apply.Failed(errs.New(errs.Invalid, "that command takes no request ID"))
-}
-
-// upkeep runs a command that does no harm if it is repeated.
-func (s step) upkeep(command *pb.Command) *pb.Result {
-	if s.Header.SealIndex != 0 && command.GetSeal() == nil {
-		return apply.Failed(apply.ErrSealed())
-	}
-	if s.Header.Mirror != nil && !s.mirrorTakes(command) {
-		return apply.Failed(errMirror())
-	}
-	switch op := command.Op.(type) {
-	case *pb.Command_Reserve:
-		return s.reserve(op.Reserve)
-	case *pb.Command_EndLease:
-		return s.endLease(op.EndLease)
-	case *pb.Command_Begin:
-		return s.markShown(command, s.begin(op.Begin))
-	case *pb.Command_NoteBackup:
-		return s.noteBackup(op.NoteBackup)
-	case *pb.Command_Renew:
-		return s.renewTransaction(op.Renew)
-	case *pb.Command_Abort:
-		return s.abort(op.Abort)
-	case *pb.Command_Advance:
-		return s.advance()
-	case *pb.Command_Swap:
-		return s.blocks.Swap(op.Swap)
-	case *pb.Command_Repair:
-		return s.blocks.Repair(op.Repair)
-	case *pb.Command_Report:
-		return s.blocks.Report(op.Report.GetNames())
-	case *pb.Command_Mended:
-		return s.blocks.Mended(op.Mended)
-	case *pb.Command_Raised:
-		return s.blocks.Raised(op.Raised)
-	case *pb.Command_Relieve:
-		return s.blocks.Relieve(op.Relieve.GetKeys())
-	case *pb.Command_Vouch:
-		return s.vouch(op.Vouch)
-	case *pb.Command_Checked:
-		return s.blocks.Checked(op.Checked)
-	case *pb.Command_TellStores:
-		return s.blocks.TellStores(op.TellStores)
-	case *pb.Command_Batch:
-		return s.commitBatch(op.Batch)
-	case *pb.Command_BeginEra:
-		return s.beginEra(op.BeginEra)
-	case *pb.Command_Seal:
-		return s.seal(op.Seal)
-	case *pb.Command_Fence:
-		return s.requests.Fence(op.Fence)
-	}
-	return apply.Failed(errs.New(errs.Invalid, "that command needs a request ID"))
-}
-
-// advance gives each kind of large work one piece, so that none starves another.
-func (s step) advance() *pb.Result {
-	s.work()
-	s.advanceStagedCommit()
-	s.catchUp()
-	return &pb.Result{More: s.Header.Behind}
-}
-
-// seal makes the namespace refuse everything from now on, which is what lets the root delete it (rule 5).
-func (s step) seal(seal *pb.Seal) *pb.Result {
-	if s.Header.SealIndex == 0 {
-		if refused := s.requests.RefuseFenced(seal.GetTurn()); refused != nil {
-			return refused
-		} else if seal.GetTurn() != nil {
-			s.requests.Fence(seal.Turn) // In case it is refused.
-		}
-		if seal.GetIfMirror() && s.Header.Mirror == nil {
-			return apply.Failed(errNoMirror())
-		}
-		transactions := s.leases.Writers
-		if !seal.GetIfMirror() && (s.Header.Snapshots > 0 || transactions > 0) {
-			return apply.Failed(errs.New(errs.Conflict, "the namespace still has snapshots (%d) or branches and open transactions (%d); remove or abort them first",
-				s.Header.Snapshots, transactions))
-		}
-		if seal.GetIfEmpty() && s.Header.Files > 0 {
-			return apply.Failed(errs.New(errs.Conflict, "the namespace still has files (%d)", s.Header.Files))
-		}
-		if seal.GetIfNoHistory() && s.Header.Oldest < s.Header.Head {
-			return apply.Failed(errs.New(errs.Conflict, "the namespace still has older versions (%d)", tree.CountOlder(s.Header)))
-		}
-		s.Header.SealIndex = s.Index
-		if s.Header.Level == level.Zero {
-			s.Rows.Uncounted(func() { s.Header.Retried = s.requests.ListRetried() })
-		}
-	}
-	return &pb.Result{Header: s.Header.CloneVT()}
 }
 
 // TakeGarbage returns what has been let go since the last call.

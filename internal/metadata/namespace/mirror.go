@@ -27,23 +27,29 @@ const (
 	maxPlacesOfKey = 100
 )
 
-// mirrorTakes reports whether a command leaves a mirror's versions, snapshots and branches as its source has them.
-func (s step) mirrorTakes(command *pb.Command) bool {
-	switch m := s.Header.Mirror; op := command.Op.(type) {
-	case *pb.Command_Commit:
-		return len(op.Commit.GetChanges()) == 0 // It only brings blocks.
-	case *pb.Command_CommitTransaction:
-		return op.CommitTransaction.GetTransaction() == m.Transaction && m.Staged != nil && m.Staged.Next == ""
-	case *pb.Command_Begin:
-		return op.Begin.GetKind() == pb.Transaction_KIND_READ_ONLY
-	case *pb.Command_Abort:
-		return !names.IsName(op.Abort.GetTransaction())
-	case *pb.Command_Configure:
-		return op.Configure.GetKeepVersions() == 0 && op.Configure.GetKeepForMs() == 0 // A version could expire before its snapshot has come.
-	case *pb.Command_CreateSnapshot, *pb.Command_DeleteSnapshot:
-		return false
-	}
-	return true
+// These say which commands a mirror takes (traits.mirrorTakes).
+
+func neverInMirror(*pb.Command, *varvepb.Mirror) bool { return false }
+
+func onlyBringsBlocks(c *pb.Command, _ *varvepb.Mirror) bool {
+	return len(c.GetCommit().GetChanges()) == 0
+}
+
+func beginsToRead(c *pb.Command, _ *varvepb.Mirror) bool {
+	return c.GetBegin().GetKind() == pb.Transaction_KIND_READ_ONLY
+}
+
+func commitsWholeImport(c *pb.Command, m *varvepb.Mirror) bool {
+	return c.GetCommitTransaction().GetTransaction() == m.Transaction && m.Staged != nil && m.Staged.Next == ""
+}
+
+func abortsNoBranch(c *pb.Command, _ *varvepb.Mirror) bool {
+	return !names.IsName(c.GetAbort().GetTransaction())
+}
+
+// expiresNothing refuses retention, since a version could expire before its snapshot has come.
+func expiresNothing(c *pb.Command, _ *varvepb.Mirror) bool {
+	return c.GetConfigure().GetKeepVersions() == 0 && c.GetConfigure().GetKeepForMs() == 0
 }
 
 func errMirror() error {

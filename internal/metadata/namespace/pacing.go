@@ -81,3 +81,11 @@ func collectionDueMs(h *pb.Header) uint64 {
 	}
 	return min(tree.ExpiryDueMs(h), requests.KeysDueMs(h))
 }
+
+// advance gives each kind of large work one piece, so that none starves another.
+func (s step) advance() *pb.Result {
+	s.work()
+	s.advanceStagedCommit()
+	s.catchUp()
+	return &pb.Result{More: s.Header.Behind}
+}
