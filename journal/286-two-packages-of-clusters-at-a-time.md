@@ -1,5 +1,7 @@
 # 286. Two packages of clusters at a time
 
+> **Superseded** by [entry 353](353-a-short-make-test.md), which has the present schedule of `make test`.
+
 **Problem.** Two runs of `make test` in a row failed in `test/endtoend`. In the second, twelve nodes took 15 s to form, and a commit 200 ms.
 
 **Cause.** Each package bounded its own clusters, and `-p 4` added the bounds up. By the packages' times, `endtoend` (8 tests at once), `healing` (8), `ordeal` (6) and `promises` were running at the failure: about 24 clusters.

@@ -69,7 +69,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | --- | --- |
 | All secrets are derived from one token. | [49](49-one-token.md) |
 | S3 is served on the node's own port, and a multipart upload is a transaction. | [51](51-s3-on-the-nodes-own-port.md), [52](52-multipart-uploads.md) |
-| Python keeps the same rule for doubt as Go, and only `close` publishes a file. | [64](64-python.md), [105](105-only-close-publishes.md) |
+| Python keeps the same rule for doubt as Go, and only `close` publishes a file. | [64](64-python.md), [105](105-only-close-publishes.md), [339](339-fs-transaction-holds-files-back-for-a-branch.md) |
 | A mirror is made by a client of both clusters. | [275](275-mirrors.md) |
 
 ## Upgrades
@@ -87,6 +87,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | Whole nodes run in a simulation that a seed replays. | [36](36-simulation.md) |
 | Mutants show that the checks can fail. | [39](39-mutants.md) |
 | Cheap guards catch whole kinds of bug, and each open bug has a test. | [321](321-three-guards.md) |
+| `make test` runs in stages that overlap. | [353](353-a-short-make-test.md) |
 | The manual is short, and its fine print is here. | [357](357-a-manual-for-newcomers.md), [358](358-the-manuals-fine-print.md) |
 
 ## Bugs
