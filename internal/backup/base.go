@@ -34,18 +34,21 @@ const (
 
 // outgrown reports whether a new base is due, or would be with so many times the entries.
 func (c *remoteCopy) outgrown(times int64) bool {
-	return c.held.GetUnreadable() || times*c.held.GetEntryBytes() > entriesPerBase*c.held.GetBaseBytes()+leastEntryBytes
+	return c.outdated || c.held.GetUnreadable() || times*c.held.GetEntryBytes() > entriesPerBase*c.held.GetBaseBytes()+leastEntryBytes
 }
 
 // considerBase sends one if it is due. A keeper for which one soon will be gets it too, so that the rows are read once.
 func (s *Source) considerBase(g *group) {
 	var takers []*remoteCopy
+	leastBase := s.replicas.LeastBase(g.id)
 	for _, c := range g.copies {
+		c.outdated = c.held.GetIndex() > 0 && c.held.BaseIndex < leastBase
 		if c.sure && !c.basing && c.failed == nil && (c.needsBase() || c.outgrown(2)) && !time.Now().Before(c.baseAfter) {
 			takers = append(takers, c)
 		}
 	}
-	needed, limit := slices.ContainsFunc(takers, (*remoteCopy).needsBase), maxRoutineBases
+	// An operator waits for the outdated ones of all namespaces at once, so those stand in line too.
+	needed, limit := slices.ContainsFunc(takers, func(c *remoteCopy) bool { return c.needsBase() || c.outdated }), maxRoutineBases
 	if !needed && !slices.ContainsFunc(takers, func(c *remoteCopy) bool { return c.outgrown(1) }) {
 		return
 	}
@@ -61,9 +64,26 @@ func (s *Source) considerBase(g *group) {
 	}
 }
 
+// baseUnderWay has a group's rows as of an entry, or a later one.
+type baseUnderWay struct{ group, index uint64 }
+
+// BasesUnderWay calls visit for each base that this node is sending, which no keeper may know of yet.
+func (s *Source) BasesUnderWay(visit func(group, index uint64)) {
+	if s == nil {
+		return
+	}
+	for key := range s.underWay.Range {
+		base := key.(*baseUnderWay)
+		visit(base.group, base.index)
+	}
+}
+
 func (s *Source) beginBase(g *group, takers []*remoteCopy, urgent bool) {
+	sending := &baseUnderWay{g.id, g.goal}
+	s.underWay.Store(sending, nil)
 	rows, err := s.replicas.Export(g.id)
 	if err != nil {
+		s.underWay.Delete(sending)
 		s.Log.Debug("a namespace's rows cannot be backed up yet", "group", g.id, "error", err)
 		return
 	}
@@ -86,6 +106,7 @@ func (s *Source) beginBase(g *group, takers []*remoteCopy, urgent bool) {
 			close(o.records)
 		}
 		sendings.Wait()
+		s.underWay.Delete(sending)
 		s.post(func() { s.bases-- })
 	})
 }

@@ -178,7 +178,7 @@ func (c *chain) holding(forRecovery bool) *backuppb.Holding {
 	}
 	for i, p := range path() {
 		if holding.Index, holding.Term = p.index, p.term; i == 0 {
-			holding.BaseBytes = p.bytes
+			holding.BaseBytes, holding.BaseIndex = p.bytes, p.index
 		} else {
 			holding.EntryBytes += p.bytes
 		}

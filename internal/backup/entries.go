@@ -30,6 +30,8 @@ type remoteCopy struct {
 	after uint64
 	// gap says that the log no longer reaches back to what is held.
 	gap bool
+	// outdated says that the base is from before the namespace rose to the cluster's level.
+	outdated bool
 	// busy says that an item is in a lane or waits for one, and resting that one has failed in this round.
 	busy, resting bool
 	// failed and baseFailed are the last answers to an item and to a base, if they were failures.

@@ -155,6 +155,35 @@ func (k *Keeper) Bytes() (bytes int64) {
 	return bytes
 }
 
+// Bases returns, by group, the entry as of which a recovery would get the rows from this store. It is 0 where a file cannot be read.
+func (k *Keeper) Bases() (map[uint64]uint64, error) {
+	if err := k.open(); err != nil {
+		return nil, err
+	}
+	bases := map[uint64]uint64{}
+	for _, c := range k.allChains() {
+		if index, has := c.baseIndex(); has {
+			bases[c.group] = index
+		}
+	}
+	return bases, nil
+}
+
+func (c *chain) baseIndex() (index uint64, has bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.read || c.unread != nil {
+		if err := c.verify(); err != nil {
+			return 0, true
+		}
+	}
+	path := c.readable()
+	if len(path) == 0 {
+		return 0, false
+	}
+	return path[0].index, true
+}
+
 func (k *Keeper) answerParcel(request []byte) (transport.Message, error) {
 	defer recycle.Put(request)
 	parcel := &backuppb.Parcel{}

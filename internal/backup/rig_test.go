@@ -52,6 +52,8 @@ func (s state) apply(command consensus.Command) {
 
 // history is a group whose leader is on node 1.
 type history struct {
+	leastBase atomic.Uint64
+
 	mu        sync.Mutex
 	rows      state
 	applied   uint64
@@ -71,6 +73,8 @@ func (h *history) Logged(uint64) (Logged, bool) {
 	defer h.mu.Unlock()
 	return h.logged, true
 }
+
+func (h *history) LeastBase(uint64) uint64 { return h.leastBase.Load() }
 
 // Note counts as part of the last entry.
 func (h *history) Note(_, backedUp, keepersEpoch uint64, done func(error)) {

@@ -23,6 +23,8 @@ type Replicas interface {
 	Export(group uint64) (consensus.Export, error)
 	// Logged is at least as new as an earlier Status.
 	Logged(group uint64) (logged Logged, open bool)
+	// LeastBase is the entry before which a base would keep an upgrade from being finished, or 0.
+	LeastBase(group uint64) uint64
 	// Note proposes an entry that raises BackedUp and KeepersEpoch.
 	Note(group, backedUp, keepersEpoch uint64, done func(error))
 	// ChangeKeepers asks the root.
@@ -51,6 +53,8 @@ type Source struct {
 	figures   atomic.Pointer[Figures]
 	sentBytes atomic.Uint64
 	resting   chan struct{}
+	// underWay has a *baseUnderWay for each that is being sent.
+	underWay sync.Map
 
 	mu    sync.Mutex
 	inbox []func()

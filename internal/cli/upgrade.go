@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 )
 
 func (a *app) upgradeCommand() *cobra.Command {
@@ -21,9 +23,11 @@ func (a *app) upgradeCommand() *cobra.Command {
 	}
 	finish := a.writing("finish", "Have the cluster take up the new build's formats, for good", 0, show((*client.Client).FinishUpgrade))
 	finish.Long = `Raise the cluster to the level of the new build. Until then it writes nothing that the old build cannot read, and any node can go back.
-Afterwards none can. It is refused unless every node answers, and runs the new build.`
+Afterwards none can. It is refused unless every node answers, and runs the new build.
+
+It ends once every replica and backup is at that level too. If that takes long, it ends in "unknown" while the work goes on. Repeat it then.`
 	return parent("upgrade", "Follow and finish a rolling upgrade",
-		a.reading("status", "Show the cluster's level, and each node's build", 0, show((*client.Client).GetUpgrade)), finish)
+		a.reading("status", "Show the cluster's level, each node's build, and what a finish has left to do", 0, show((*client.Client).GetUpgrade)), finish)
 }
 
 func printUpgrade(p page, upgrade client.Upgrade) {
@@ -36,6 +40,10 @@ func printUpgrade(p page, upgrade client.Upgrade) {
 		}
 	}
 	switch {
+	case upgrade.LeftCount > 0:
+		printLeftBehind(p, upgrade)
+	case upgrade.Level >= level.Three && upgrade.FinishedLevel < upgrade.Level:
+		p.line("the cluster is at level %d, and nothing is left behind; `varve upgrade finish` records that", upgrade.Level)
 	case upgrade.Level == upgrade.NewestLevel:
 		p.line("the cluster is at level %d, and no node that answers has a newer one", upgrade.Level)
 	case len(upgrade.WaitingFor) > 0:
@@ -43,4 +51,13 @@ func printUpgrade(p page, upgrade client.Upgrade) {
 	default:
 		p.line("the cluster is at level %d; `varve upgrade finish` takes it to level %d, for good", upgrade.Level, upgrade.NewestLevel)
 	}
+}
+
+func printLeftBehind(p page, upgrade client.Upgrade) {
+	p.line("\nLEFT BEHIND\tNAMESPACE\tNODE")
+	for _, left := range upgrade.Left {
+		p.line("%s\t%s\t%s", left.What, cmp.Or(left.Namespace, "-"), cmp.Or(left.Node, "-"))
+	}
+	p.line("the cluster is at level %d, and %d things have yet to follow it; mend what `varve status` shows, and repeat `varve upgrade finish`",
+		upgrade.Level, upgrade.LeftCount)
 }

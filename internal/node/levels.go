@@ -14,6 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
+	"github.com/tidewater-imaging/varve/proto/fleetpb"
 	"github.com/tidewater-imaging/varve/proto/membershippb"
 )
 
@@ -144,4 +145,16 @@ func (n *node) followLevel(ctx context.Context, maps *cluster.Cache) error {
 			return nil
 		}
 	}
+}
+
+// surveyLevels says how far the node's replicas and backups have followed the cluster.
+func (r *running) surveyLevels(ctx context.Context, query *fleetpb.LevelQuery) (survey *fleetpb.LevelSurvey, err error) {
+	survey = &fleetpb.LevelSurvey{BackupBases: map[uint64]uint64{}}
+	if r.keeper != nil {
+		survey.BackupBases, err = r.keeper.Bases()
+	}
+	if r.server != nil && err == nil {
+		err = r.server.SurveyLevels(ctx, query, survey)
+	}
+	return survey, err
 }

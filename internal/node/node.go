@@ -260,7 +260,7 @@ func (n *node) live(ctx context.Context, front *front) error {
 	reporter := newReporter(running)
 	storeDead := func() bool { return n.store != nil && n.store.Dead() }
 	admin.Serve(parts.Net, n.server, func() bool { return n.witness.Doubts(n.store) }, storeDead, reporter.report)
-	admin.ServeLevels(parts.Net, n.requireLevel)
+	admin.ServeLevels(parts.Net, n.requireLevel, running.surveyLevels)
 	front.open(running)
 	n.served = true
 	n.Log.Info("serving", "name", identity.Node.Name, "address", n.record.Address, "cluster", identity.ClusterId,

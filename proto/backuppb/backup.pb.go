@@ -212,7 +212,9 @@ type Holding struct {
 	// The highest `index` that this process has given, or the last entry that it has found beyond a gap.
 	Had uint64 `protobuf:"varint,9,opt,name=had,proto3" json:"had,omitempty"`
 	// It has not caught up with a leader since this process began, so its disk may be an old image.
-	MayBeOld      bool `protobuf:"varint,10,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
+	MayBeOld bool `protobuf:"varint,10,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
+	// The entry as of which its base has the rows.
+	BaseIndex     uint64 `protobuf:"varint,85,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *Holding) GetMayBeOld() bool {
 		return x.MayBeOld
 	}
 	return false
+}
+
+func (x *Holding) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
 }
 
 // Fetch is answered by whole records from that byte on, end to end, or by none at the file's end.
@@ -505,7 +514,7 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\aattempt\x18\x03 \x01(\x06R\aattempt\x12\x12\n" +
 	"\x04goal\x18\x04 \x01(\x04R\x04goal\"=\n" +
 	"\bHoldings\x121\n" +
-	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\xa6\x02\n" +
+	"\bholdings\x18\x01 \x03(\v2\x15.varve.backup.HoldingR\bholdings\"\xc5\x02\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -523,7 +532,9 @@ const file_backuppb_backup_proto_rawDesc = "" +
 	"\x03had\x18\t \x01(\x04R\x03had\x12\x1c\n" +
 	"\n" +
 	"may_be_old\x18\n" +
-	" \x01(\bR\bmayBeOld\"I\n" +
+	" \x01(\bR\bmayBeOld\x12\x1d\n" +
+	"\n" +
+	"base_index\x18U \x01(\x04R\tbaseIndex\"I\n" +
 	"\x05Fetch\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x16\n" +

@@ -107,6 +107,7 @@ func (m *Holding) CloneVT() *Holding {
 	r.Unreadable = m.Unreadable
 	r.Had = m.Had
 	r.MayBeOld = m.MayBeOld
+	r.BaseIndex = m.BaseIndex
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -382,6 +383,13 @@ func (m *Holding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xe
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.BaseIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseIndex))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.MayBeOld {
 		i--
@@ -709,6 +717,9 @@ func (m *Holding) SizeVT() (n int) {
 	}
 	if m.MayBeOld {
 		n += 2
+	}
+	if m.BaseIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseIndex))
 	}
 	if m.Unreadable {
 		n += 3
@@ -1377,6 +1388,25 @@ func (m *Holding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeOld = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseIndex", wireType)
+			}
+			m.BaseIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)
@@ -2309,6 +2339,25 @@ func (m *Holding) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayBeOld = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseIndex", wireType)
+			}
+			m.BaseIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 230:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreadable", wireType)

@@ -1541,8 +1541,10 @@ type Delta struct {
 	Keys           []*Key      `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
 	Homes          []*Home     `protobuf:"bytes,20,rep,name=homes,proto3" json:"homes,omitempty"`
 	// Says by which rules the root applies its log (internal/metadata/level).
-	Level     uint32     `protobuf:"varint,21,opt,name=level,proto3" json:"level,omitempty"`
-	RestClock *RestClock `protobuf:"bytes,22,opt,name=rest_clock,json=restClock,proto3" json:"rest_clock,omitempty"`
+	Level uint32 `protobuf:"varint,21,opt,name=level,proto3" json:"level,omitempty"`
+	// No replica, set of notaries or backup needs the rules of a level below this one. Levels before 3 do not say.
+	FinishedLevel uint32     `protobuf:"varint,85,opt,name=finished_level,json=finishedLevel,proto3" json:"finished_level,omitempty"`
+	RestClock     *RestClock `protobuf:"bytes,22,opt,name=rest_clock,json=restClock,proto3" json:"rest_clock,omitempty"`
 	// Tombstones up to this epoch have left the map for the root's archive. If that is after `since`, `namespaces` holds all that are left.
 	ArchivedEpoch uint64 `protobuf:"varint,100,opt,name=archived_epoch,json=archivedEpoch,proto3" json:"archived_epoch,omitempty"`
 	// Every successor was marked before the first tombstone was archived, those of format 2.10 too.
@@ -1650,6 +1652,13 @@ func (x *Delta) GetHomes() []*Home {
 func (x *Delta) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *Delta) GetFinishedLevel() uint32 {
+	if x != nil {
+		return x.FinishedLevel
 	}
 	return 0
 }
@@ -3448,8 +3457,10 @@ type RaiseLevel struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Level          uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
 	SeenFatesEpoch uint64                 `protobuf:"varint,2,opt,name=seen_fates_epoch,json=seenFatesEpoch,proto3" json:"seen_fates_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From level 3 on, this follows the rise: every member has shown that all it holds is at the level.
+	Finished      bool `protobuf:"varint,85,opt,name=finished,proto3" json:"finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaiseLevel) Reset() {
@@ -3494,6 +3505,13 @@ func (x *RaiseLevel) GetSeenFatesEpoch() uint64 {
 		return x.SeenFatesEpoch
 	}
 	return 0
+}
+
+func (x *RaiseLevel) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
 }
 
 var File_clusterpb_cluster_proto protoreflect.FileDescriptor
@@ -3624,7 +3642,7 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x06grants\x18\x04 \x03(\v2\x0f.varve.v1.GrantR\x06grants\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12'\n" +
-	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xd3\x04\n" +
+	"\x0fsigned_out_unix\x18\xd7\x01 \x01(\x03R\rsignedOutUnix\"\xfa\x04\n" +
 	"\x05Delta\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -3638,7 +3656,8 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"\x10root_replica_set\x18\a \x01(\v2\x19.varve.cluster.ReplicaSetR\x0erootReplicaSet\x12&\n" +
 	"\x04keys\x18\f \x03(\v2\x12.varve.cluster.KeyR\x04keys\x12)\n" +
 	"\x05homes\x18\x14 \x03(\v2\x13.varve.cluster.HomeR\x05homes\x12\x14\n" +
-	"\x05level\x18\x15 \x01(\rR\x05level\x127\n" +
+	"\x05level\x18\x15 \x01(\rR\x05level\x12%\n" +
+	"\x0efinished_level\x18U \x01(\rR\rfinishedLevel\x127\n" +
 	"\n" +
 	"rest_clock\x18\x16 \x01(\v2\x18.varve.cluster.RestClockR\trestClock\x12%\n" +
 	"\x0earchived_epoch\x18d \x01(\x04R\rarchivedEpoch\x12,\n" +
@@ -3813,11 +3832,12 @@ const file_clusterpb_cluster_proto_rawDesc = "" +
 	"seen_epoch\x18\x02 \x01(\x04R\tseenEpoch\x12\x18\n" +
 	"\acurrent\x18\x03 \x03(\aR\acurrent\x12'\n" +
 	"\x04lack\x18\x04 \x01(\x0e2\x13.varve.cluster.LackR\x04lack\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"L\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"h\n" +
 	"\n" +
 	"RaiseLevel\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12(\n" +
-	"\x10seen_fates_epoch\x18\x02 \x01(\x04R\x0eseenFatesEpoch*R\n" +
+	"\x10seen_fates_epoch\x18\x02 \x01(\x04R\x0eseenFatesEpoch\x12\x1a\n" +
+	"\bfinished\x18U \x01(\bR\bfinished*R\n" +
 	"\x05Stage\x12\x0f\n" +
 	"\vSTAGE_VOTER\x10\x00\x12\x11\n" +
 	"\rSTAGE_LEARNER\x10\x01\x12\x12\n" +

@@ -407,6 +407,7 @@ func (m *Delta) CloneVT() *Delta {
 	r.Epoch = m.Epoch
 	r.RootReplicaSet = m.RootReplicaSet.CloneVT()
 	r.Level = m.Level
+	r.FinishedLevel = m.FinishedLevel
 	r.RestClock = m.RestClock.CloneVT()
 	r.ArchivedEpoch = m.ArchivedEpoch
 	r.SuccessorsMarked = m.SuccessorsMarked
@@ -1110,6 +1111,7 @@ func (m *RaiseLevel) CloneVT() *RaiseLevel {
 	r := new(RaiseLevel)
 	r.Level = m.Level
 	r.SeenFatesEpoch = m.SeenFatesEpoch
+	r.Finished = m.Finished
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2425,6 +2427,13 @@ func (m *Delta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.FinishedLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedLevel))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.PromisedEra != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PromisedEra))
@@ -4270,6 +4279,18 @@ func (m *RaiseLevel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Finished {
+		i--
+		if m.Finished {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.SeenFatesEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeenFatesEpoch))
 		i--
@@ -4807,6 +4828,9 @@ func (m *Delta) SizeVT() (n int) {
 	}
 	if m.PromisedEra != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PromisedEra))
+	}
+	if m.FinishedLevel != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FinishedLevel))
 	}
 	if m.ArchivedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedEpoch))
@@ -5522,6 +5546,9 @@ func (m *RaiseLevel) SizeVT() (n int) {
 	}
 	if m.SeenFatesEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SeenFatesEpoch))
+	}
+	if m.Finished {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8955,6 +8982,25 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PromisedEra |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishedLevel", wireType)
+			}
+			m.FinishedLevel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinishedLevel |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12833,6 +12879,26 @@ func (m *RaiseLevel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Finished", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Finished = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

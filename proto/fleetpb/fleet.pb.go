@@ -950,7 +950,11 @@ func (x *Remains) GetNotaries() []uint64 {
 type LevelQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not 0, the node first records that its directory needs this level.
-	Require       uint32 `protobuf:"varint,1,opt,name=require,proto3" json:"require,omitempty"`
+	Require uint32 `protobuf:"varint,1,opt,name=require,proto3" json:"require,omitempty"`
+	// If not 0, the answer is a LevelSurvey for this level instead.
+	Survey uint32 `protobuf:"varint,85,opt,name=survey,proto3" json:"survey,omitempty"`
+	// With `survey`: the node answers once its tables on the disk are as far as it says, so that no restart applies an earlier entry again.
+	Flush         bool `protobuf:"varint,86,opt,name=flush,proto3" json:"flush,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -992,6 +996,144 @@ func (x *LevelQuery) GetRequire() uint32 {
 	return 0
 }
 
+func (x *LevelQuery) GetSurvey() uint32 {
+	if x != nil {
+		return x.Survey
+	}
+	return 0
+}
+
+func (x *LevelQuery) GetFlush() bool {
+	if x != nil {
+		return x.Flush
+	}
+	return false
+}
+
+// LevelSurvey says how far all that a node holds has followed the cluster to a level.
+type LevelSurvey struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*ReplicaLevel        `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// By group, the entry as of which the oldest backup that the node keeps, or is sending, has its rows. It is 0 for one that cannot be read.
+	BackupBases   map[uint64]uint64 `protobuf:"bytes,2,rep,name=backup_bases,json=backupBases,proto3" json:"backup_bases,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LevelSurvey) Reset() {
+	*x = LevelSurvey{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LevelSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LevelSurvey) ProtoMessage() {}
+
+func (x *LevelSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LevelSurvey.ProtoReflect.Descriptor instead.
+func (*LevelSurvey) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LevelSurvey) GetReplicas() []*ReplicaLevel {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *LevelSurvey) GetBackupBases() map[uint64]uint64 {
+	if x != nil {
+		return x.BackupBases
+	}
+	return nil
+}
+
+type ReplicaLevel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	// The rows as of this entry, and any later one, are at the level. It is 0 if the replica is not there, or does not run.
+	RisenIndex uint64 `protobuf:"varint,2,opt,name=risen_index,json=risenIndex,proto3" json:"risen_index,omitempty"`
+	// It has a set of notaries of level 1.
+	OlderNotaries bool `protobuf:"varint,3,opt,name=older_notaries,json=olderNotaries,proto3" json:"older_notaries,omitempty"`
+	Sealed        bool `protobuf:"varint,4,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaLevel) Reset() {
+	*x = ReplicaLevel{}
+	mi := &file_fleetpb_fleet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaLevel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaLevel) ProtoMessage() {}
+
+func (x *ReplicaLevel) ProtoReflect() protoreflect.Message {
+	mi := &file_fleetpb_fleet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaLevel.ProtoReflect.Descriptor instead.
+func (*ReplicaLevel) Descriptor() ([]byte, []int) {
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReplicaLevel) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ReplicaLevel) GetRisenIndex() uint64 {
+	if x != nil {
+		return x.RisenIndex
+	}
+	return 0
+}
+
+func (x *ReplicaLevel) GetOlderNotaries() bool {
+	if x != nil {
+		return x.OlderNotaries
+	}
+	return false
+}
+
+func (x *ReplicaLevel) GetSealed() bool {
+	if x != nil {
+		return x.Sealed
+	}
+	return false
+}
+
 // Reach asks a node to call some others, each a cluster.DiskNumber. It is answered by a Reach with those that did not answer.
 type Reach struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1002,7 +1144,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	mi := &file_fleetpb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1156,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_fleetpb_fleet_proto_msgTypes[10]
+	mi := &file_fleetpb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1169,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_fleetpb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reach) GetDisks() []uint32 {
@@ -1136,10 +1278,24 @@ const file_fleetpb_fleet_proto_rawDesc = "" +
 	"\tkeeps_all\x18\v \x01(\bR\bkeepsAll\x12\x12\n" +
 	"\x04meta\x18\f \x01(\bR\x04meta\x12\x16\n" +
 	"\x06rotten\x18\r \x01(\bR\x06rotten\x12\x1a\n" +
-	"\bnotaries\x18\x14 \x03(\x06R\bnotaries\"&\n" +
+	"\bnotaries\x18\x14 \x03(\x06R\bnotaries\"T\n" +
 	"\n" +
 	"LevelQuery\x12\x18\n" +
-	"\arequire\x18\x01 \x01(\rR\arequire\"\x1d\n" +
+	"\arequire\x18\x01 \x01(\rR\arequire\x12\x16\n" +
+	"\x06survey\x18U \x01(\rR\x06survey\x12\x14\n" +
+	"\x05flush\x18V \x01(\bR\x05flush\"\xd2\x01\n" +
+	"\vLevelSurvey\x125\n" +
+	"\breplicas\x18\x01 \x03(\v2\x19.varve.fleet.ReplicaLevelR\breplicas\x12L\n" +
+	"\fbackup_bases\x18\x02 \x03(\v2).varve.fleet.LevelSurvey.BackupBasesEntryR\vbackupBases\x1a>\n" +
+	"\x10BackupBasesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
+	"\fReplicaLevel\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x1f\n" +
+	"\vrisen_index\x18\x02 \x01(\x04R\n" +
+	"risenIndex\x12%\n" +
+	"\x0eolder_notaries\x18\x03 \x01(\bR\rolderNotaries\x12\x16\n" +
+	"\x06sealed\x18\x04 \x01(\bR\x06sealed\"\x1d\n" +
 	"\x05Reach\x12\x14\n" +
 	"\x05disks\x18\x01 \x03(\aR\x05disksB2Z0github.com/tidewater-imaging/varve/proto/fleetpbb\x06proto3"
 
@@ -1155,7 +1311,7 @@ func file_fleetpb_fleet_proto_rawDescGZIP() []byte {
 	return file_fleetpb_fleet_proto_rawDescData
 }
 
-var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fleetpb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Replicas)(nil),            // 0: varve.fleet.Replicas
 	(*Replica)(nil),             // 1: varve.fleet.Replica
@@ -1167,28 +1323,33 @@ var file_fleetpb_fleet_proto_goTypes = []any{
 	(*Survey)(nil),              // 7: varve.fleet.Survey
 	(*Remains)(nil),             // 8: varve.fleet.Remains
 	(*LevelQuery)(nil),          // 9: varve.fleet.LevelQuery
-	(*Reach)(nil),               // 10: varve.fleet.Reach
-	nil,                         // 11: varve.fleet.Report.RequestsPerSecondEntry
-	nil,                         // 12: varve.fleet.Report.RefusalsPerSecondEntry
-	nil,                         // 13: varve.fleet.Report.WritesPerSecondEntry
-	(*clusterpb.BackupEnd)(nil), // 14: varve.cluster.BackupEnd
-	(*clusterpb.Delta)(nil),     // 15: varve.cluster.Delta
+	(*LevelSurvey)(nil),         // 10: varve.fleet.LevelSurvey
+	(*ReplicaLevel)(nil),        // 11: varve.fleet.ReplicaLevel
+	(*Reach)(nil),               // 12: varve.fleet.Reach
+	nil,                         // 13: varve.fleet.Report.RequestsPerSecondEntry
+	nil,                         // 14: varve.fleet.Report.RefusalsPerSecondEntry
+	nil,                         // 15: varve.fleet.Report.WritesPerSecondEntry
+	nil,                         // 16: varve.fleet.LevelSurvey.BackupBasesEntry
+	(*clusterpb.BackupEnd)(nil), // 17: varve.cluster.BackupEnd
+	(*clusterpb.Delta)(nil),     // 18: varve.cluster.Delta
 }
 var file_fleetpb_fleet_proto_depIdxs = []int32{
 	1,  // 0: varve.fleet.Replicas.replicas:type_name -> varve.fleet.Replica
 	2,  // 1: varve.fleet.Branch.below:type_name -> varve.fleet.Branch
 	4,  // 2: varve.fleet.Reports.reports:type_name -> varve.fleet.Report
-	11, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
-	12, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
-	13, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
+	13, // 3: varve.fleet.Report.requests_per_second:type_name -> varve.fleet.Report.RequestsPerSecondEntry
+	14, // 4: varve.fleet.Report.refusals_per_second:type_name -> varve.fleet.Report.RefusalsPerSecondEntry
+	15, // 5: varve.fleet.Report.writes_per_second:type_name -> varve.fleet.Report.WritesPerSecondEntry
 	1,  // 6: varve.fleet.Report.leading:type_name -> varve.fleet.Replica
-	14, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
-	15, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	17, // 7: varve.fleet.Survey.backup:type_name -> varve.cluster.BackupEnd
+	18, // 8: varve.fleet.Remains.delta:type_name -> varve.cluster.Delta
+	11, // 9: varve.fleet.LevelSurvey.replicas:type_name -> varve.fleet.ReplicaLevel
+	16, // 10: varve.fleet.LevelSurvey.backup_bases:type_name -> varve.fleet.LevelSurvey.BackupBasesEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fleetpb_fleet_proto_init() }
@@ -1203,7 +1364,7 @@ func file_fleetpb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fleetpb_fleet_proto_rawDesc), len(file_fleetpb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9090,11 +9090,16 @@ type Upgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster stores and sends everything in the formats of this level.
 	Level uint32 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
-	// The highest that the build of any node has. The upgrade is finished when the two are equal.
+	// The highest that the build of any node has.
 	NewestLevel uint32 `protobuf:"varint,2,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	// The nodes that stand in the way: their builds lack that level, or they do not answer.
-	WaitingFor    []string     `protobuf:"bytes,3,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	Nodes         []*NodeBuild `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	WaitingFor []string     `protobuf:"bytes,3,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	Nodes      []*NodeBuild `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// No replica, set of notaries or backup needs the rules of a level below this one. The upgrade is finished when it is the newest.
+	FinishedLevel uint32 `protobuf:"varint,85,opt,name=finished_level,json=finishedLevel,proto3" json:"finished_level,omitempty"`
+	// Once the cluster has risen: up to 100 of the things that have yet to follow it, and how many there are.
+	Left          []*LeftBehind `protobuf:"bytes,86,rep,name=left,proto3" json:"left,omitempty"`
+	LeftCount     uint32        `protobuf:"varint,87,opt,name=left_count,json=leftCount,proto3" json:"left_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9157,6 +9162,90 @@ func (x *Upgrade) GetNodes() []*NodeBuild {
 	return nil
 }
 
+func (x *Upgrade) GetFinishedLevel() uint32 {
+	if x != nil {
+		return x.FinishedLevel
+	}
+	return 0
+}
+
+func (x *Upgrade) GetLeft() []*LeftBehind {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *Upgrade) GetLeftCount() uint32 {
+	if x != nil {
+		return x.LeftCount
+	}
+	return 0
+}
+
+// LeftBehind is something that is still below the cluster's level.
+type LeftBehind struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of `replica`, `notaries`, `backup`, `removal` (of the namespace), and `node`, for one that cannot say what it has.
+	What string `protobuf:"bytes,1,opt,name=what,proto3" json:"what,omitempty"`
+	// Either may be empty.
+	Namespace     string `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Node          string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftBehind) Reset() {
+	*x = LeftBehind{}
+	mi := &file_varvepb_varve_proto_msgTypes[121]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftBehind) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftBehind) ProtoMessage() {}
+
+func (x *LeftBehind) ProtoReflect() protoreflect.Message {
+	mi := &file_varvepb_varve_proto_msgTypes[121]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftBehind.ProtoReflect.Descriptor instead.
+func (*LeftBehind) Descriptor() ([]byte, []int) {
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
+}
+
+func (x *LeftBehind) GetWhat() string {
+	if x != nil {
+		return x.What
+	}
+	return ""
+}
+
+func (x *LeftBehind) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *LeftBehind) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
 // NodeBuild has only the name of a node that does not answer.
 type NodeBuild struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -9169,7 +9258,7 @@ type NodeBuild struct {
 
 func (x *NodeBuild) Reset() {
 	*x = NodeBuild{}
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9181,7 +9270,7 @@ func (x *NodeBuild) String() string {
 func (*NodeBuild) ProtoMessage() {}
 
 func (x *NodeBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_varvepb_varve_proto_msgTypes[121]
+	mi := &file_varvepb_varve_proto_msgTypes[122]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9194,7 +9283,7 @@ func (x *NodeBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeBuild.ProtoReflect.Descriptor instead.
 func (*NodeBuild) Descriptor() ([]byte, []int) {
-	return file_varvepb_varve_proto_rawDescGZIP(), []int{121}
+	return file_varvepb_varve_proto_rawDescGZIP(), []int{122}
 }
 
 func (x *NodeBuild) GetName() string {
@@ -9990,13 +10079,22 @@ const file_varvepb_varve_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x01(\v2\x12.varve.v1.SettingsR\bsettings\x12\x19\n" +
 	"\awitness\x18\xd8\x04 \x01(\tR\awitness\"\x13\n" +
 	"\x11GetUpgradeRequest\"\x16\n" +
-	"\x14FinishUpgradeRequest\"\x8e\x01\n" +
+	"\x14FinishUpgradeRequest\"\xfe\x01\n" +
 	"\aUpgrade\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12!\n" +
 	"\fnewest_level\x18\x02 \x01(\rR\vnewestLevel\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x03(\tR\n" +
 	"waitingFor\x12)\n" +
-	"\x05nodes\x18\x04 \x03(\v2\x13.varve.v1.NodeBuildR\x05nodes\"X\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x13.varve.v1.NodeBuildR\x05nodes\x12%\n" +
+	"\x0efinished_level\x18U \x01(\rR\rfinishedLevel\x12(\n" +
+	"\x04left\x18V \x03(\v2\x14.varve.v1.LeftBehindR\x04left\x12\x1d\n" +
+	"\n" +
+	"left_count\x18W \x01(\rR\tleftCount\"R\n" +
+	"\n" +
+	"LeftBehind\x12\x12\n" +
+	"\x04what\x18\x01 \x01(\tR\x04what\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\"X\n" +
 	"\tNodeBuild\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12!\n" +
@@ -10066,7 +10164,7 @@ func file_varvepb_varve_proto_rawDescGZIP() []byte {
 }
 
 var file_varvepb_varve_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 128)
+var file_varvepb_varve_proto_msgTypes = make([]protoimpl.MessageInfo, 129)
 var file_varvepb_varve_proto_goTypes = []any{
 	(Right)(0),                       // 0: varve.v1.Right
 	(EndedBranch_Role)(0),            // 1: varve.v1.EndedBranch.Role
@@ -10192,13 +10290,14 @@ var file_varvepb_varve_proto_goTypes = []any{
 	(*GetUpgradeRequest)(nil),        // 121: varve.v1.GetUpgradeRequest
 	(*FinishUpgradeRequest)(nil),     // 122: varve.v1.FinishUpgradeRequest
 	(*Upgrade)(nil),                  // 123: varve.v1.Upgrade
-	(*NodeBuild)(nil),                // 124: varve.v1.NodeBuild
-	nil,                              // 125: varve.v1.StatusResponse.BuildsEntry
-	nil,                              // 126: varve.v1.StatusResponse.RefusalsPerSecondEntry
-	nil,                              // 127: varve.v1.Put.MetadataEntry
-	nil,                              // 128: varve.v1.Put.S3HeadersEntry
-	nil,                              // 129: varve.v1.File.MetadataEntry
-	nil,                              // 130: varve.v1.File.S3HeadersEntry
+	(*LeftBehind)(nil),               // 124: varve.v1.LeftBehind
+	(*NodeBuild)(nil),                // 125: varve.v1.NodeBuild
+	nil,                              // 126: varve.v1.StatusResponse.BuildsEntry
+	nil,                              // 127: varve.v1.StatusResponse.RefusalsPerSecondEntry
+	nil,                              // 128: varve.v1.Put.MetadataEntry
+	nil,                              // 129: varve.v1.Put.S3HeadersEntry
+	nil,                              // 130: varve.v1.File.MetadataEntry
+	nil,                              // 131: varve.v1.File.S3HeadersEntry
 }
 var file_varvepb_varve_proto_depIdxs = []int32{
 	4,   // 0: varve.v1.Failure.error:type_name -> varve.v1.Error
@@ -10214,13 +10313,13 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	31,  // 10: varve.v1.StatusResponse.nodes:type_name -> varve.v1.Node
 	29,  // 11: varve.v1.StatusResponse.homes:type_name -> varve.v1.Home
 	24,  // 12: varve.v1.StatusResponse.zones:type_name -> varve.v1.Zone
-	125, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
+	126, // 13: varve.v1.StatusResponse.builds:type_name -> varve.v1.StatusResponse.BuildsEntry
 	25,  // 14: varve.v1.StatusResponse.weakest_pack:type_name -> varve.v1.Margin
 	25,  // 15: varve.v1.StatusResponse.weakest_group:type_name -> varve.v1.Margin
 	26,  // 16: varve.v1.StatusResponse.repair:type_name -> varve.v1.RepairProgress
 	27,  // 17: varve.v1.StatusResponse.backlog:type_name -> varve.v1.Backlog
 	28,  // 18: varve.v1.StatusResponse.hot:type_name -> varve.v1.HotNamespace
-	126, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
+	127, // 19: varve.v1.StatusResponse.refusals_per_second:type_name -> varve.v1.StatusResponse.RefusalsPerSecondEntry
 	31,  // 20: varve.v1.ListNodesResponse.nodes:type_name -> varve.v1.Node
 	38,  // 21: varve.v1.RemoveNodeRequest.nodes:type_name -> varve.v1.NodeToRemove
 	40,  // 22: varve.v1.RecoverNamespaceResponse.recovery:type_name -> varve.v1.Recovery
@@ -10239,8 +10338,8 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	61,  // 35: varve.v1.Change.copy:type_name -> varve.v1.Copy
 	62,  // 36: varve.v1.Change.restore:type_name -> varve.v1.Restore
 	58,  // 37: varve.v1.Change.if_seen:type_name -> varve.v1.Seen
-	127, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
-	128, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
+	128, // 38: varve.v1.Put.metadata:type_name -> varve.v1.Put.MetadataEntry
+	129, // 39: varve.v1.Put.s3_headers:type_name -> varve.v1.Put.S3HeadersEntry
 	6,   // 40: varve.v1.CommitOptions.request_id:type_name -> varve.v1.RequestId
 	57,  // 41: varve.v1.CommitRequest.changes:type_name -> varve.v1.Change
 	63,  // 42: varve.v1.CommitRequest.options:type_name -> varve.v1.CommitOptions
@@ -10250,9 +10349,9 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	6,   // 46: varve.v1.SettleRequest.request_id:type_name -> varve.v1.RequestId
 	69,  // 47: varve.v1.StatResponse.file:type_name -> varve.v1.File
 	70,  // 48: varve.v1.StatResponse.blocks:type_name -> varve.v1.Block
-	129, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
+	130, // 49: varve.v1.File.metadata:type_name -> varve.v1.File.MetadataEntry
 	70,  // 50: varve.v1.File.blocks:type_name -> varve.v1.Block
-	130, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
+	131, // 51: varve.v1.File.s3_headers:type_name -> varve.v1.File.S3HeadersEntry
 	69,  // 52: varve.v1.ListResponse.files:type_name -> varve.v1.File
 	75,  // 53: varve.v1.ReadFilesResponse.contents:type_name -> varve.v1.Content
 	69,  // 54: varve.v1.Content.file:type_name -> varve.v1.File
@@ -10302,96 +10401,97 @@ var file_varvepb_varve_proto_depIdxs = []int32{
 	70,  // 98: varve.v1.ImportLost.blocks:type_name -> varve.v1.Block
 	80,  // 99: varve.v1.ImportSnapshots.snapshots:type_name -> varve.v1.Snapshot
 	48,  // 100: varve.v1.ImportFinish.settings:type_name -> varve.v1.Settings
-	124, // 101: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
-	8,   // 102: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
-	22,  // 103: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
-	32,  // 104: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
-	34,  // 105: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
-	35,  // 106: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
-	37,  // 107: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
-	45,  // 108: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
-	121, // 109: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
-	122, // 110: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
-	41,  // 111: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
-	43,  // 112: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
-	15,  // 113: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
-	16,  // 114: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
-	17,  // 115: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
-	18,  // 116: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
-	20,  // 117: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
-	50,  // 118: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
-	51,  // 119: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
-	52,  // 120: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
-	54,  // 121: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
-	55,  // 122: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
-	64,  // 123: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
-	66,  // 124: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
-	67,  // 125: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
-	71,  // 126: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
-	73,  // 127: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
-	81,  // 128: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
-	84,  // 129: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
-	88,  // 130: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
-	97,  // 131: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
-	10,  // 132: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
-	90,  // 133: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
-	91,  // 134: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
-	92,  // 135: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
-	92,  // 136: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
-	94,  // 137: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
-	76,  // 138: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
-	77,  // 139: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
-	78,  // 140: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
-	99,  // 141: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
-	101, // 142: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
-	114, // 143: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
-	9,   // 144: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
-	23,  // 145: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
-	33,  // 146: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
-	31,  // 147: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
-	36,  // 148: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
-	39,  // 149: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
-	46,  // 150: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
-	123, // 151: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
-	123, // 152: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
-	42,  // 153: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
-	44,  // 154: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
-	14,  // 155: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
-	14,  // 156: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
-	14,  // 157: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
-	19,  // 158: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
-	21,  // 159: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
-	49,  // 160: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
-	49,  // 161: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
-	53,  // 162: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
-	49,  // 163: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
-	56,  // 164: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
-	7,   // 165: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
-	7,   // 166: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
-	68,  // 167: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
-	72,  // 168: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
-	74,  // 169: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
-	82,  // 170: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
-	85,  // 171: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
-	89,  // 172: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
-	98,  // 173: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
-	11,  // 174: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
-	7,   // 175: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
-	7,   // 176: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
-	93,  // 177: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
-	96,  // 178: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
-	95,  // 179: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
-	7,   // 180: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
-	7,   // 181: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
-	79,  // 182: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
-	100, // 183: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
-	102, // 184: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
-	7,   // 185: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
-	144, // [144:186] is the sub-list for method output_type
-	102, // [102:144] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	125, // 101: varve.v1.Upgrade.nodes:type_name -> varve.v1.NodeBuild
+	124, // 102: varve.v1.Upgrade.left:type_name -> varve.v1.LeftBehind
+	8,   // 103: varve.v1.Varve.Init:input_type -> varve.v1.InitRequest
+	22,  // 104: varve.v1.Varve.Status:input_type -> varve.v1.StatusRequest
+	32,  // 105: varve.v1.Varve.ListNodes:input_type -> varve.v1.ListNodesRequest
+	34,  // 106: varve.v1.Varve.DrainNode:input_type -> varve.v1.DrainNodeRequest
+	35,  // 107: varve.v1.Varve.GetDrain:input_type -> varve.v1.GetDrainRequest
+	37,  // 108: varve.v1.Varve.RemoveNode:input_type -> varve.v1.RemoveNodeRequest
+	45,  // 109: varve.v1.Varve.OkToStop:input_type -> varve.v1.OkToStopRequest
+	121, // 110: varve.v1.Varve.GetUpgrade:input_type -> varve.v1.GetUpgradeRequest
+	122, // 111: varve.v1.Varve.FinishUpgrade:input_type -> varve.v1.FinishUpgradeRequest
+	41,  // 112: varve.v1.Varve.RecoverNamespace:input_type -> varve.v1.RecoverNamespaceRequest
+	43,  // 113: varve.v1.Varve.RecoverRoot:input_type -> varve.v1.RecoverRootRequest
+	15,  // 114: varve.v1.Varve.CreateKey:input_type -> varve.v1.CreateKeyRequest
+	16,  // 115: varve.v1.Varve.UpdateKey:input_type -> varve.v1.UpdateKeyRequest
+	17,  // 116: varve.v1.Varve.RevokeKey:input_type -> varve.v1.RevokeKeyRequest
+	18,  // 117: varve.v1.Varve.ListKeys:input_type -> varve.v1.ListKeysRequest
+	20,  // 118: varve.v1.Varve.SetPublic:input_type -> varve.v1.SetPublicRequest
+	50,  // 119: varve.v1.Varve.CreateNamespace:input_type -> varve.v1.CreateNamespaceRequest
+	51,  // 120: varve.v1.Varve.GetNamespace:input_type -> varve.v1.GetNamespaceRequest
+	52,  // 121: varve.v1.Varve.ListNamespaces:input_type -> varve.v1.ListNamespacesRequest
+	54,  // 122: varve.v1.Varve.UpdateNamespace:input_type -> varve.v1.UpdateNamespaceRequest
+	55,  // 123: varve.v1.Varve.DeleteNamespace:input_type -> varve.v1.DeleteNamespaceRequest
+	64,  // 124: varve.v1.Varve.Commit:input_type -> varve.v1.CommitRequest
+	66,  // 125: varve.v1.Varve.Settle:input_type -> varve.v1.SettleRequest
+	67,  // 126: varve.v1.Varve.Stat:input_type -> varve.v1.StatRequest
+	71,  // 127: varve.v1.Varve.List:input_type -> varve.v1.ListRequest
+	73,  // 128: varve.v1.Varve.ReadFiles:input_type -> varve.v1.ReadFilesRequest
+	81,  // 129: varve.v1.Varve.Log:input_type -> varve.v1.LogRequest
+	84,  // 130: varve.v1.Varve.Diff:input_type -> varve.v1.DiffRequest
+	88,  // 131: varve.v1.Varve.FindBlocks:input_type -> varve.v1.FindBlocksRequest
+	97,  // 132: varve.v1.Varve.Audit:input_type -> varve.v1.AuditRequest
+	10,  // 133: varve.v1.Varve.ListLost:input_type -> varve.v1.ListLostRequest
+	90,  // 134: varve.v1.Varve.BeginTransaction:input_type -> varve.v1.BeginTransactionRequest
+	91,  // 135: varve.v1.Varve.CommitTransaction:input_type -> varve.v1.CommitTransactionRequest
+	92,  // 136: varve.v1.Varve.AbortTransaction:input_type -> varve.v1.TransactionRequest
+	92,  // 137: varve.v1.Varve.RenewTransaction:input_type -> varve.v1.TransactionRequest
+	94,  // 138: varve.v1.Varve.ListTransactions:input_type -> varve.v1.ListTransactionsRequest
+	76,  // 139: varve.v1.Varve.CreateSnapshot:input_type -> varve.v1.CreateSnapshotRequest
+	77,  // 140: varve.v1.Varve.DeleteSnapshot:input_type -> varve.v1.DeleteSnapshotRequest
+	78,  // 141: varve.v1.Varve.ListSnapshots:input_type -> varve.v1.ListSnapshotsRequest
+	99,  // 142: varve.v1.Varve.Feed:input_type -> varve.v1.FeedRequest
+	101, // 143: varve.v1.Varve.FeedKeys:input_type -> varve.v1.FeedKeysRequest
+	114, // 144: varve.v1.Varve.Import:input_type -> varve.v1.ImportRequest
+	9,   // 145: varve.v1.Varve.Init:output_type -> varve.v1.InitResponse
+	23,  // 146: varve.v1.Varve.Status:output_type -> varve.v1.StatusResponse
+	33,  // 147: varve.v1.Varve.ListNodes:output_type -> varve.v1.ListNodesResponse
+	31,  // 148: varve.v1.Varve.DrainNode:output_type -> varve.v1.Node
+	36,  // 149: varve.v1.Varve.GetDrain:output_type -> varve.v1.Drain
+	39,  // 150: varve.v1.Varve.RemoveNode:output_type -> varve.v1.RemoveNodeResponse
+	46,  // 151: varve.v1.Varve.OkToStop:output_type -> varve.v1.OkToStopResponse
+	123, // 152: varve.v1.Varve.GetUpgrade:output_type -> varve.v1.Upgrade
+	123, // 153: varve.v1.Varve.FinishUpgrade:output_type -> varve.v1.Upgrade
+	42,  // 154: varve.v1.Varve.RecoverNamespace:output_type -> varve.v1.RecoverNamespaceResponse
+	44,  // 155: varve.v1.Varve.RecoverRoot:output_type -> varve.v1.RecoverRootResponse
+	14,  // 156: varve.v1.Varve.CreateKey:output_type -> varve.v1.Key
+	14,  // 157: varve.v1.Varve.UpdateKey:output_type -> varve.v1.Key
+	14,  // 158: varve.v1.Varve.RevokeKey:output_type -> varve.v1.Key
+	19,  // 159: varve.v1.Varve.ListKeys:output_type -> varve.v1.ListKeysResponse
+	21,  // 160: varve.v1.Varve.SetPublic:output_type -> varve.v1.SetPublicResponse
+	49,  // 161: varve.v1.Varve.CreateNamespace:output_type -> varve.v1.Namespace
+	49,  // 162: varve.v1.Varve.GetNamespace:output_type -> varve.v1.Namespace
+	53,  // 163: varve.v1.Varve.ListNamespaces:output_type -> varve.v1.ListNamespacesResponse
+	49,  // 164: varve.v1.Varve.UpdateNamespace:output_type -> varve.v1.Namespace
+	56,  // 165: varve.v1.Varve.DeleteNamespace:output_type -> varve.v1.DeleteNamespaceResponse
+	7,   // 166: varve.v1.Varve.Commit:output_type -> varve.v1.Outcome
+	7,   // 167: varve.v1.Varve.Settle:output_type -> varve.v1.Outcome
+	68,  // 168: varve.v1.Varve.Stat:output_type -> varve.v1.StatResponse
+	72,  // 169: varve.v1.Varve.List:output_type -> varve.v1.ListResponse
+	74,  // 170: varve.v1.Varve.ReadFiles:output_type -> varve.v1.ReadFilesResponse
+	82,  // 171: varve.v1.Varve.Log:output_type -> varve.v1.LogResponse
+	85,  // 172: varve.v1.Varve.Diff:output_type -> varve.v1.DiffResponse
+	89,  // 173: varve.v1.Varve.FindBlocks:output_type -> varve.v1.FindBlocksResponse
+	98,  // 174: varve.v1.Varve.Audit:output_type -> varve.v1.AuditResponse
+	11,  // 175: varve.v1.Varve.ListLost:output_type -> varve.v1.ListLostResponse
+	7,   // 176: varve.v1.Varve.BeginTransaction:output_type -> varve.v1.Outcome
+	7,   // 177: varve.v1.Varve.CommitTransaction:output_type -> varve.v1.Outcome
+	93,  // 178: varve.v1.Varve.AbortTransaction:output_type -> varve.v1.AbortTransactionResponse
+	96,  // 179: varve.v1.Varve.RenewTransaction:output_type -> varve.v1.Transaction
+	95,  // 180: varve.v1.Varve.ListTransactions:output_type -> varve.v1.ListTransactionsResponse
+	7,   // 181: varve.v1.Varve.CreateSnapshot:output_type -> varve.v1.Outcome
+	7,   // 182: varve.v1.Varve.DeleteSnapshot:output_type -> varve.v1.Outcome
+	79,  // 183: varve.v1.Varve.ListSnapshots:output_type -> varve.v1.ListSnapshotsResponse
+	100, // 184: varve.v1.Varve.Feed:output_type -> varve.v1.FeedResponse
+	102, // 185: varve.v1.Varve.FeedKeys:output_type -> varve.v1.UsedKeys
+	7,   // 186: varve.v1.Varve.Import:output_type -> varve.v1.Outcome
+	145, // [145:187] is the sub-list for method output_type
+	103, // [103:145] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_varvepb_varve_proto_init() }
@@ -10442,7 +10542,7 @@ func file_varvepb_varve_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_varvepb_varve_proto_rawDesc), len(file_varvepb_varve_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   128,
+			NumMessages:   129,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,27 +1,71 @@
 package upgrade
 
 import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/clusterpb"
+	"github.com/tidewater-imaging/varve/test/harness"
 )
 
-// A lost root is recovered from the map of whichever node is left.
-func TestAFinishedUpgradeIsOnEveryNodesDisk(t *testing.T) {
+func TestAFinishWaitsForTheBackupsOfIdleAndEmptyNamespacesAndIsThenOnEveryDisk(t *testing.T) {
 	t.Parallel()
 	s := start(t, lastRelease, 4)
+	s.create("empty", striped())
+	idle := s.create("idle", striped())
+	idle.commit(put("a", "kept"))
+	idle.do("CreateSnapshot", object{"name": "paper"}) // It is answered once it is backed up.
 	s.crashInto(thisBuild)
-	s.call("CreateKey", object{"name": "somebody", "nonce": nonce()}) // Of itself, a node saves a second change only after a rest.
+	s.Tap()
+	s.AwaitRecovery()
+	before := s.backupFiles()
+	parcels := s.Hold(t, harness.Requests, func(m harness.Message) bool { return m.Kind == transport.KindBackup })
+
+	interrupted := s.commandLine([]string{"upgrade", "finish"})
+	must(t, interrupted.Start())
+	harness.Eventually(t, "only backups to be left", func() error {
+		status := s.Varve("--config", s.ConfigFor(), "upgrade", "status")
+		if strings.Count(status.Stdout, `"backup"`) != 2 || strings.Contains(status.Stdout, `"replica"`) {
+			return fmt.Errorf("%v", status)
+		}
+		return nil
+	})
+	must(t, interrupted.Process.Kill())
+	_ = interrupted.Wait() // It was killed.
+	if upgrade := s.call("GetUpgrade", object{}); upgrade["level"] != float64(level.Newest) || upgrade["finished_level"] != 0.0 {
+		t.Fatalf("while backups are left, the upgrade is %v", upgrade)
+	}
+
+	parcels.Release()
 	s.finishUpgrade()
 	s.KillDev()
+	after := s.backupFiles()
+	if len(before) == 0 || len(after) < 2 || slices.ContainsFunc(after, func(file string) bool { return slices.Contains(before, file) }) {
+		t.Errorf("the backups were %v, and are %v", before, after)
+	}
+	// A lost root is recovered from the map of whichever node is left.
 	for _, node := range s.Nodes() {
 		saved := &clusterpb.Delta{}
-		if must(t, membership.LoadRecord(vfs.Default, node.Dir, "map", saved)); saved.Level != level.Newest {
-			t.Errorf("the map that %s has saved is at level %d", node.Name, saved.Level)
+		must(t, membership.LoadRecord(vfs.Default, node.Dir, "map", saved))
+		if saved.Level != level.Newest || saved.FinishedLevel != level.Newest {
+			t.Errorf("the map that %s has saved is at level %d, and finished to %d", node.Name, saved.Level, saved.FinishedLevel)
 		}
 	}
+}
+
+func (s *site) backupFiles() (paths []string) {
+	for _, node := range s.Nodes() {
+		found, err := filepath.Glob(filepath.Join(node.Dir, "store", "backup", "*"))
+		must(s.t, err)
+		paths = append(paths, found...)
+	}
+	return paths
 }

@@ -19,6 +19,15 @@ func (m *Map) Level() uint32 { return m.level }
 // ClusterLevel is the one that nodes go by. Level 0 ends with the root's first entry, for which nothing waits.
 func (m *Map) ClusterLevel() uint32 { return max(m.level, level.One) }
 
+// FinishedLevel is the lowest whose rules any replica, set of notaries or backup needs. It is 0 before the finish to level 3.
+func (m *Map) FinishedLevel() uint32 { return m.finishedLevel }
+
+// Finishing reports whether the root has risen, and not all has been shown to have followed it.
+func (m *Map) Finishing() bool { return m.level >= level.Three && m.finishedLevel < m.level }
+
+// ReadLevel returns that of a replica of the root.
+func ReadLevel(rows *tables.Reader) uint32 { return readHead(rows).Level }
+
 // CheckBuild fails unless a build that serves at some levels can serve this cluster.
 func (m *Map) CheckBuild(oldest, newest uint32) *errs.Error {
 	switch now := m.ClusterLevel(); {
@@ -33,6 +42,8 @@ func (m *Map) CheckBuild(oldest, newest uint32) *errs.Error {
 
 func (m *Machine) raiseLevel(batch *tables.Batch, raise *clusterpb.RaiseLevel) *errs.Error {
 	switch {
+	case raise.GetFinished() && raise.Level == m.state.level && m.state.Finishing():
+		m.change(batch, &clusterpb.Delta{FinishedLevel: raise.Level})
 	case raise.GetLevel() <= m.state.level:
 	case raise.Level != m.state.level+1 || m.state.level == level.Zero:
 		return errs.New(errs.Invalid, "level %d does not follow level %d", raise.Level, m.state.level)

@@ -54,3 +54,24 @@ func TestTheLevelDoesNotRiseIfANodeHasJoinedSinceAllWereAsked(t *testing.T) {
 	r.expect("", r.join(describe("n2", "b", "disk-n2")))
 	r.expect(errs.Unavailable, &clusterpb.Command{Op: &clusterpb.Command_RaiseLevel{RaiseLevel: raise}})
 }
+
+func TestAFinishIsRecordedOnlyAfterTheRiseAndOutlastsARestart(t *testing.T) {
+	r := newRootAt(t, level.Two)
+	raise := func(finished bool) {
+		raise := &clusterpb.RaiseLevel{Level: level.Three, SeenFatesEpoch: r.machine.Map().FatesEpoch(), Finished: finished}
+		r.expect("", &clusterpb.Command{Op: &clusterpb.Command_RaiseLevel{RaiseLevel: raise}})
+		r.reopen()
+	}
+	raise(false)
+	if m := r.machine.Map(); !m.Finishing() || m.FinishedLevel() != 0 {
+		t.Fatalf("the rise alone has finished level %d", m.FinishedLevel())
+	}
+	raise(true)
+	r.expect("", r.join(describe("n2", "b", "disk-n2")))
+	r.reopen()
+	for _, m := range []*cluster.Map{r.machine.Map(), r.cache.Map(), newRoot(t).machine.Map()} {
+		if m.Finishing() || m.FinishedLevel() != level.Three {
+			t.Errorf("the finished level is %d", m.FinishedLevel())
+		}
+	}
+}

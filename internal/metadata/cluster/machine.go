@@ -51,10 +51,14 @@ func Seed(batch *tables.Batch, clusterID string, first *clusterpb.Node) {
 func seedAt(batch *tables.Batch, atLevel uint32, clusterID string, first *clusterpb.Node) {
 	batch.Put(diskKey(first.DiskId), &clusterpb.Disk{Node: first.Id, Incarnation: first.Incarnation})
 	root := []uint64{uint64(Replica(first, FirstGeneration))}
-	write(batch, &clusterpb.Delta{
+	whole := &clusterpb.Delta{
 		ClusterId: clusterID, Epoch: first.Epoch, Nodes: []*clusterpb.Node{first}, Keys: firstKeys(first.Epoch),
 		Root: root, RootReplicaSet: firstReplicaSet(root, rootSize, first.Epoch), Level: atLevel,
-	})
+	}
+	if atLevel >= level.Three {
+		whole.FinishedLevel = atLevel
+	}
+	write(batch, whole)
 }
 
 // Open reads the root's rows.
@@ -185,6 +189,7 @@ func (m *Machine) change(batch *tables.Batch, delta *clusterpb.Delta) {
 	delta.SuccessorsMarked = delta.SuccessorsMarked || m.state.successorsMarked
 	delta.Level, delta.RestClock = max(delta.Level, m.state.level), cmp.Or(delta.RestClock, m.state.restClock)
 	delta.Eras = cmp.Or(delta.Eras, m.state.eras)
+	delta.FinishedLevel = max(delta.FinishedLevel, m.state.finishedLevel)
 	if len(delta.Root) == 0 {
 		delta.Root, delta.RootReplicaSet = m.state.root, m.state.rootReplicaSet
 	}
@@ -213,7 +218,7 @@ func sameFate(a, b *clusterpb.Node) bool {
 func write(batch *tables.Batch, delta *clusterpb.Delta) {
 	batch.Put([]byte{headTable}, &clusterpb.Delta{
 		ClusterId: delta.ClusterId, Epoch: delta.Epoch, Root: delta.Root, RootReplicaSet: delta.RootReplicaSet, ArchivedEpoch: delta.ArchivedEpoch,
-		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level, RestClock: delta.RestClock, Eras: delta.Eras,
+		SuccessorsMarked: delta.SuccessorsMarked, Level: delta.Level, FinishedLevel: delta.FinishedLevel, RestClock: delta.RestClock, Eras: delta.Eras,
 	})
 	for _, node := range delta.Nodes {
 		batch.Put(nodeKey(node.Id), node)

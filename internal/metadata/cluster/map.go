@@ -25,6 +25,7 @@ type Map struct {
 	clusterID      string
 	epoch          uint64
 	level          uint32
+	finishedLevel  uint32
 	root           []uint64
 	rootReplicaSet *clusterpb.ReplicaSet
 
@@ -154,6 +155,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 	delta := &clusterpb.Delta{
 		ClusterId: m.clusterID, Since: min(epoch, m.epoch), Epoch: m.epoch, Level: m.level, RestClock: m.restClock, Eras: m.eras,
 		Root: m.root, RootReplicaSet: m.rootReplicaSet, ArchivedEpoch: m.archivedEpoch, SuccessorsMarked: m.successorsMarked,
+		FinishedLevel: m.finishedLevel,
 	}
 	for _, node := range m.nodes {
 		if epoch == 0 || node.Epoch > epoch {
@@ -182,6 +184,7 @@ func (m *Map) Since(epoch uint64) *clusterpb.Delta {
 func (m *Map) with(delta *clusterpb.Delta) *Map {
 	next := *m
 	next.clusterID, next.epoch, next.level = delta.GetClusterId(), delta.GetEpoch(), max(m.level, delta.GetLevel())
+	next.finishedLevel = max(m.finishedLevel, delta.GetFinishedLevel())
 	next.restClock, next.eras = cmp.Or(delta.GetRestClock(), m.restClock), cmp.Or(delta.GetEras(), m.eras)
 	if len(delta.GetRoot()) > 0 {
 		next.root, next.rootReplicaSet = delta.Root, delta.RootReplicaSet

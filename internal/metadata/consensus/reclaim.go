@@ -14,6 +14,9 @@ const (
 	closeFlushWait = 2 * time.Second
 )
 
+// Flush returns once no restart would apply an entry again that has been applied by now.
+func (h *Host) Flush(ctx context.Context) error { return h.db.Flush(ctx) }
+
 // firstFlush waits for a slow disk however long it takes. On a full one a start should fail, and not hang.
 func (h *Host) firstFlush() error {
 	ctx, cancel := context.WithCancel(h.ctx)

@@ -115,6 +115,9 @@ func (s *Server) lead(ctx context.Context) {
 			if m := s.maps.Map(); m.FatesEpoch() != fates || m.ClusterLevel() != atLevel {
 				fates, atLevel = m.FatesEpoch(), m.ClusterLevel()
 				s.eachLed(s.agenda.add)
+				if m.Finishing() { // Another leader may have raised it, and left its backup to this one.
+					s.eachLed(func(r *replica) { s.backups.Changed(r.group, &r.changeNoted) })
+				}
 			}
 			var slice background.Slice
 			for _, r := range s.agenda.take() {
@@ -147,7 +150,7 @@ func (s *Server) attend(r *replica) {
 	if now.LeasesDueMs <= now.LoggedMs {
 		idle = s.idleLeases(r, now.LoggedMs)
 	}
-	waits := now.Urgent || now.Mending || now.Paused || now.AwaitsRise(s.maps.Map().ClusterLevel())
+	waits := now.Urgent || now.Mending || now.Paused || awaitsRise(s.maps.Map(), now)
 	if len(idle) > 0 || waits || now.AdvanceMs <= now.LoggedMs {
 		s.advance(r, idle)
 	}

@@ -43,6 +43,8 @@ type replica struct {
 
 	mu       sync.Mutex
 	progress namespace.Progress
+	// risenIndex is the first entry at which this replica was seen to have its present level.
+	risenIndex uint64
 	// Logged time was at least anchorMs at the moment anchoredAt of the server's uptime. clock names this run of it.
 	clock      uint64
 	anchorMs   uint64
@@ -56,7 +58,7 @@ func (s *Server) openReplica(group uint64, rows *tables.Reader) (*replica, error
 	}
 	progress := machine.Progress()
 	return &replica{
-		server: s, group: group, machine: machine, progress: progress, deleting: s.room.deletingOf(group),
+		server: s, group: group, machine: machine, progress: progress, risenIndex: progress.Applied, deleting: s.room.deletingOf(group),
 		clock: rand.Uint64() | 1, anchorMs: progress.LoggedMs, anchoredAt: s.uptime.Now(),
 	}, nil
 }
@@ -86,6 +88,9 @@ func (r *replica) Applied() {
 	}
 	if progress.Head != r.progress.Head && !r.server.committed.Load() {
 		r.server.committed.Store(true)
+	}
+	if progress.Level != r.progress.Level {
+		r.risenIndex = progress.Applied
 	}
 	r.progress = progress
 	r.mu.Unlock()
