@@ -13,7 +13,7 @@ There were about 270. Most are bounded at sight by a block's 64 MiB, a segment, 
 
 | where | when | then |
 | --- | --- | --- |
-| a store's pacing of large writes | one write takes 2.4 hours, as in a paused process | its best time is negative for good, and every later large write is followed by the longest rest |
+| a store's pacing of large writes | one write takes 2.4 hours, as in a paused process | its best time turns negative, and later large writes rest although the disk has no queue |
 | the time left for repair, in `status` and the console | a billion packs, at one in ten seconds | a negative time is printed |
 
 Both are now capped. Three others have the same form as `transferTime`, and are left: they get at most one step of a transfer, a scrub or a move.

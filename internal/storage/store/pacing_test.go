@@ -51,8 +51,10 @@ func TestAWriteThatWasPausedForHoursSlowsNoLaterOnes(t *testing.T) {
 	var p pacing
 	p.restAfter(1<<20, time.Millisecond)
 	p.restAfter(1<<20, 3*time.Hour)
-	if rest := p.restAfter(1<<20, time.Millisecond); rest != 0 {
-		t.Errorf("a write at the best speed is followed by a rest of %v", rest)
+	for range 4 * forgetParts {
+		if rest := p.restAfter(1<<20, time.Millisecond); rest != 0 {
+			t.Fatalf("a write at the best speed is followed by a rest of %v", rest)
+		}
 	}
 }
 
