@@ -17,8 +17,11 @@ The failed sync is never tried again: Linux may have dropped its pages, and woul
 A third way was found while reading. A full thin volume holds its writes for a minute before it fails them, so the disk was first taken as hung, and then as failed.
 A call that ends for lack of room now keeps the node only from skipping its recovery.
 
-**Result.** Writes went on 2.1 s and 2.0 s after the room came back.
+**What the first fix missed.** Writes went on at once, but health was `ok` only after 31.6, 28.8 and 28.4 s. The stopped host had reported its replicas as lost, as on a failed disk, and one was copied anew.
+It now reports a full disk instead (`StoppedForRoom`), so its replicas stay, unless that lasts for `--replace-after`.
+
+**Result.** Health was `ok` 2.1 and 0.0 s after the quota's room came back, and 0.7 and 2.6 s after the syncs'.
 
 **Cost.** The node's gateway and store restart with its replicas. A node whose store is dead stays as it is, since its next life could not open that.
 
-**Tests.** `TestReplicasGoOnOnceThereIsRoom`, `TestADiskThatHangsAndThenHasNoRoomIsTakenBack`.
+**Tests.** `TestReplicasGoOnOnceThereIsRoom`, `TestADiskThatHangsAndThenHasNoRoomIsTakenBack`, `TestAVoterWhoseSyncFoundNoRoomIsNotGivenUp`, `TestAVoterWhoseSyncsFindNoRoomForLongIsReplaced`.

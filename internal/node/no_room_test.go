@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 	"github.com/tidewater-imaging/varve/internal/node"
@@ -61,4 +62,33 @@ func TestReplicasGoOnOnceThereIsRoom(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (g *busyGroup) failFollowersSyncs() *disktest.FS {
+	disk := g.follower.FS.(*disktest.FS)
+	disk.SetHook(func(op disktest.Op, path string) error {
+		if op == disktest.Sync && strings.Contains(path, "/meta/") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return disk
+}
+
+func TestAVoterWhoseSyncFoundNoRoomIsNotGivenUp(t *testing.T) {
+	g := newBusyGroup(t, time.Hour, 32<<20, "")
+	before := g.mapAt(g.leader).Namespace("tiles").Replicas
+	disk := g.failFollowersSyncs()
+	g.await("the root knows that its disk is full", func() bool { return g.mapAt(g.leader).NodeNamed(g.follower.Name).GetMetaFull() })
+	disk.SetHook(nil)
+	g.awaitBack(g.client(g.leader), g.follower)
+	if after := g.mapAt(g.leader).Namespace("tiles").Replicas; !slices.Equal(before, after) {
+		t.Errorf("the replicas were %v, and are %v", before, after)
+	}
+}
+
+func TestAVoterWhoseSyncsFindNoRoomForLongIsReplaced(t *testing.T) {
+	g := newBusyGroup(t, 3*time.Second, 32<<20, "")
+	defer g.failFollowersSyncs().SetHook(nil)
+	g.awaitFollowerReplaced()
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tidewater-imaging/varve/internal/base/background"
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 )
 
 // A write that finds no room waits for some. But a thin volume or NFS may say only at the sync that it is full, and Linux may
@@ -32,17 +31,12 @@ func (n *node) awaitRoom(ctx context.Context) error {
 		}
 		// The next life opens the store too, and would hang or end on one that is dead.
 		storeOpens := n.store == nil || !n.store.Dead()
-		if storeOpens && n.stoppedForRoom() && n.probeRoom() == nil {
+		onlyLacksRoom := n.server.Host().StoppedForRoom() && !n.metaFS.failed.Load()
+		if storeOpens && onlyLacksRoom && n.probeRoom() == nil {
 			n.Log.Warn("the disk has room again, so the node opens its replicas anew")
 			return errRoomBack
 		}
 	}
-}
-
-func (n *node) stoppedForRoom() bool {
-	disk := n.server.Host().Soundness()
-	otherTrouble := disk.Damage != nil || disk.Unreadable || n.metaFS.failed.Load()
-	return errs.QuotesNoRoom(disk.Failure) && !otherTrouble
 }
 
 // probeRoom writes and syncs a new file beside the log and the tables. Its bytes are random, since zeros may take no room.

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/fleet/membership"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
@@ -148,7 +147,7 @@ func withSoundness(report *fleetpb.Report, host *consensus.Host) *fleetpb.Report
 	// A blank host has set its damaged replicas aside, and has none until it has told the root.
 	report.MetaFailed = disk.Failure != nil || disk.Blank
 	report.MetaDamaged = disk.Damage != nil || disk.Blank && disk.Failure == nil
-	report.MetaFull = host.DiskFull() || errs.QuotesNoRoom(disk.Failure)
+	report.MetaFull = host.DiskFull()
 	for _, group := range host.Groups() {
 		status, _ := host.Status(group)
 		if status.Disputed && status.Stopped == nil {

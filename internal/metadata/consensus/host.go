@@ -335,7 +335,13 @@ func (h *Host) room() error {
 }
 
 // DiskFull reports whether the log or the tables have run out of room.
-func (h *Host) DiskFull() bool { return h.log.Full() || h.db.Full() }
+func (h *Host) DiskFull() bool { return h.log.Full() || h.db.Full() || h.StoppedForRoom() }
+
+// StoppedForRoom reports whether the host has stopped since a sync found no room. Its replicas are whole, and run again in the host that is opened next.
+func (h *Host) StoppedForRoom() bool {
+	failure := h.integrity.failure.Load()
+	return failure != nil && errs.QuotesNoRoom(*failure) && h.integrity.damage.Load() == nil && h.integrity.unreadable == ""
+}
 
 // recovered turns a panic into an error. Raft panics when its storage fails or a peer contradicts it, and
 // that must stop one replica, not the node.

@@ -21,7 +21,7 @@ func (h *Host) Lost(group uint64, id ReplicaID, made bool) bool {
 		return false
 	}
 	if h.stopped() != nil {
-		return h.Soundness().Damage == nil && !h.mayReadAgain()
+		return h.Soundness().Damage == nil && !h.mayReadAgain() && !h.StoppedForRoom()
 	}
 	life := h.life(group)
 	if !life.TryLock() {
