@@ -156,7 +156,7 @@ type Entry struct {
 	ShortOfRoom bool `protobuf:"varint,196,opt,name=short_of_room,json=shortOfRoom,proto3" json:"short_of_room,omitempty"`
 	// The leader has been slow to apply, so a piece of large work is to be halved this many times.
 	Halvings uint32 `protobuf:"varint,320,opt,name=halvings,proto3" json:"halvings,omitempty"`
-	// At level 0 these tell which format logged it (internal/metadata/namespace/migration.go).
+	// At level 0 these tell which format logged it (internal/metadata/namespace/apply/formats.go).
 	SinceFormat3  bool `protobuf:"varint,335,opt,name=since_format3,json=sinceFormat3,proto3" json:"since_format3,omitempty"`
 	SinceFormat4  bool `protobuf:"varint,586,opt,name=since_format4,json=sinceFormat4,proto3" json:"since_format4,omitempty"`
 	unknownFields protoimpl.UnknownFields

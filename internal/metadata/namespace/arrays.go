@@ -52,7 +52,8 @@ func (a arrays) above(folder string) []metadataFile {
 	for _, name := range names.ZarrMetadata() {
 		m := metadataFile{path: folder + name}
 		var file *pb.File
-		if file, m.changed = a.tree.Head().LastChange(m.path); file == nil && m.changed <= a.lease.Transaction.Base {
+		file, m.changed = a.tree.Head().LastChange(m.path)
+		if file == nil && m.changed <= a.lease.Transaction.Base {
 			m.changed = 0
 		}
 		if own := intentAt(a.Rows, a.lease.Id, m.path); !own.GetImplied() {

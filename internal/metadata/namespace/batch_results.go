@@ -40,10 +40,12 @@ func (s step) addResult(batch, commit *pb.Result) {
 		batch.Versions = append(batch.Versions, commit.Outcome.Version)
 		return
 	}
-	if commit = s.detached(commit); commit.Outcome != nil {
+	commit = s.detached(commit)
+	if commit.Outcome != nil {
 		commit.Outcome.LoggedMs = s.Header.LoggedMs
 	}
-	if batch.Results = append(batch.Results, commit); s.Header.Level >= level.One {
+	batch.Results = append(batch.Results, commit)
+	if s.Header.Level >= level.One {
 		batch.Versions = append(batch.Versions, 0)
 	}
 }

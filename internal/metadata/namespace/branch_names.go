@@ -33,7 +33,8 @@ func previousFateKey(name string) []byte { return formerFateKey(name, 0) }
 
 // noteEnd completes the fate of a branch.
 func (s step) noteEnd(fate *pb.Fate, id uint64) {
-	if fate.BranchId = id; s.Header.Level >= level.One {
+	fate.BranchId = id
+	if s.Header.Level >= level.One {
 		fate.RestsUntilMs = s.Header.LoggedMs + branchRestMs
 	}
 }
@@ -111,7 +112,8 @@ func (s step) fateMeant(ref string, id uint64) (*pb.Fate, error) {
 	if id == 0 || names.IsName(ref) && id == cmp.Or(fate.Lease, fate.BranchId) {
 		return fate, err
 	}
-	if fate = (&pb.Fate{}); !s.Rows.Get(formerFateKey(ref, id), fate) {
+	fate = (&pb.Fate{})
+	if !s.Rows.Get(formerFateKey(ref, id), fate) {
 		return fate, errs.New(errs.NotFound, "no branch %.80q has had the ID %d", ref, id)
 	} else if fate.BranchId != id { // A mirror's source gave that ID.
 		return s.fateMeant(ref, fate.BranchId)

@@ -38,7 +38,8 @@ func (s step) beginBranch(begin *pb.Begin) *pb.Result {
 		return apply.Failed(s.leasing().NeverFits("", "the namespace has %d branches; merge or delete some", maxBranches))
 	}
 	base, err := tree.Resolve(s.Rows, s.Header, begin.Ref)
-	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author})); err != nil {
+	err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}))
+	if err != nil {
 		return apply.Failed(err)
 	}
 	s.tree.Pin(base, true)

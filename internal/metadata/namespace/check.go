@@ -70,7 +70,8 @@ func checkPut(put *varvepb.Put) error {
 	}
 	room := maxMetadataBytes
 	for name, value := range put.Metadata {
-		if room -= len(name) + len(value); room < 0 || !isPair(name, value) {
+		room -= len(name) + len(value)
+		if room < 0 || !isPair(name, value) {
 			return errMetadata()
 		}
 	}
@@ -81,7 +82,8 @@ func checkPut(put *varvepb.Put) error {
 func isMetadata(list []string) bool {
 	room := maxMetadataBytes
 	for i := 0; i+1 < len(list); i += 2 {
-		if room -= len(list[i]) + len(list[i+1]); room < 0 || !isPair(list[i], list[i+1]) || i > 0 && list[i] <= list[i-2] {
+		room -= len(list[i]) + len(list[i+1])
+		if room < 0 || !isPair(list[i], list[i+1]) || i > 0 && list[i] <= list[i-2] {
 			return false
 		}
 	}

@@ -25,7 +25,8 @@ func backupOf(h *pb.Header) Backup {
 
 func (s step) noteBackup(note *pb.NoteBackup) *pb.Result {
 	h := s.Header
-	if h.BackedUp = max(h.BackedUp, min(note.GetBackedUp(), s.Index)); note.GetKeepersEpoch() > h.KeepersEpoch {
+	h.BackedUp = max(h.BackedUp, min(note.GetBackedUp(), s.Index))
+	if note.GetKeepersEpoch() > h.KeepersEpoch {
 		h.KeepersEpoch, h.KeepersIndex = note.KeepersEpoch, s.Index
 	}
 	return &pb.Result{}
@@ -43,7 +44,8 @@ func showing(awaited *pb.Awaited, h *pb.Header, snapshot *pb.Snapshot) *pb.Await
 	if snapshot.ChangedIndex <= h.BackedUp {
 		return awaited
 	}
-	if awaited = cmp.Or(awaited, &pb.Awaited{}); snapshot.Deleted {
+	awaited = cmp.Or(awaited, &pb.Awaited{})
+	if snapshot.Deleted {
 		awaited.Removed = max(awaited.Removed, snapshot.ChangedIndex)
 	} else {
 		awaited.Made = max(awaited.Made, snapshot.ChangedIndex)

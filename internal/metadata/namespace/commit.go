@@ -64,12 +64,14 @@ func (s step) commit(commit *pb.Commit, id *varvepb.RequestId) *pb.Result {
 	s.newVersion(commit.Options, published, uint64(len(p.edited)), p.fitsOneRow())
 	for _, e := range p.inOrder() {
 		path := e.path
-		if s.blocks.Reference(e.after); e.before != nil {
+		s.blocks.Reference(e.after)
+		if e.before != nil {
 			s.blocks.NoteOverwrite(e.after)
 		}
 		s.Header.Files += uint64(countOf(e.after) - countOf(e.before))
 		s.Header.Bytes += e.after.GetSize() - e.before.GetSize()
-		if s.meetStagedCommit(path, e.before, e.after); s.Header.StagedCommit.GetVersion() != 0 {
+		s.meetStagedCommit(path, e.before, e.after)
+		if s.Header.StagedCommit.GetVersion() != 0 {
 			e.before = s.tree.Head().File(path) // If it was an intent, it has only now learned when its path was created.
 		}
 		s.tree.ChangeAtHead(path, e.before, e.after)

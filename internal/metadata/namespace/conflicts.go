@@ -43,7 +43,8 @@ func (s step) contest(l *pb.StagedCommit, lease *pb.Lease, path string, intent *
 		s.blocks.Reference(intent.File)
 		s.Batch.Put(schema.NumberTextKey(schema.Intents, lease.Id, path), intent)
 		t.Intents++
-		if s.blocks.NoteLate(l, intent); intent.File != nil {
+		s.blocks.NoteLate(l, intent)
+		if intent.File != nil {
 			noteOvertaken(l)
 		}
 		s.leases.Renew(lease, s.Header.LoggedMs)

@@ -31,11 +31,13 @@ type decoded struct {
 // read leaves the command's strings in the arena's own memory if nothing will keep one, as for nearly all entries. That spares
 // the garbage collector a copy of the whole log. A staged commit takes note of the paths that others write.
 func (d *decoded) read(a *arena.Arena, data []byte, staged *pb.StagedCommit) *decoded {
-	if d.entryErr = a.Unmarshal(&d.entry, data); d.entryErr != nil {
+	d.entryErr = a.Unmarshal(&d.entry, data)
+	if d.entryErr != nil {
 		return d
 	}
 	if staged == nil && hasField(d.entry.Command, batchField) {
-		if d.commandErr = a.UnmarshalCommand(&d.command, &d.entry); d.commandErr != nil || keepsNoStrings(&d.command) {
+		d.commandErr = a.UnmarshalCommand(&d.command, &d.entry)
+		if d.commandErr != nil || keepsNoStrings(&d.command) {
 			return d
 		}
 	}

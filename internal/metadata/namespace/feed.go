@@ -86,7 +86,8 @@ func (q query) feedSkipping(page *feedPage, after uint64, from, ref string) erro
 			page.BranchSums = q.branchSums(t.Layers[0].Lease)
 		}
 		part := page.begin(t, after, from)
-		if page.addBranch(part, t.Layers[0]); page.writtenAfter != nil && *page.writtenAfter != 0 && page.blocks != nil {
+		page.addBranch(part, t.Layers[0])
+		if page.writtenAfter != nil && *page.writtenAfter != 0 && page.blocks != nil {
 			q.answer.Places = page.placesOfFresh(part)
 		}
 		return nil

@@ -169,10 +169,12 @@ func (s step) intendImported(lease *pb.Lease, path string, intent *pb.Intent) {
 	if old != nil && s.Header.Level < level.Two {
 		return // A branch's part has been sent twice.
 	}
-	if s.blocks.Release(old.GetFile()); old.GetSummed() {
+	s.blocks.Release(old.GetFile())
+	if old.GetSummed() {
 		s.requests.AddFile(t, -1, path, old.File)
 	}
-	if intent.Summed = t.Branch && intent.File != nil; intent.Summed {
+	intent.Summed = t.Branch && intent.File != nil
+	if intent.Summed {
 		s.requests.AddFile(t, 1, path, intent.File)
 	}
 	if t.Branch && s.Header.Level >= level.Two {
@@ -211,7 +213,8 @@ func importedChanges(part *varvepb.FeedVersion, settings *varvepb.Settings) ([]*
 	for i, c := range part.Changes {
 		path := c.GetFile().GetPath()
 		inOrder := path >= part.From && (part.Next == "" || path < part.Next) && (i == 0 || path > changes[i-1].Change.Path)
-		if changes[i] = importedChange(c, uint64(settings.GetBlockSize())); changes[i] == nil || !inOrder {
+		changes[i] = importedChange(c, uint64(settings.GetBlockSize()))
+		if changes[i] == nil || !inOrder {
 			return nil, errs.New(errs.Invalid, "the change to %.200q is malformed, or out of order", path)
 		}
 	}
@@ -223,7 +226,8 @@ func importedChange(c *varvepb.FeedChange, blockBytes uint64) *pb.Change {
 	file := c.GetFile()
 	change := &pb.Change{Change: &varvepb.Change{Path: file.GetPath()}}
 	if len(c.GetS3Object()) > 0 || tree.IsMarker(file.GetPath()) {
-		if change.Object = new(pb.Object); change.Object.UnmarshalVT(c.S3Object) != nil || !fitsFile(change.Object, file.GetSize()) {
+		change.Object = new(pb.Object)
+		if change.Object.UnmarshalVT(c.S3Object) != nil || !fitsFile(change.Object, file.GetSize()) {
 			return nil
 		}
 	}
@@ -235,7 +239,8 @@ func importedChange(c *varvepb.FeedChange, blockBytes uint64) *pb.Change {
 	size := uint64(0)
 	for _, b := range file.GetBlocks() {
 		hash, err := hex.DecodeString(b.GetSha256())
-		if size += b.GetSize(); err != nil || b.GetSize() > blockBytes {
+		size += b.GetSize()
+		if err != nil || b.GetSize() > blockBytes {
 			return nil
 		}
 		change.Blocks = append(change.Blocks, &blockpb.Block{Sha256: hash, Size: uint32(b.GetSize())})

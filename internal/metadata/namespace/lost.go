@@ -42,7 +42,8 @@ func listLost(rows *tables.Reader, h *pb.Header, from []byte, unmarked []uint32,
 			if !lost {
 				return
 			}
-			if page.Files, found.Size, found.MayReturn = append(page.Files, found), file.Size, !gone; uneven {
+			page.Files, found.Size, found.MayReturn = append(page.Files, found), file.Size, !gone
+			if uneven {
 				found.Blocks, listedBlocks = publicBlocks(file), listedBlocks+len(file.Blocks)
 			}
 		})
@@ -71,7 +72,8 @@ func eachFileIn(rows *tables.Reader, h *pb.Header, row *tables.Cursor, branchOf 
 		})
 	case key[0] == schema.Intents && branchOf(schema.NumberOf(key)) != "":
 		intent := &pb.Intent{}
-		if row.Read(intent); !intent.Implied {
+		row.Read(intent)
+		if !intent.Implied {
 			visit(intent.File, &varvepb.LostFile{Path: string(key[schema.NumberedBytes:]), Branch: branchOf(schema.NumberOf(key))})
 		}
 	}
@@ -96,7 +98,8 @@ func branchNames(rows *tables.Reader) func(lease uint64) string {
 	return func(id uint64) string {
 		if id != last {
 			lease := &pb.Lease{}
-			if last, name = id, ""; rows.Get(schema.NumberKey(schema.Leases, id), lease) && lease.Transaction.GetBranch() {
+			last, name = id, ""
+			if rows.Get(schema.NumberKey(schema.Leases, id), lease) && lease.Transaction.GetBranch() {
 				name = lease.Transaction.Ref
 			}
 		}

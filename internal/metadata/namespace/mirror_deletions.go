@@ -16,7 +16,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A skip brings only what differs between two versions. The source also remembers files that came and went between them (deletions.go),
+// A skip brings only what differs between two versions. The source also remembers files that came and went between them (tree/deletions.go),
 // and all that its oldest version deleted. Those follow in pages. A mirror that is finished without them counts them as forgotten.
 
 // maxDeletionKeyBytes is the longest key that a page can end at.
@@ -90,7 +90,8 @@ func (p deletionPage) addForgotten() bool {
 	defer cursor.Close()
 	for ; cursor.Valid() && !p.endsBefore(cursor.Key()); cursor.Next() {
 		row, where, scope := &pb.Forgotten{}, string(cursor.Key()[1:]), varvepb.Deletion_FOLDER
-		if cursor.Read(row); strings.HasSuffix(where, tree.UnderFolder) {
+		cursor.Read(row)
+		if strings.HasSuffix(where, tree.UnderFolder) {
 			scope = varvepb.Deletion_TREE
 		}
 		folder, _, _ := strings.Cut(where, tree.InFolder)

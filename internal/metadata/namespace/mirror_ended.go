@@ -28,7 +28,8 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 			break
 		}
 		name, id, _ := strings.Cut(key, "#")
-		if fates.Read(fate); names.IsName(name) && !hasEnded(fate) && fate.Lease == 0 {
+		fates.Read(fate)
+		if names.IsName(name) && !hasEnded(fate) && fate.Lease == 0 {
 			fate = q.fateBySourcesID(name, id, fate.BranchId)
 		}
 		if !mayRest(name) || !hasEnded(fate) {
@@ -52,7 +53,8 @@ func (q query) listEnded(from string) *varvepb.EndedBranches {
 // fateBySourcesID returns that of a branch which a source knew by another ID, under that ID.
 func (q query) fateBySourcesID(name, given string, own uint64) *pb.Fate {
 	fate := &pb.Fate{}
-	if q.rows.Get(schema.TextKey(schema.Fates, name), fate); fate.BranchId != own {
+	q.rows.Get(schema.TextKey(schema.Fates, name), fate)
+	if fate.BranchId != own {
 		fate = &pb.Fate{}
 		q.rows.Get(formerFateKey(name, own), fate)
 	}
@@ -107,7 +109,10 @@ func (s step) importFate(ended *varvepb.EndedBranch) {
 	isLater := !s.Rows.Get(key, last) || ended.RestMs > 0 && last.RestsUntilMs < fate.RestsUntilMs
 	if open == 0 && (ended.Role == varvepb.EndedBranch_LAST || isLater) {
 		s.Batch.Put(key, fate)
-	} else if s.Rows.Get(previousFateKey(name), previous); previous.RestsUntilMs <= fate.RestsUntilMs {
+		return
+	}
+	s.Rows.Get(previousFateKey(name), previous)
+	if previous.RestsUntilMs <= fate.RestsUntilMs {
 		s.Batch.Put(previousFateKey(name), fate)
 	}
 }

@@ -20,7 +20,8 @@ import (
 func (s step) importLost(lost *varvepb.ImportLost) *pb.Result {
 	lostBlocks, invalid := parseLost(lost, s.Header.Settings)
 	lease, err := s.use(lost.GetTransaction())
-	if err = cmp.Or(invalid, err); err != nil {
+	err = cmp.Or(invalid, err)
+	if err != nil {
 		return apply.Failed(err)
 	}
 	shards := s.blocks.MissingCopies()

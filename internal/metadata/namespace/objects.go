@@ -94,7 +94,8 @@ type objectPage struct {
 
 // add reports whether there was room.
 func (p objectPage) add(entry *pb.Listed) bool {
-	if p.More = len(p.Entries) == p.limit; !p.More {
+	p.More = len(p.Entries) == p.limit
+	if !p.More {
 		p.Entries, p.After, p.AfterVersion = append(p.Entries, entry), entry.File.Path, 0
 		if p.asked.Versions {
 			p.AfterVersion = entry.File.Version
@@ -130,7 +131,8 @@ func listObjects(t tree.Tree, q *pb.ListObjects) (*pb.Listing, error) {
 	}
 	defer w.Close()
 	for path := w.Peek(); path != "" && !page.More; path = w.Peek() {
-		if page.More = schema.PageIsSpent(t.Rows) && page.After != q.After; !page.More {
+		page.More = schema.PageIsSpent(t.Rows) && page.After != q.After
+		if !page.More {
 			page.visit(w, path)
 		}
 	}
@@ -161,7 +163,8 @@ func (p objectPage) visit(w *tree.Walk, path string) {
 		p.add(first)
 	default:
 		entry := first
-		if first.Latest = true; path == p.asked.After {
+		first.Latest = true
+		if path == p.asked.After {
 			entry = versionUpTo(w.Tree, path, min(w.Version, p.asked.AfterVersion-1))
 		}
 		for entry != nil && p.add(entry) {

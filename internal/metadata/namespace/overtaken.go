@@ -41,7 +41,8 @@ func (s step) presentSources(commit *pb.Commit) *pb.SourceRanges {
 			continue
 		}
 		for _, b := range s.tree.Head().File(sourcePath(c.Change)).GetBlocks() {
-			if blocks++; blocks > maxRangedPacks {
+			blocks++
+			if blocks > maxRangedPacks {
 				return nil
 			}
 			row, pack := s.blocks.Locate(b.Sha256)

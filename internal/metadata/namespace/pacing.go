@@ -24,7 +24,8 @@ func (s step) collect() {
 	s.requests.ForgetKeys(s.Budget())
 	s.forgetFates(s.Budget())
 	s.Halvings = halvings
-	if h.Behind = collectionDueMs(h) <= h.LoggedMs; !h.Behind {
+	h.Behind = collectionDueMs(h) <= h.LoggedMs
+	if !h.Behind {
 		h.Debt = 0
 	}
 	if !wasBehind || !h.Behind {
@@ -37,7 +38,8 @@ func (s step) collect() {
 func (s step) catchUp() {
 	h, b := s.Header, s.Budget()
 	for range 1 << collectionHalvings {
-		if s.collect(); !h.Behind || h.LoggedMs < schema.Later(h.CollectedMs, mostWaitMs) || b.Spent() {
+		s.collect()
+		if !h.Behind || h.LoggedMs < schema.Later(h.CollectedMs, mostWaitMs) || b.Spent() {
 			return
 		}
 	}

@@ -43,7 +43,8 @@ func locateMany(t tree.Tree, scratch *QueryScratch, asked *pb.LocateMany) []*pb.
 	many, bytes := scratch.many.Take(len(files))[:0], 0
 	for i, file := range files {
 		if i > 0 {
-			if bytes += many[i-1].SizeVT(); bytes > maxPageBytes || schema.PageIsSpent(t.Rows) {
+			bytes += many[i-1].SizeVT()
+			if bytes > maxPageBytes || schema.PageIsSpent(t.Rows) {
 				break
 			}
 		}

@@ -95,7 +95,8 @@ func (p *plan) begin(s step, base tree.Tree, pieces int) *plan {
 // reset keeps the memory of a small plan.
 func (p *plan) reset() {
 	clear(p.edits.Keys)
-	if p.edits.Reset(tree.MaxListedChanges); len(p.edited) > tree.MaxListedChanges {
+	p.edits.Reset(tree.MaxListedChanges)
+	if len(p.edited) > tree.MaxListedChanges {
 		p.edited = nil
 	}
 	*p = plan{edits: p.edits, edited: p.edited[:0]}
@@ -145,7 +146,8 @@ func (p *plan) add(c *pb.Change, from string) error {
 	if put := change.GetPut(); put != nil {
 		file := p.arena.Files.New()
 		file.Blocks, file.ContentType, file.Object = c.Blocks, put.ContentType, c.Object
-		if file.Metadata = c.Metadata; len(put.Metadata) > 0 {
+		file.Metadata = c.Metadata
+		if len(put.Metadata) > 0 {
 			file.Metadata = schema.AppendMetadata(nil, put.Metadata)
 		}
 		for _, b := range c.Blocks {
@@ -234,7 +236,8 @@ func (p *plan) eachSource(change *varvepb.Change, source tree.Tree, from string)
 func (p *plan) noteAbsent(change *varvepb.Change) {
 	judged, path := p.base, sourcePath(change)
 	if p.lags() {
-		if judged = p.tree.Head(); change.Recursive {
+		judged = p.tree.Head()
+		if change.Recursive {
 			path = judged.First(path)
 		}
 		if sourceRef(change) == "" && path != "" && p.outdated(path) {
@@ -268,7 +271,8 @@ func (p *plan) restore(source tree.Tree, folder, from string) (err error) {
 		if first {
 			first, p.room = false, p.room+p.work()
 		}
-		if err = errPlanFull; !p.full(path, from) {
+		err = errPlanFull
+		if !p.full(path, from) {
 			err = p.restoreFile(path, now, then)
 		}
 		return err == nil
@@ -282,7 +286,8 @@ func (p *plan) restoreFile(path string, now, then *pb.File) (err error) {
 	case then == nil:
 		p.delete(path, now)
 	default:
-		if err = p.reuse(path, path, then, nil); err == nil {
+		err = p.reuse(path, path, then, nil)
+		if err == nil {
 			p.edits.Find(path).restored = true
 		}
 	}
@@ -315,7 +320,8 @@ func (p *plan) reuse(from, to string, file *pb.File, ifVersion *uint64) error {
 		err.Paths = []*varvepb.PathVersion{{Path: from, Version: publicVersion(file)}}
 		return err
 	}
-	if p.lastCopied = max(p.lastCopied, publicVersion(file)); file.Birth == tree.Unborn {
+	p.lastCopied = max(p.lastCopied, publicVersion(file))
+	if file.Birth == tree.Unborn {
 		p.ownCopied = append(p.ownCopied, from)
 	}
 	copied := p.arena.Files.New()
@@ -437,7 +443,8 @@ func (p *plan) fitsOneRow() bool {
 	}
 	bytes := 0
 	for _, e := range p.edited {
-		if bytes += len(e.path); e.before != nil {
+		bytes += len(e.path)
+		if e.before != nil {
 			return false
 		}
 	}

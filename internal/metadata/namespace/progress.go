@@ -68,7 +68,8 @@ func (m *Machine) Progress() Progress {
 		StoredBytes: h.StoredBytes, PackBytes: h.PackBytes, DueMs: schema.Never, AdvanceMs: schema.Never, LeasesDueMs: schema.Never,
 		Applied: h.Applied, Clock: h.Clock, OtherClockIndex: h.OtherClockIndex, Backup: backupOf(h),
 	}
-	if p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot; h.SealIndex == 0 {
+	p.SealIndex, p.HadSnapshot = h.SealIndex, h.HadSnapshot
+	if h.SealIndex == 0 {
 		p.LeasesDueMs = m.leases.DueMs()
 		p.Mending = len(h.StagedCommit.GetMend()) > 0
 		p.DueMs, p.AdvanceMs = collectionTimes(h)

@@ -89,7 +89,8 @@ func (q query) run(asked *pb.Query) error {
 	case *pb.Query_LocateMany:
 		q.answer.Many, q.answer.DatedVersion = locateMany(t, q.scratch, op.LocateMany), t.Version
 	case *pb.Query_List:
-		if q.answer.Listing, err = watchedList(q.watch, t, op.List); err == nil {
+		q.answer.Listing, err = watchedList(q.watch, t, op.List)
+		if err == nil {
 			q.answer.Listing.Branch = q.answer.Branch
 		}
 	case *pb.Query_ListObjects:
@@ -104,7 +105,8 @@ func (q query) run(asked *pb.Query) error {
 		q.answer.Log, err = t.Log(op.Log)
 	case *pb.Query_Diff:
 		var before tree.Tree
-		if before, err = q.tree(op.Diff.GetFromRef()); err == nil {
+		before, err = q.tree(op.Diff.GetFromRef())
+		if err == nil {
 			q.answer.Diff, err = watchedDiff(q.watch, t, before, op.Diff)
 		}
 	case *pb.Query_Find:
@@ -155,7 +157,8 @@ func (q query) run(asked *pb.Query) error {
 
 func (q query) tree(ref string) (tree.Tree, error) {
 	branch := names.IsName(ref) && tree.NamesBranch(q.rows, ref)
-	if q.answer.Branch = q.answer.Branch || branch; !branch && !names.IsTransaction(ref) {
+	q.answer.Branch = q.answer.Branch || branch
+	if !branch && !names.IsTransaction(ref) {
 		version, err := tree.Resolve(q.rows, q.header, ref)
 		return tree.At(q.rows, q.header, version), err
 	}
@@ -224,7 +227,8 @@ func locateFile(t tree.Tree, scratch *QueryScratch, q *pb.Locate) (*pb.Located, 
 		if found.Length == 0 || start >= found.Offset+found.Length || len(found.Places) == placesPerPage || len(found.Places) > 0 && t.Rows.Overdue() {
 			break
 		}
-		if start += uint64(b.Size); start <= found.Offset {
+		start += uint64(b.Size)
+		if start <= found.Offset {
 			found.PlacesOffset = start
 			continue
 		}

@@ -50,7 +50,8 @@ func (s *QueryScratch) fileIn(t tree.Tree, path string) (*pb.File, string) {
 		return found.file, found.etag
 	}
 	t.Arena = &s.arena
-	if found.file = t.File(path); found.file != nil {
+	found.file = t.File(path)
+	if found.file != nil {
 		found.etag = etag(found.file)
 	}
 	if blocks := len(found.file.GetBlocks()); blocks >= largeFileBlocks {

@@ -90,7 +90,8 @@ func (p *referencePage) addChanges(base tree.Tree, changes []*pb.Change) {
 
 func (p *referencePage) addEach(changes []*pb.Change, add func(*pb.Change)) {
 	for _, c := range changes {
-		if add(c); p.More {
+		add(c)
+		if p.More {
 			return
 		}
 		p.ChangesDone, p.from, p.fromBlock = p.ChangesDone+1, "", 0
@@ -153,7 +154,8 @@ func (p *referencePage) addIntents(lease, writtenSince uint64, prefix string, ex
 		if !strings.HasPrefix(path, prefix) || exact && path != prefix {
 			return
 		}
-		if intents.Read(intent); intent.Written < writtenSince || !intent.Uploaded && p.mayPassOver(path) {
+		intents.Read(intent)
+		if intent.Written < writtenSince || !intent.Uploaded && p.mayPassOver(path) {
 			intent.File = nil
 		}
 		if !p.add(path, intent.File) {
@@ -220,7 +222,8 @@ func (p *referencePage) addRange(id *blockpb.PackId, start, end uint32) {
 // hasRoom ends the page before a block if it is full. A page always gets past the file or the block that it begins at.
 func (p *referencePage) hasRoom(path string, block int) bool {
 	moved := path != p.from || block > int(p.fromBlock) || p.ChangesDone > 0
-	if p.More = moved && (len(p.Packs) >= blocks.MaxPagePacks || p.known.Touched > maxPageBlocks || schema.PageIsSpent(p.rows)); p.More {
+	p.More = moved && (len(p.Packs) >= blocks.MaxPagePacks || p.known.Touched > maxPageBlocks || schema.PageIsSpent(p.rows))
+	if p.More {
 		p.From, p.FromBlock = path, uint32(block)
 	}
 	return !p.More

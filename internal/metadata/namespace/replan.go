@@ -32,7 +32,8 @@ const (
 // nameChanges gives an ID to each change of a spill that reads the newest version. IDs sort by what is read.
 func (s step) nameChanges(t *pb.Transaction, changes []*pb.Change) {
 	for i, c := range changes {
-		if c.Id = nil; t.Kind == pb.Transaction_KIND_SPILL && c.Change.GetPut() == nil && c.Change.GetCopy().GetFromRef() == "" {
+		c.Id = nil
+		if t.Kind == pb.Transaction_KIND_SPILL && c.Change.GetPut() == nil && c.Change.GetCopy().GetFromRef() == "" {
 			c.Id = binary.BigEndian.AppendUint64(append([]byte(sourcePath(c.Change)), 0), s.Index)
 			c.Id = binary.BigEndian.AppendUint16(c.Id, uint16(i))
 		}
@@ -62,7 +63,8 @@ func (s step) holdsUp(paths iter.Seq[string]) bool {
 	}
 	for path := range paths {
 		if claimed(s.Rows, l.Lease, path) {
-			if room--; room < 0 {
+			room--
+			if room < 0 {
 				return true
 			}
 		}
@@ -83,7 +85,8 @@ func (s step) intendedPaths(lease uint64) iter.Seq[string] {
 		defer intents.Close()
 		for ; intents.Valid(); intents.Next() {
 			intent := &pb.Intent{}
-			if intents.Read(intent); !intent.Yields && !yield(tree.PathOf(intents, schema.NumberedBytes, 0)) {
+			intents.Read(intent)
+			if !intent.Yields && !yield(tree.PathOf(intents, schema.NumberedBytes, 0)) {
 				return
 			}
 		}
@@ -100,11 +103,13 @@ func (s step) replan(lease *pb.Lease, l *pb.StagedCommit) {
 		if !s.replanPath(lease, l, b) {
 			break
 		}
-		if l.Stale, l.ReplannedTo = l.Stale[1:], nil; b.Spent() {
+		l.Stale, l.ReplannedTo = l.Stale[1:], nil
+		if b.Spent() {
 			break
 		}
 	}
-	if l.StaleLimit = 0; len(l.Stale) > 0 {
+	l.StaleLimit = 0
+	if len(l.Stale) > 0 {
 		l.StaleLimit = uint32((before + len(l.Stale)) / 2)
 	}
 }
@@ -138,7 +143,8 @@ func (s step) eachChange(rows *tables.Cursor, yield func(*pb.Change) bool) (all 
 	defer rows.Close()
 	for ; rows.Valid(); rows.Next() {
 		c := &pb.Change{Change: &varvepb.Change{}, Id: bytes.Clone(rows.Key()[schema.NumberedBytes:])}
-		if rows.Read(c.Change); !yield(c) {
+		rows.Read(c.Change)
+		if !yield(c) {
 			return false
 		}
 	}
@@ -211,7 +217,8 @@ func (s step) clearStaleWrite(lease *pb.Lease, target string) error {
 
 // writerOf returns the change that made an intent, and the path that it read for it. It is nil unless that was of the newest version.
 func (s step) writerOf(lease *pb.Lease, target string, intent *pb.Intent) (c *pb.Change, source string) {
-	if c = (&pb.Change{Change: &varvepb.Change{}, Id: intent.GetChangeId()}); len(c.Id) == 0 {
+	c = (&pb.Change{Change: &varvepb.Change{}, Id: intent.GetChangeId()})
+	if len(c.Id) == 0 {
 		return nil, ""
 	}
 	if !s.Rows.Get(schema.NumberTextKey(schema.Changes, lease.Id, c.Id), c.Change) {

@@ -37,7 +37,8 @@ func (q query) review(ref string, from *pb.Review, work int) (*pb.Reviewed, erro
 	b, checkedBefore := s.Budget(), l.ClaimsChecked
 	if s.check(l, lease, b) {
 		for first := checkedBefore; len(r.guards) > 0 && (first || !b.Spent()); first = false {
-			if l.Claim = r.guards[0].Metadata; !s.checkClaim(l, lease, r.guards[0].Shallow, b) {
+			l.Claim = r.guards[0].Metadata
+			if !s.checkClaim(l, lease, r.guards[0].Shallow, b) {
 				break
 			}
 			r.guards = r.guards[1:]
@@ -50,7 +51,8 @@ func (q query) review(ref string, from *pb.Review, work int) (*pb.Reviewed, erro
 	for _, path := range l.Doubts {
 		page.Contested = append(page.Contested, &varvepb.Contested{Path: path, Doubted: true})
 	}
-	if l.Doubts = nil; !l.ClaimsChecked || len(r.guards) > 0 {
+	l.Doubts = nil
+	if !l.ClaimsChecked || len(r.guards) > 0 {
 		page.Next = &pb.Review{Check: l, Guards: r.guards}
 	}
 	return page, nil

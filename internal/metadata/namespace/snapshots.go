@@ -88,12 +88,14 @@ func (q query) listSnapshots(asked *pb.ListSnapshots) *varvepb.ListSnapshotsResp
 	cursor.Seek(schema.TextKey(schema.Snapshots, asked.GetFrom()))
 	for seen := 0; cursor.Valid(); cursor.Next() {
 		name, snapshot := string(cursor.Key()[1:]), &pb.Snapshot{}
-		if seen++; seen > snapshotsPerPage {
+		seen++
+		if seen > snapshotsPerPage {
 			page.Next = name
 			break
 		}
 		cursor.Read(snapshot)
-		if q.answer.Awaited = showing(q.answer.Awaited, q.header, snapshot); !snapshot.Deleted || asked.GetRemoved() {
+		q.answer.Awaited = showing(q.answer.Awaited, q.header, snapshot)
+		if !snapshot.Deleted || asked.GetRemoved() {
 			page.Snapshots = append(page.Snapshots, &varvepb.Snapshot{
 				Name: name, Version: snapshot.Version, CreatedUnixMs: snapshot.UnixMs, CommittedUnixMs: snapshot.CommittedUnixMs, Removed: snapshot.Deleted,
 			})

@@ -73,7 +73,8 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 	var refusedSource *pb.Result
 	sought := !s.LoggedBefore(apply.Format4) && t.Kind == pb.Transaction_KIND_LONG && commit.SeekFrom != "" && len(commit.Changes) == 1 && recursive(commit.Changes[0])
 	if sought {
-		if refusedSource = s.seekSource(lease, commit); refusedSource.GetSeekFrom() != "" {
+		refusedSource = s.seekSource(lease, commit)
+		if refusedSource.GetSeekFrom() != "" {
 			return refusedSource
 		}
 	}
@@ -105,7 +106,8 @@ func (s step) stage(commit *pb.Commit, id *varvepb.RequestId, froze bool) *pb.Re
 		}
 		s.blocks.EnterCommit(commit)
 		s.hold(lease, commit)
-		if s.addJobs(lease, jobs); t.Branch && len(jobs) > 0 {
+		s.addJobs(lease, jobs)
+		if t.Branch && len(jobs) > 0 {
 			jobs[0].CopiesHead = commit.CopiesHead
 		}
 		if t.Kind == pb.Transaction_KIND_LONG && len(jobs) > 0 && commit.Awaited {
@@ -234,7 +236,8 @@ func (s step) seekSource(lease *pb.Lease, commit *pb.Commit) *pb.Result {
 // planFor begins a plan of a transaction's writes. A spill's changes are one commit's, and so do not see each other.
 func (s step) planFor(lease *pb.Lease, pieces int) *plan {
 	p := s.newPlan(tree.At(s.Rows, s.Header, lease.Transaction.Base), pieces)
-	if p.lease, p.deferred = lease.Id, lease.Transaction.Kind != pb.Transaction_KIND_LONG; !p.deferred {
+	p.lease, p.deferred = lease.Id, lease.Transaction.Kind != pb.Transaction_KIND_LONG
+	if !p.deferred {
 		p.base = tree.Of(s.Rows, s.Header, lease)
 	}
 	return p
@@ -333,7 +336,8 @@ func (s step) intend(lease *pb.Lease, p *plan) error {
 			if old.GetSummed() {
 				s.requests.AddFile(t, -1, path, old.File)
 			}
-			if intent.Summed = e.after != nil && !e.restored; intent.Summed {
+			intent.Summed = e.after != nil && !e.restored
+			if intent.Summed {
 				s.requests.AddFile(t, 1, path, e.after)
 			}
 			if e.after != nil {
@@ -426,17 +430,20 @@ func (s step) workOnce() {
 	case trial && p.copiesUnasked(job.CopiesHead):
 		t.Jobs, err = t.Jobs[1:], errSourceWritten(job.Change)
 	case errors.Is(err, errPlanFull):
-		if job.From, err = p.rest, nil; len(p.edited) > 0 {
+		job.From, err = p.rest, nil
+		if len(p.edited) > 0 {
 			excuseAbsence(job.Change)
 		}
 	case trial && err == nil:
-		if job.From, job.OnTrial, job.Passed = "", false, true; p.retakes {
+		job.From, job.OnTrial, job.Passed = "", false, true
+		if p.retakes {
 			job.From = job.Change.Path
 		}
 	default:
 		t.Jobs = t.Jobs[1:]
 	}
-	if s.Header.Working = s.Header.Working[1:]; len(t.Jobs) > 0 {
+	s.Header.Working = s.Header.Working[1:]
+	if len(t.Jobs) > 0 {
 		s.Header.Working = append(s.Header.Working, lease.Id)
 	}
 	if err == nil {

@@ -16,7 +16,7 @@ import (
 
 const (
 	maxCommitting = 256
-	// A commit waits this long for upkeep to mend its packs, and names at most so many at a time.
+	// A commit waits this long for upkeep to mend its packs.
 	mendPatienceMs = 15_000
 	// workPerIntent is about what one costs to check and to fold.
 	workPerIntent = 16
@@ -76,7 +76,8 @@ func (s step) commitTransaction(commit *pb.CommitTransaction, id *varvepb.Reques
 		return apply.Failed(errs.New(errs.Overloaded, "too many large commits are waiting; nothing was applied"))
 	}
 	t.Commit, s.Header.Committing = options, append(s.Header.Committing, lease.Id)
-	if t.AskAgain = commit.AskAgain; unread {
+	t.AskAgain = commit.AskAgain
+	if unread {
 		t.UnreadIndex = s.Index
 	}
 	return apply.Failed(errStillChecking())
@@ -234,7 +235,8 @@ func (s step) publish(lease *pb.Lease, l *pb.StagedCommit, options *varvepb.Comm
 // advanceStagedCommit does a piece of the staged commit, or starts the next.
 func (s step) advanceStagedCommit() {
 	h := s.Header
-	if s.prejudgeUnread(); h.StagedCommit == nil {
+	s.prejudgeUnread()
+	if h.StagedCommit == nil {
 		ready := slices.IndexFunc(h.Committing, s.readyForCheck)
 		if ready < 0 {
 			return
@@ -249,7 +251,8 @@ func (s step) advanceStagedCommit() {
 	lease := s.leases.Open[l.Lease]
 	t := lease.Transaction
 	caughtUp := s.gainOnSources(lease)
-	if s.replan(lease, l); s.prejudgeTransaction(lease, t.Commit) != nil || len(l.Stale) > 0 || !caughtUp {
+	s.replan(lease, l)
+	if s.prejudgeTransaction(lease, t.Commit) != nil || len(l.Stale) > 0 || !caughtUp {
 		return
 	}
 	switch done := s.check(l, lease, s.Budget()); {
@@ -287,7 +290,8 @@ func (s step) foldSome(l *pb.StagedCommit, b apply.Budget) {
 		intent := &pb.Intent{}
 		intents.Read(intent)
 		l.From = tree.PathOf(intents, schema.NumberedBytes, 0)
-		if s.fold(l, l.From, intent); b.Spent() {
+		s.fold(l, l.From, intent)
+		if b.Spent() {
 			return
 		}
 	}

@@ -82,7 +82,8 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 	}
 	base, err := s.baseOf(begin, firstRun)
 	uncapped, noRoom := s.leasing().MayReserve(begin.Holder, begin.ReserveBytes)
-	if err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom); err != nil {
+	err = cmp.Or(err, CheckOptions(&varvepb.CommitOptions{Author: begin.Author}), noRoom)
+	if err != nil {
 		return apply.Failed(err)
 	}
 	lifeMs, err := s.lifeOf(begin)
@@ -108,11 +109,13 @@ func (s step) begin(begin *pb.Begin) *pb.Result {
 		WatchesSources: begin.WatchesSources, WaitsForTwins: begin.WaitsForTwins,
 	}
 	if s.Header.Level >= level.Two {
-		if t.IdempotencyKey = begin.IdempotencyKey; firstRun.Version != 0 {
+		t.IdempotencyKey = begin.IdempotencyKey
+		if firstRun.Version != 0 {
 			t.Repeat = &pb.Repeat{Version: firstRun.Version, Awaited: firstRun.Refusals}
 		}
 	}
-	if t.Upload = begin.Upload; t.Upload != nil {
+	t.Upload = begin.Upload
+	if t.Upload != nil {
 		t.Base, t.Pinned = 0, nil // It may last for days, and needs no version.
 	} else {
 		s.tree.Pin(base, !readOnly)

@@ -140,7 +140,8 @@ func (q query) listParts(ref string, asked *pb.ListParts) error {
 	parts := q.rows.ScanPrefix(schema.NumberKey(schema.Intents, lease.Id))
 	defer parts.Close()
 	for parts.Seek(schema.NumberTextKey(schema.Intents, lease.Id, pastPath(asked.After))); parts.Valid(); parts.Next() {
-		if page.More = len(page.Entries) == limit || blocks > maxPageBlocks; page.More {
+		page.More = len(page.Entries) == limit || blocks > maxPageBlocks
+		if page.More {
 			break
 		}
 		intent := &pb.Intent{}

@@ -22,7 +22,8 @@ func (s step) check(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) (done b
 	if l.IntentsChecked && !l.ClaimsChecked {
 		l.ClaimsChecked = s.checkClaims(l, lease, b)
 	}
-	if done = l.ClaimsChecked && len(l.Stale) == 0; done && l.Recheck && len(l.Conflicts) == 0 {
+	done = l.ClaimsChecked && len(l.Stale) == 0
+	if done && l.Recheck && len(l.Conflicts) == 0 {
 		l.Reset()
 		l.Lease, done = lease.Id, false
 	}
@@ -36,10 +37,12 @@ func (s step) checkClaims(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) (
 	claims := s.Rows.Scan(schema.NumberTextKey(schema.Claims, l.Lease, l.Claim), schema.NumberKey(schema.Claims, l.Lease+1))
 	defer claims.Close()
 	for first := true; claims.Valid(); claims.Next() {
-		if l.Claim = string(claims.Key()[schema.NumberedBytes:]); !first && (b.Spent() || len(l.Stale) >= staleAtOnce) {
+		l.Claim = string(claims.Key()[schema.NumberedBytes:])
+		if !first && (b.Spent() || len(l.Stale) >= staleAtOnce) {
 			return false
 		}
-		if first = false; !s.checkClaim(l, lease, s.isShallow(lease.Id, l.Claim), b) {
+		first = false
+		if !s.checkClaim(l, lease, s.isShallow(lease.Id, l.Claim), b) {
 			return false
 		}
 	}
@@ -83,7 +86,8 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) 
 			s.setYields(lease, path, intent, false)
 			s.doubtPath(l, t, path, intent, file)
 		}
-		if tally(l, 1, intent, file); staged {
+		tally(l, 1, intent, file)
+		if staged {
 			s.owedBytes += foldBytes(path, intent, file)
 		}
 		l.From = path + "\x00"
@@ -93,7 +97,8 @@ func (s step) checkIntents(l *pb.StagedCommit, lease *pb.Lease, b apply.Budget) 
 	}
 	if len(l.Mend) == 0 {
 		l.StalledMs = 0
-		if l.IntentsChecked = !intents.Valid(); l.IntentsChecked {
+		l.IntentsChecked = !intents.Valid()
+		if l.IntentsChecked {
 			l.From = ""
 		}
 	}
@@ -133,7 +138,8 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b ap
 		}
 	}
 	from, atBase := l.From, tree.At(s.Rows, s.Header, t.Base)
-	if l.From = ""; !isFolder(under) {
+	l.From = ""
+	if !isFolder(under) {
 		look(l.Claim, atBase.File(l.Claim), s.tree.Head().File(l.Claim))
 		return true
 	}
@@ -147,7 +153,8 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b ap
 			if shallow {
 				skipped = arrays.beneath(l.Claim, path)
 			}
-			if look(path, then, now); path != from && (b.Spent() || len(l.Stale) >= staleAtOnce) {
+			look(path, then, now)
+			if path != from && (b.Spent() || len(l.Stale) >= staleAtOnce) {
 				l.From = path
 			}
 			return l.From == "" && skipped == ""
@@ -155,7 +162,8 @@ func (s step) checkClaim(l *pb.StagedCommit, lease *pb.Lease, shallow bool, b ap
 		if skipped == "" {
 			return l.From == ""
 		}
-		if from = pastFolder(skipped); l.From != "" || b.Spent() {
+		from = pastFolder(skipped)
+		if l.From != "" || b.Spent() {
 			l.From = from
 			return false
 		}
@@ -232,7 +240,8 @@ func (s step) meetsTooMuch(paths iter.Seq[string]) bool {
 	}
 	bytes := 0
 	for path := range paths {
-		if bytes += s.bytesToMeet(path); bytes > maxEntryBytes {
+		bytes += s.bytesToMeet(path)
+		if bytes > maxEntryBytes {
 			return true
 		}
 	}

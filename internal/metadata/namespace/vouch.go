@@ -92,7 +92,8 @@ func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
 	if !awaitsVouch(l) {
 		gains := t.WatchesCopies && s.narrowQuestion(l, answered)
 		if answered && !gains {
-			if l.HoldingIndex = s.Index; s.Header.Level >= level.Two {
+			l.HoldingIndex = s.Index
+			if s.Header.Level >= level.Two {
 				l.AskedMs = s.Header.LoggedMs
 			}
 		}
@@ -105,7 +106,8 @@ func (s step) vouchedFor(l *pb.StagedCommit, t *pb.Transaction) bool {
 // so that it is too early to hold up writers for one.
 func (s step) narrowQuestion(l *pb.StagedCommit, answered bool) (gains bool) {
 	tookMs := s.Header.LoggedMs - l.AskedMs
-	if l.AskedMs = s.Header.LoggedMs; !answered {
+	l.AskedMs = s.Header.LoggedMs
+	if !answered {
 		l.WholeIndex, l.LateSince, l.TookMs = 0, 0, 0
 		return false
 	}

@@ -33,7 +33,8 @@ func (s step) endPiece(lease *pb.Lease, job *pb.Job, trial bool, err error) {
 	case waiter == nil || slices.Contains(t.Jobs, job):
 		s.fail(lease, err)
 	case err != nil:
-		if s.requests.RecordLate(waiter.Request, apply.Failed(errs.Copy(err))); !trial {
+		s.requests.RecordLate(waiter.Request, apply.Failed(errs.Copy(err)))
+		if !trial {
 			s.fail(lease, err)
 		}
 	default:

@@ -51,7 +51,8 @@ type blockRow struct {
 }
 
 func (entry *blockRow) load(rows *tables.Reader) {
-	if entry.read, entry.room.Pack = true, &entry.packRoom; rows.Get(entry.key[:], &entry.room) {
+	entry.read, entry.room.Pack = true, &entry.packRoom
+	if rows.Get(entry.key[:], &entry.room) {
 		entry.row = &entry.room
 	}
 }
@@ -180,7 +181,8 @@ func (known *Cache) keep(key []byte) []byte {
 // vacate notes that a block no longer lies where its row says, and returns that pack.
 func (known *Cache) vacate(entry *blockRow) *packRow {
 	from := known.unreadPack(NameOf(entry.row.Pack))
-	if known.take(from, entry.row.Size, 0); entry.via != nil {
+	known.take(from, entry.row.Size, 0)
+	if entry.via != nil {
 		known.take(entry.via, 0, entry.row.Size)
 		entry.via = nil
 	}
@@ -196,7 +198,8 @@ func (s *Step) Save() {
 			s.Rows.Fail(fmt.Errorf("block %x is released more often than it was named", entry.key[1:]))
 		case row == nil || !entry.changed && entry.released == 0:
 		case row.References > entry.released:
-			if row.References -= entry.released; entry.via != nil {
+			row.References -= entry.released
+			if entry.via != nil {
 				row.Pack, row.Offset = entry.via.name.Into(&entry.packRoom), entry.viaOffset
 			}
 			s.Batch.Put(entry.key[:], row)

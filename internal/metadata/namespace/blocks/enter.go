@@ -10,7 +10,8 @@ import (
 // changeBlock returns a named block's row, to be changed.
 func (s *Step) changeBlock(hash []byte) *pb.Block {
 	entry := s.known.entry(s.Rows, hash)
-	if entry.changed = true; entry.row != nil {
+	entry.changed = true
+	if entry.row != nil {
 		return entry.row
 	}
 	return s.known.Named(s.Rows, hash)
@@ -107,7 +108,8 @@ func (s *Step) enterPacks(commit *pb.Commit) {
 	auto := s.policy().IsAuto(commit.Protection)
 	for _, pack := range commit.Packs {
 		s.enter(pack, func(i int, offset uint32) (moved, recodable bool) {
-			if moved = s.takesOver(pack, pack.Blocks[i]); moved {
+			moved = s.takesOver(pack, pack.Blocks[i])
+			if moved {
 				recodable = auto || s.staysQueued(pack.Blocks[i], pack)
 				s.point(pack.Blocks[i], pack, offset)
 			}

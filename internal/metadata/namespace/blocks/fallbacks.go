@@ -93,7 +93,8 @@ func countHeldFallbacks(rows *tables.Reader, counted *pb.Counted, holder uint32,
 	held := func(shard *blockpb.Shard) bool { return shard.Node == holder }
 	eachFallback(rows, func(row *pb.Fallback) {
 		if pack := row.Pack; slices.ContainsFunc(pack.GetShards(), held) && slices.ContainsFunc(pack.Blocks, living) {
-			if counted.Held++; BeyondParity(pack, said.missing) && slices.ContainsFunc(pack.Blocks, stranded) {
+			counted.Held++
+			if BeyondParity(pack, said.missing) && slices.ContainsFunc(pack.Blocks, stranded) {
 				counted.HeldLost++
 			}
 		}

@@ -173,7 +173,8 @@ func (f *shardFinder) seekHost(id PackName) {
 	f.key, f.sought = id.appendTo(append(f.key[:0], schema.Replacements)), true
 	if row, found := f.rows.Value(f.key); found {
 		var host blockpb.PackId
-		if f.rows.Fail(host.UnmarshalVT(row)); !f.read(&f.host, NameOf(&host)) {
+		f.rows.Fail(host.UnmarshalVT(row))
+		if !f.read(&f.host, NameOf(&host)) {
 			f.rows.Fail(errNoPackRow(NameOf(&host)))
 		}
 	}

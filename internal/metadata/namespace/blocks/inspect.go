@@ -85,7 +85,8 @@ func (in *inspector) listNeeds(rows *tables.Reader, q *pb.Inspect, found *pb.Ins
 				found.Next = bytes.Clone(key)
 				return
 			}
-			if l.sample.Id = packOfKey(key); in.need(&l.sample) == nil {
+			l.sample.Id = packOfKey(key)
+			if in.need(&l.sample) == nil {
 				passed++
 			} else if need := in.packNeed(rows, l.sample.Id); need != nil {
 				found.Needs, packBytes, blocks = append(found.Needs, need), packBytes+uint64(need.Pack.Size), blocks+len(need.Pack.Blocks)
@@ -102,7 +103,8 @@ func (in *inspector) packNeed(rows *tables.Reader, id *blockpb.PackId) *pb.Need 
 	}
 	need := in.need(row.Pack)
 	if need != nil {
-		if need.Pack, row.Pack.Blocks = row.Pack, ReadContents(rows, row).Blocks; need.Lost {
+		need.Pack, row.Pack.Blocks = row.Pack, ReadContents(rows, row).Blocks
+		if need.Lost {
 			need.Live = liveIn(rows, row.Pack)
 		}
 	}

@@ -44,7 +44,8 @@ func TakeInventory(rows *tables.Reader, q *pb.TakeInventory) *pb.Inventories {
 		if store.Absent || store.Down || !due && (!q.GetAll() || store.Layouts == 0) {
 			continue
 		}
-		if page.Stores = append(page.Stores, inventory); store.Layouts > 0 {
+		page.Stores = append(page.Stores, inventory)
+		if store.Layouts > 0 {
 			inventories[node] = inventory
 		}
 	}
@@ -85,12 +86,14 @@ func ListHeld(rows *tables.Reader, q *pb.ListHeld) *pb.Held {
 		next := pageByLayouts(rows, from, held, func(pack *blockpb.Pack) {
 			page.Packs = append(page.Packs, WithoutBlocks(pack))
 		})
-		if page.Next, from = bytes.TrimPrefix(next, []byte{byLayouts}), nil; len(page.Next) > 0 {
+		page.Next, from = bytes.TrimPrefix(next, []byte{byLayouts}), nil
+		if len(page.Next) > 0 {
 			return page
 		}
 	}
 	s := &surveyor{Survey: &pb.Survey{Fallbacks: from, MostBytes: math.MaxUint64}, rows: rows, known: &Cache{}}
-	if page.Fallbacks = s.fallbacks(nil, held); len(page.Fallbacks.Next) > 0 {
+	page.Fallbacks = s.fallbacks(nil, held)
+	if len(page.Fallbacks.Next) > 0 {
 		page.Next = schema.TextKey(amongFallbacks, page.Fallbacks.Next)
 	}
 	return page
@@ -130,7 +133,8 @@ func HeldAfter(rows *tables.Reader, commands iter.Seq[*pb.Command], node uint32)
 func cheaperWay(rows *tables.Reader, asked func(*blockpb.Shard) bool) byte {
 	all, wanted := schema.ReadHeader(rows).VacantPacks, uint64(0)
 	for l := range layouts(rows, nil) {
-		if all += l.Packs; l.names(asked) {
+		all += l.Packs
+		if l.names(asked) {
 			wanted += l.Packs
 		}
 	}
@@ -144,7 +148,8 @@ func pageByTable(rows *tables.Reader, from []byte, visit func(*blockpb.Pack)) (n
 	cursor := rows.Scan(schema.TextKey(schema.Packs, from), tables.After(schema.TableKey(schema.Packs)))
 	defer cursor.Close()
 	for seen := 0; cursor.Valid(); cursor.Next() {
-		if seen++; seen > 2*PacksPerInventoryPage || seen > 1 && rows.Overdue() {
+		seen++
+		if seen > 2*PacksPerInventoryPage || seen > 1 && rows.Overdue() {
 			return schema.TextKey(ByTable, cursor.Key()[1:])
 		}
 		row := &pb.Pack{}
@@ -194,7 +199,8 @@ func AllPacks(rows *tables.Reader, from *blockpb.PackId) *pb.References {
 			break
 		}
 		row := &pb.Pack{}
-		if packs.Read(row); row.Pack != nil {
+		packs.Read(row)
+		if row.Pack != nil {
 			page.Packs, page.Paths = append(page.Packs, row.Pack), append(page.Paths, "")
 		}
 	}

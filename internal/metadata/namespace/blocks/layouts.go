@@ -91,7 +91,8 @@ func (s *Step) leaveLayout(pack *flatPack, shards []flatShard) {
 		return
 	}
 	row.ShardBytes -= pack.shardBytes()
-	if row.Packs--; row.Packs > 0 {
+	row.Packs--
+	if row.Packs > 0 {
 		s.Batch.Put(key, row)
 	} else {
 		s.Batch.Delete(key)
@@ -129,7 +130,8 @@ func layouts(rows *tables.Reader, from []byte) iter.Seq[*layout] {
 		defer cursor.Close()
 		for l := (&layout{sample: blockpb.Pack{Scheme: &block.Scheme{}}}); cursor.Valid(); cursor.Next() {
 			l.Packs, l.ShardBytes = 0, 0
-			if cursor.Read(&l.Layout); !l.parse(cursor.Key()[1:]) {
+			cursor.Read(&l.Layout)
+			if !l.parse(cursor.Key()[1:]) {
 				rows.Fail(fmt.Errorf("the layout %x is malformed", cursor.Key()))
 			}
 			if rows.Err() != nil || !yield(l) {

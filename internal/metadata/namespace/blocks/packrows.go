@@ -117,7 +117,8 @@ func (p *flatPack) appendTo(b []byte) []byte {
 	if !p.previous {
 		b = schema.AppendPayload(b, fieldPack, p.encoded)
 	}
-	if b = schema.AppendNumber(schema.AppendNumber(b, fieldLiveBytes, uint64(p.liveBytes)), fieldRecodableMs, p.recodableMs); p.previous {
+	b = schema.AppendNumber(schema.AppendNumber(b, fieldLiveBytes, uint64(p.liveBytes)), fieldRecodableMs, p.recodableMs)
+	if p.previous {
 		b = schema.AppendPayload(b, fieldPrevious, p.encoded)
 	}
 	b = schema.AppendPayload(schema.AppendNumber(b, fieldHolds, uint64(p.holds)), fieldSlices, p.slices)
@@ -248,7 +249,8 @@ func blocksIn(rows *tables.Reader, contents []byte) iter.Seq[listedBlock] {
 		list, b := schema.Fields{Rest: contents}, listedBlock{}
 		for !list.Malformed && list.Next() {
 			b = listedBlock{offset: b.offset + b.size}
-			if list.Malformed = !b.parse(list.Payload); !list.Malformed && !yield(b) {
+			list.Malformed = !b.parse(list.Payload)
+			if !list.Malformed && !yield(b) {
 				return
 			}
 		}

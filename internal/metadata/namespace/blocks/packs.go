@@ -157,7 +157,8 @@ func (s *Step) saveVacated() {
 	}
 	s.keepPreviousCopies()
 	for _, row := range s.known.vacated {
-		if s.known.loadPack(s.Rows, row); !row.found {
+		s.known.loadPack(s.Rows, row)
+		if !row.found {
 			s.Rows.Fail(errNoPackRow(row.name))
 		}
 		s.shrink(row, row.vacatedBytes)
@@ -169,12 +170,14 @@ func (s *Step) saveVacated() {
 func (s *Step) addPack(pack *blockpb.Pack, liveBytes uint32, recodable bool) {
 	row, m := s.known.unreadPack(NameOf(pack.Id)), &s.known.memory
 	row.found, row.size, row.liveBytes, row.data, row.parity = true, pack.Size, liveBytes, pack.Scheme.Data, pack.Scheme.Parity
-	if row.encoded = m.encode(s.Rows, pack); recodable {
+	row.encoded = m.encode(s.Rows, pack)
+	if recodable {
 		row.recodableMs = s.Header.LoggedMs + 1
 		s.Header.RecodableBytes += uint64(liveBytes)
 		s.Header.RecodablePackBytes += uint64(pack.Size)
 	}
-	if s.savePack(row); s.known.levelZero {
+	s.savePack(row)
+	if s.known.levelZero {
 		s.saveContents(pack)
 	} else {
 		m.entered = append(m.entered, pack)
@@ -266,7 +269,8 @@ func (s *Step) shrink(row *packRow, blockBytes uint32) {
 	}
 	class := sparseClass(row)
 	row.liveBytes -= blockBytes
-	if s.reclassify(row, class); row.liveBytes == 0 {
+	s.reclassify(row, class)
+	if row.liveBytes == 0 {
 		s.removePack(row)
 	}
 }
@@ -288,7 +292,8 @@ func (s *Step) removePack(row *packRow) {
 	if row.recodableMs != 0 {
 		s.Header.RecodablePackBytes -= uint64(row.size)
 	}
-	if row.Pack, row.recodableMs, row.previous = nil, 0, true; row.holds == 0 {
+	row.Pack, row.recodableMs, row.previous = nil, 0, true
+	if row.holds == 0 {
 		row.encoded = nil
 		s.unname(shards, nil)
 	}

@@ -175,7 +175,8 @@ func (s *Step) releasePack(name PackName) {
 		s.Rows.Fail(errors.New("a previous copy is released more often than it was held"))
 		return
 	}
-	if row.holds--; row.holds == 0 && row.previous {
+	row.holds--
+	if row.holds == 0 && row.previous {
 		s.unname(s.known.shardsOf(s.Rows, row), nil)
 		row.encoded = nil
 	}

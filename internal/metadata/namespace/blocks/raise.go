@@ -31,7 +31,8 @@ func (s *surveyor) weak(h *pb.Header) (*pb.Weak, *errs.Error) {
 	defer packs.Close()
 	for ; packs.Valid() && found.Next == nil; packs.Next() {
 		row, start := &pb.Pack{}, &pb.PackOffset{Pack: packOfKey(packs.Key())}
-		if packs.Read(row); SamePack(start.Pack, from.Pack) {
+		packs.Read(row)
+		if SamePack(start.Pack, from.Pack) {
 			start.Offset = from.Offset
 		}
 		schemeFor := func(bytes uint32, asked protection.Asked) *block.Scheme { return policy.RaiseInPass(row, bytes, asked) }
@@ -76,7 +77,8 @@ func (s *Stores) withNoneWrittenOff() Stores {
 func (s *surveyor) addWeak(found *pb.Weak, start *pb.PackOffset, schemeFor func(*blockpb.Block) *block.Scheme) (next *pb.PackOffset) {
 	before := len(s.places)
 	if !s.add(s.known.namedPack(s.rows, NameOf(start.Pack)), start.Offset, min(s.MostBytes, found.Settings.GetMaxStagedBytes()/4)) {
-		if next = start; len(s.places) > before {
+		next = start
+		if len(s.places) > before {
 			next.Offset = s.places[len(s.places)-1].Offset + 1
 		}
 	}
@@ -106,7 +108,8 @@ func (s *Step) noteWeak(pack *blockpb.Pack) {
 // Raised takes the leader's word that its pass is done, unless another has been called for since.
 func (s *Step) Raised(raised *pb.Raised) *pb.Result {
 	if raised.GetRaisedIndex() == s.Header.RaisedIndex {
-		if s.Header.RaisedIndex = 0; s.Header.Level < level.Two {
+		s.Header.RaisedIndex = 0
+		if s.Header.Level < level.Two {
 			s.Header.RaisesCopies, s.Header.RaisesStripes = false, false
 		}
 	}

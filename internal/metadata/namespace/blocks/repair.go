@@ -38,14 +38,16 @@ func (s *Step) replace(replacement *pb.Replacement) error {
 		return errors.New("the replacement is malformed")
 	}
 	row := &pb.Pack{}
-	if s.Rows.Get(schema.PackKey(replacement.Pack), row); row.Pack == nil {
+	s.Rows.Get(schema.PackKey(replacement.Pack), row)
+	if row.Pack == nil {
 		return errors.New("the pack is gone")
 	}
 	pack, id := row.Pack, replacement.New[0].Replacement
 	before, after := pack.Shards, slices.Clone(pack.Shards)
 	places := make([]int, len(replacement.Old))
 	for i, old := range replacement.Old {
-		if places[i] = PlaceOf(pack, block.NameOf(0, pack, old)); places[i] < 0 || after[places[i]] != before[places[i]] {
+		places[i] = PlaceOf(pack, block.NameOf(0, pack, old))
+		if places[i] < 0 || after[places[i]] != before[places[i]] {
 			return errors.New("a shard has been replaced already")
 		}
 		after[places[i]] = replacement.New[i]

@@ -80,7 +80,10 @@ func (known *Cache) addSlice(row *packRow, s slice) {
 func (s *Step) unslice(row *packRow, blockBytes uint32) {
 	if blockBytes > row.slicedBytes {
 		s.Rows.Fail(errors.New("the slices of a pack lose more than they had"))
-	} else if row.slicedBytes -= blockBytes; row.slicedBytes == 0 {
+		return
+	}
+	row.slicedBytes -= blockBytes
+	if row.slicedBytes == 0 {
 		row.slices = nil
 	}
 }
@@ -122,7 +125,8 @@ func (s *Step) proveSources(sources []source) {
 				run = append(run, &sources[next])
 			}
 			from.examined, s.known.memory.run = true, run
-			if s.known.loadPack(s.Rows, from); from.recodableMs != 0 && s.proveLive(from, run) {
+			s.known.loadPack(s.Rows, from)
+			if from.recodableMs != 0 && s.proveLive(from, run) {
 				for _, proven := range run {
 					proven.pack = from
 				}

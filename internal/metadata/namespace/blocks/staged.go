@@ -7,6 +7,9 @@ import (
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 )
 
+// A commit that is too large for one entry is staged, and checked a piece at a time. This is what it asks of the packs meanwhile.
+
+// MaxPacksToMend is how many it names to upkeep at a time.
 const MaxPacksToMend = 256
 
 // FindDegraded notes an upload's packs that have lost a shard since they passed the gate (rule 3), and a copy's that cannot

@@ -106,7 +106,8 @@ func (s *surveyor) add(row *packRow, from uint32, mostBytes uint64) bool {
 	}
 	for _, b := range blocks {
 		offset := end
-		if end += b.Size; offset < from || isSliced(row, offset) || !allLive && !s.probe.liesAt(s.rows, b.Sha256, row.name, offset) {
+		end += b.Size
+		if offset < from || isSliced(row, offset) || !allLive && !s.probe.liesAt(s.rows, b.Sha256, row.name, offset) {
 			continue
 		}
 		if len(s.places) == maxSurveyed || s.Recodable != nil && FillsSwap(len(s.places), s.bytes) || len(s.places) > 0 && s.bytes+uint64(b.Size) > mostBytes {

@@ -78,7 +78,8 @@ func walkStaging(open map[uint64]*pb.Lease) (s staging, unused map[uint64]uint64
 		case t != nil:
 			s.transactionBytes += max(staged, schema.Less(t.ReservedBytes, parts[id]))
 			s.storedBytes += StagedBytes(lease)
-			if unused[id] = schema.Less(t.ReservedBytes, staged); max(staged, parts[id], t.ReservedBytes) > 0 {
+			unused[id] = schema.Less(t.ReservedBytes, staged)
+			if max(staged, parts[id], t.ReservedBytes) > 0 {
 				s.youngestHolder = id
 			}
 			if staged+parts[id] > 0 {

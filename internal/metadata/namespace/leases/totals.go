@@ -89,7 +89,8 @@ func (t *totals) recount(id uint64, lease *pb.Lease) {
 		delete(t.counted, id)
 	} else {
 		now = counted{lease: lease, dueMs: schema.Later(lease.RenewedMs, lease.LifeMs), staged: StagedBytes(lease), uncapped: lease.Uncapped, usedMs: lease.RenewedMs}
-		if now.parts = t.parts[id]; lease.Transaction != nil && t.uploading[id] > now.parts {
+		now.parts = t.parts[id]
+		if lease.Transaction != nil && t.uploading[id] > now.parts {
 			now.usedMs = schema.Never
 		}
 		now.unused = schema.Less(lease.Transaction.GetReservedBytes(), now.staged+t.uploading[id])
@@ -152,7 +153,8 @@ func (t *totals) add(c counted, in bool) {
 			holder = &holderTotals{byJob: map[uint64]uint64{}, transactionsByJob: map[uint64]uint64{}}
 			t.byHolder[name] = holder
 		}
-		if holder.add(c, in); holder.leases == 0 {
+		holder.add(c, in)
+		if holder.leases == 0 {
 			delete(t.byHolder, name)
 		}
 	}
@@ -162,7 +164,8 @@ func (t *totals) noteUpload(into string, id uint64, in bool) {
 	switch uploads := t.UploadsInto[into]; {
 	case into == "":
 	case !in:
-		if delete(uploads, id); len(uploads) == 0 {
+		delete(uploads, id)
+		if len(uploads) == 0 {
 			delete(t.UploadsInto, into)
 		}
 	case uploads == nil:
@@ -174,7 +177,8 @@ func (t *totals) noteUpload(into string, id uint64, in bool) {
 
 func (h *holderTotals) add(c counted, in bool) {
 	one, txn := signOf(in), c.lease.Transaction
-	if h.leases += one; txn != nil {
+	h.leases += one
+	if txn != nil {
 		h.transactions += one
 	}
 	if c.uncapped {
@@ -216,7 +220,8 @@ func signOf(in bool) uint64 {
 
 // addTo keeps no zeros.
 func addTo(sums map[uint64]uint64, key, by uint64) {
-	if sums[key] += by; sums[key] == 0 {
+	sums[key] += by
+	if sums[key] == 0 {
 		delete(sums, key)
 	}
 }

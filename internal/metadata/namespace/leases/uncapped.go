@@ -47,7 +47,8 @@ func (s Step) findRoom(lease *pb.Lease, r *pb.Reserve, extra uint64) (uncapped b
 	whole := s.Header.Settings.GetMaxStagedBytes()
 	jobBytes := max(r.GetNeedBytes(), into.staged+into.unused+s.leases.uploading[lease.ForTransaction]+extra)
 	if jobBytes <= whole/LargeJobShare {
-		if spareBytes, err = s.checkCap(lease, r); err == nil {
+		spareBytes, err = s.checkCap(lease, r)
+		if err == nil {
 			return false, spareBytes, nil
 		}
 	}
@@ -55,7 +56,8 @@ func (s Step) findRoom(lease *pb.Lease, r *pb.Reserve, extra uint64) (uncapped b
 	if idle <= s.mostIdleBytes() {
 		return beyondCap(r)
 	}
-	if spareBytes, err = s.checkCap(lease, r); err != nil {
+	spareBytes, err = s.checkCap(lease, r)
+	if err != nil {
 		return false, 0, explainIdle(errs.From(err, errs.Overloaded), idle)
 	}
 	return false, spareBytes, nil
@@ -116,7 +118,8 @@ func (s Step) idleBytes(holder string, asking uint64) uint64 {
 func explainIdle(refusal *errs.Error, idle uint64) error {
 	cause := errs.New(errs.Overloaded, "no job of this access key goes beyond the cap on staged bytes while its idle transactions hold %d bytes; "+
 		"find them with `varve txn ls NAME`, and commit or abort them, or wait until they expire", idle)
-	if cause.RetryAfterMs = stagingRetryMs; refusal.RetryAfterMs == 0 {
+	cause.RetryAfterMs = stagingRetryMs
+	if refusal.RetryAfterMs == 0 {
 		return cause
 	}
 	refusal.Message += "; " + cause.Message
@@ -150,7 +153,8 @@ func (all activities) add(c counted, in bool) {
 	if into := c.lease.ForTransaction; into != 0 {
 		addTo(a.parts, into, signOf(in)*bytes)
 	}
-	if a.leases += signOf(in); a.leases == 0 {
+	a.leases += signOf(in)
+	if a.leases == 0 {
 		delete(all, holder)
 	}
 }

@@ -90,7 +90,8 @@ func (s *Step) RecordCall(c call, version uint64) {
 func (s *Step) Fence(turn *pb.Turn) *pb.Result {
 	row := s.readTurns(turn)
 	row.Fenced = max(row.Fenced, turn.GetNumber())
-	if s.writeTurns(turn, row); row.Applied {
+	s.writeTurns(turn, row)
+	if row.Applied {
 		return Replayed(0)
 	}
 	return apply.Succeeded(0)

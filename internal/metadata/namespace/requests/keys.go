@@ -72,7 +72,8 @@ func (s *Step) ForgetKeys(b apply.Budget) {
 	ages := s.Rows.Scan(schema.NumberKey(schema.KeyAges, h.OldestKeyMs-1), tables.After(schema.TableKey(schema.KeyAges)))
 	defer ages.Close()
 	for ; ages.Valid(); ages.Next() {
-		if h.OldestKeyMs = schema.NumberOf(ages.Key()) + 1; KeysDueMs(h) > h.LoggedMs {
+		h.OldestKeyMs = schema.NumberOf(ages.Key()) + 1
+		if KeysDueMs(h) > h.LoggedMs {
 			return
 		}
 		s.Batch.Delete(schema.TextKey(schema.Keys, ages.Key()[schema.NumberedBytes:]))

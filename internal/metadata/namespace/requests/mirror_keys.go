@@ -67,7 +67,8 @@ func FeedKeys(rows *tables.Reader, h *pb.Header, from *varvepb.KeysPlace) *varve
 			page.Next = at
 			break
 		}
-		if at.Passed++; at.LoggedMs == from.LoggedMs && at.Passed <= from.Passed {
+		at.Passed++
+		if at.LoggedMs == from.LoggedMs && at.Passed <= from.Passed {
 			continue
 		}
 		if name, used := ages.Key()[schema.NumberedBytes:], (&pb.Key{}); rows.Get(schema.TextKey(schema.Keys, name), used) {

@@ -117,7 +117,8 @@ func (s *Step) findOutcome(id *varvepb.RequestId) *pb.Result {
 	for entry := range s.outcomes.indexOf(s.Rows, span).candidates(tagOf(s.outcomes.seed, &key)) {
 		// Tags differ between replicas, so only the look that finds it may count.
 		var found *pb.Result
-		if s.Rows.Uncounted(func() { found = s.outcomeIn(span, entry, key) }); found != nil {
+		s.Rows.Uncounted(func() { found = s.outcomeIn(span, entry, key) })
+		if found != nil {
 			return s.outcomeIn(span, entry, key)
 		}
 	}
@@ -204,7 +205,8 @@ func (u *unsavedOutcomes) reset() {
 	for _, row := range u.rows[:len(u.spans)] {
 		row.Requests, row.Results = row.Requests[:0], row.Results[:0]
 	}
-	if u.spans, u.encoded = u.spans[:0], u.encoded[:0]; cap(u.encoded) > keptResultBytes {
+	u.spans, u.encoded = u.spans[:0], u.encoded[:0]
+	if cap(u.encoded) > keptResultBytes {
 		*u = unsavedOutcomes{}
 	}
 }

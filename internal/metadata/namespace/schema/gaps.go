@@ -11,7 +11,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
-// A recovery leaves a gap in the versions (era.go), and so does the end of a mirror (mirror.go).
+// A recovery leaves a gap in the versions (../era.go), and so does the end of a mirror (../mirror.go).
 // Whatever counts versions, or goes from one to the next, steps over it by these.
 
 // OrdinalOf numbers the versions without gaps. A number within a gap counts as the version before it.

@@ -24,7 +24,7 @@ const (
 	// tree. A path has a trace from its creation until its deletion is let go, however often it is overwritten.
 	Traces    = 'y' // version of creation, path → Mark
 	Snapshots = 's' // name → Snapshot
-	// These serve a branch that begins behind retention (deletions.go).
+	// These serve a branch that begins behind retention (../tree/deletions.go).
 	Deletions = 'D' // version, the path of a tombstone or the key of a Forgotten → Mark
 	Forgotten = 'g' // folder, NUL, "*" if the folders in it are meant too → Forgotten
 

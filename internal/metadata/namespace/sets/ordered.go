@@ -40,7 +40,8 @@ func (o *Ordered) Set(r Rank, member bool) {
 	case len(o.runs) == 0:
 		o.runs = append(o.runs, []Rank{r})
 	case member:
-		if o.runs[run] = slices.Insert(o.runs[run], i, r); len(o.runs[run]) > maxRun {
+		o.runs[run] = slices.Insert(o.runs[run], i, r)
+		if len(o.runs[run]) > maxRun {
 			whole := o.runs[run]
 			o.runs = slices.Replace(o.runs, run, run+1, slices.Clone(whole[:maxRun/2]), slices.Clone(whole[maxRun/2:]))
 		}

@@ -64,7 +64,8 @@ func (s *RowSet[Key, Row]) Ensure(key Key) *Row {
 // Add returns an empty row, for a key that has none.
 func (s *RowSet[Key, Row]) Add(key Key) *Row {
 	n := len(s.Rows)
-	if s.Keys, s.Rows = append(s.Keys, key), slices.Grow(s.Rows, 1)[:n+1]; s.Rows[n] == nil {
+	s.Keys, s.Rows = append(s.Keys, key), slices.Grow(s.Rows, 1)[:n+1]
+	if s.Rows[n] == nil {
 		s.Rows[n] = new(Row)
 	}
 	switch {

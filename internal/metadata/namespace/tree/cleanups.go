@@ -57,7 +57,8 @@ func (s *Step) DoCleanups() {
 			s.Rows.Fail(fmt.Errorf("cleanup %d is missing", h.CleanupsDone))
 			return
 		}
-		if cleanup.From = s.sweep(cleanup.From, cleanup.To, s.letGo); !bytes.Equal(cleanup.From, cleanup.To) {
+		cleanup.From = s.sweep(cleanup.From, cleanup.To, s.letGo)
+		if !bytes.Equal(cleanup.From, cleanup.To) {
 			s.Batch.Put(key, cleanup)
 			return
 		}

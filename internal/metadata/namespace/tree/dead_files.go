@@ -67,7 +67,8 @@ func (t Tree) deadFile(path string, living *pb.File) *pb.File {
 // fileOrEarlier returns the file under a cursor, or if that came after this version, what inlineBefore finds.
 func (t Tree) fileOrEarlier(path string, cursor *tables.Cursor) *pb.File {
 	file := &pb.File{}
-	if cursor.Read(file); file.Birth > t.Version {
+	cursor.Read(file)
+	if file.Birth > t.Version {
 		return t.inlineBefore(path, file)
 	}
 	return file

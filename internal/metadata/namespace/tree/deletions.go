@@ -86,7 +86,8 @@ func (s *Step) releaseDeletions(unpinned uint64) {
 
 // dropDeletion deletes what a row of the index leads to.
 func (s *Step) dropDeletion(death uint64, what string) {
-	if s.Header.NotedDeletions--; strings.Contains(what, InFolder) {
+	s.Header.NotedDeletions--
+	if strings.Contains(what, InFolder) {
 		s.Batch.Delete(schema.TextKey(schema.Forgotten, what))
 	} else {
 		s.Batch.Delete(schema.DeadFileKey(what, death))

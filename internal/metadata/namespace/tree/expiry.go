@@ -59,7 +59,8 @@ func CountOlder(h *pb.Header) uint64 {
 // Expire lets old versions go. Its cost follows the changes that they made, not the size of the tree.
 func (s *Step) Expire() {
 	h := s.Header
-	if s.raiseOldest(); h.Oldest == h.Origin || foldsSkipped(h) {
+	s.raiseOldest()
+	if h.Oldest == h.Origin || foldsSkipped(h) {
 		return
 	}
 	s.expireChanges()
@@ -93,13 +94,16 @@ func (s *Step) raiseOldest() {
 	b, rows := s.Budget(), s.Rows.Scan(historyAfterOldest(h), tables.After(schema.TableKey(schema.Versions)))
 	defer rows.Close()
 	for rows.Valid() {
-		if h.NextExpiryMs = schema.Later(timeOfHistory(rows.Value()), h.Settings.GetKeepForMs()); h.NextExpiryMs > h.LoggedMs {
+		h.NextExpiryMs = schema.Later(timeOfHistory(rows.Value()), h.Settings.GetKeepForMs())
+		if h.NextExpiryMs > h.LoggedMs {
 			return
 		}
-		if h.Oldest = min(limit, schema.NumberOf(rows.Key())); h.Oldest == limit || b.Spent() {
+		h.Oldest = min(limit, schema.NumberOf(rows.Key()))
+		if h.Oldest == limit || b.Spent() {
 			return
 		}
-		if rows.Next(); rows.Valid() && !IsHistory(rows.Key()) {
+		rows.Next()
+		if rows.Valid() && !IsHistory(rows.Key()) {
 			rows.Seek(historyAfterOldest(h))
 		}
 	}
@@ -125,7 +129,8 @@ func (s *Step) expireChanges() {
 			h.DisposedTo = schema.NumberTextKey(schema.Versions, version, changed.Path)
 			return
 		}
-		switch first = false; {
+		first = false
+		switch {
 		case len(changed.File) > 0:
 			s.disposeInline(version, changed)
 		case changed.Birth != 0:
@@ -162,7 +167,8 @@ func (s *Step) dispose(death uint64, dead *pb.Changed, kept bool) {
 		}
 		return
 	}
-	if s.Batch.Delete(schema.DeadFileKey(path, death)); kept {
+	s.Batch.Delete(schema.DeadFileKey(path, death))
+	if kept {
 		s.Batch.Delete(schema.NumberTextKey(schema.Kept, death, path))
 	}
 	if dead.Deleted && s.pins.Before(dead.Created) {

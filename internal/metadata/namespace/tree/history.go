@@ -40,7 +40,8 @@ func (t Tree) Log(q *pb.Log) (*varvepb.LogResponse, error) {
 		}
 		var entry *varvepb.LogEntry
 		asked := version
-		if entry, version = entryAt(path, version); entry == nil && version < t.Header.Oldest && asked >= t.Header.Oldest {
+		entry, version = entryAt(path, version)
+		if entry == nil && version < t.Header.Oldest && asked >= t.Header.Oldest {
 			entry = t.untoldDeletion()
 		}
 		if entry != nil {
@@ -127,7 +128,8 @@ func (t Tree) fileEntry(path string, version uint64) (*varvepb.LogEntry, uint64)
 	if entry == nil {
 		entry = &varvepb.LogEntry{Version: changed, UnixMs: file.GetUnixMs(), Expired: true}
 	}
-	if entry.Action = "written"; file == nil {
+	entry.Action = "written"
+	if file == nil {
 		entry.Action = "deleted"
 	}
 	return entry, schema.VersionsBack(t.Header, changed, 1)
@@ -183,7 +185,8 @@ func (t Tree) untoldDeletion() *varvepb.LogEntry {
 	}
 	entry, known := t.Entry(h.Oldest), uint64(0)
 	for range ChangesFrom(t.Rows, schema.NumberKey(schema.Versions, h.Oldest), h.Oldest) {
-		if known++; known == schema.MaxPageWork {
+		known++
+		if known == schema.MaxPageWork {
 			break
 		}
 	}

@@ -51,7 +51,8 @@ func (p *Pins) Before(version uint64) bool { return p.versions.FirstFrom(0) < ve
 
 func (s *Step) notePin(version uint64, pin *pb.Pin) {
 	s.pins.note(version, pin)
-	if s.Header.OldestPin = 0; s.pins.Before(schema.Never) {
+	s.Header.OldestPin = 0
+	if s.pins.Before(schema.Never) {
 		s.Header.OldestPin = s.pins.versions.FirstFrom(0) + 1
 	}
 }
@@ -63,7 +64,8 @@ func (s *Step) Pin(version uint64, base bool) *pb.Pin {
 		pin.Version = cmp.Or(ReadVersion(s.Rows, version), &pb.Version{})
 		pin.Version.Listed = nil
 	}
-	if pin.Count++; base {
+	pin.Count++
+	if base {
 		pin.Bases++
 	}
 	s.Batch.Put(key, pin)
@@ -79,7 +81,8 @@ func (s *Step) Unpin(version uint64, base bool) {
 		s.Rows.Fail(fmt.Errorf("version %d is unpinned more often than it was pinned", version))
 		return
 	}
-	if pin.Count--; base {
+	pin.Count--
+	if base {
 		pin.Bases--
 	}
 	if pin.Count > 0 {
@@ -95,7 +98,8 @@ func (s *Step) Unpin(version uint64, base bool) {
 	} else if pin.Count == 0 {
 		upTo = s.pins.versions.FirstFrom(version)
 	}
-	if upTo = min(upTo, s.Header.Oldest); upTo > version {
+	upTo = min(upTo, s.Header.Oldest)
+	if upTo > version {
 		s.addRangeCleanup(schema.NumberKey(schema.Kept, version+1), schema.NumberKey(schema.Kept, upTo+1))
 	}
 }

@@ -50,7 +50,8 @@ func Resolve(rows *tables.Reader, h *pb.Header, text string) (uint64, error) {
 	case ref.Back > schema.OrdinalOf(h, version)-h.Origin:
 		return 0, errs.New(errs.NotFound, "there is nothing %d versions back from version %d", ref.Back, version)
 	}
-	if version = schema.VersionsBack(h, version, ref.Back); version < h.Oldest && !rows.Get(schema.NumberKey(schema.Pins, version), &pb.Pin{}) {
+	version = schema.VersionsBack(h, version, ref.Back)
+	if version < h.Oldest && !rows.Get(schema.NumberKey(schema.Pins, version), &pb.Pin{}) {
 		return 0, errs.New(errs.NotFound, "version %d has expired: versions are kept from %d on", version, h.Oldest)
 	}
 	return version, nil

@@ -79,7 +79,8 @@ func (l Layer) Has(intent *pb.Intent) bool {
 func (l Layer) File(intent *pb.Intent) *pb.File {
 	if file := intent.File; file != nil {
 		l = l.Maker(intent)
-		if file.Birth = l.Birth; l.Birth != Unborn {
+		file.Birth = l.Birth
+		if l.Birth != Unborn {
 			file.UnixMs = l.UnixMs
 		}
 	}

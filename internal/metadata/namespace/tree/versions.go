@@ -48,7 +48,8 @@ func (s *Step) AddVersion(version *pb.Version, listed bool) {
 	}
 	s.Header.Head = schema.VersionAfter(s.Header, s.Header.Head)
 	s.noteSetback(version)
-	if s.unsaved.Versions = s.Arena.Versions.Append(s.unsaved.Versions, version); !listed {
+	s.unsaved.Versions = s.Arena.Versions.Append(s.unsaved.Versions, version)
+	if !listed {
 		s.SaveHistory()
 	}
 }
@@ -116,7 +117,8 @@ func (r *VersionReader) Read(version uint64) *pb.Version {
 		}
 		r.row = &pb.History{}
 		cursor.Read(r.row)
-		if r.first = firstVersion(cursor.Key(), r.row); version < r.first {
+		r.first = firstVersion(cursor.Key(), r.row)
+		if version < r.first {
 			return nil
 		}
 	}
@@ -171,7 +173,8 @@ func (r *changeReader) yieldHistory(row []byte, version uint64, yield func(uint6
 		version--
 	}
 	for encoded := range r.repeated(row, fieldVersions) {
-		if version++; version < schema.NumberOf(r.from) {
+		version++
+		if version < schema.NumberOf(r.from) {
 			continue
 		}
 		for listed := range r.repeated(encoded, fieldListed) {

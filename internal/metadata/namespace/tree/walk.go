@@ -115,7 +115,8 @@ func (w *Walk) Take(path string) (file *pb.File) {
 		if PathOf(cursor, schema.NumberedBytes, 0) == path {
 			if intent := (&pb.Intent{}); !decided {
 				cursor.Read(intent)
-				if decided = w.Layers[i].Has(intent); decided {
+				decided = w.Layers[i].Has(intent)
+				if decided {
 					file = w.Layers[i].File(intent)
 				}
 			}
@@ -139,19 +140,22 @@ func (w *Walk) Take(path string) (file *pb.File) {
 
 func (w *Walk) takeDead(path string, decided bool) (file *pb.File) {
 	if w.dead == nil {
-		if w.recent = w.recent[1:]; !decided {
+		w.recent = w.recent[1:]
+		if !decided {
 			file = w.deadFile(path, nil)
 		}
 		return file
 	}
 	if !decided {
-		if w.dead.Seek(schema.DeadFileKey(path, w.Version+1)); w.deadPath() == path {
+		w.dead.Seek(schema.DeadFileKey(path, w.Version+1))
+		if w.deadPath() == path {
 			file = w.fileOrEarlier(path, w.dead)
 		}
 	}
 	w.dead.Seek(schema.AfterDeadFiles(path))
 	if !decided && file == nil && w.patience > 0 {
-		if w.patience--; w.patience == 0 {
+		w.patience--
+		if w.patience == 0 {
 			if recent, few := w.changedPaths(w.Version, w.Header.Head, w.prefix, path+"\x00"); few {
 				w.dead.Close()
 				w.dead, w.recent = nil, recent
@@ -170,7 +174,8 @@ func (t Tree) changedPaths(after, upTo uint64, prefix, from string) (paths []str
 	}
 	found, seen := map[string]struct{}{}, 0
 	note := func(path string) (room bool) {
-		if seen++; path >= from && strings.HasPrefix(path, prefix) {
+		seen++
+		if path >= from && strings.HasPrefix(path, prefix) {
 			found[strings.Clone(path)] = struct{}{}
 		}
 		return seen <= maxRecentChanges
@@ -235,7 +240,8 @@ func differing(a, b Tree, prefix, from string) (paths []string, few bool) {
 		for ; intents.Valid() && len(paths) <= maxRecentChanges; intents.Next() {
 			paths = append(paths, PathOf(intents, schema.NumberedBytes, 0))
 		}
-		if intents.Close(); len(paths) > maxRecentChanges {
+		intents.Close()
+		if len(paths) > maxRecentChanges {
 			return nil, false
 		}
 	}
