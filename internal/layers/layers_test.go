@@ -46,6 +46,7 @@ func layers() [][]string {
 		{"internal/metadata/namespace/apply", "internal/metadata/namespace/schema", "internal/metadata/namespace/sets"},
 		{"internal/metadata/level/"},
 		{"internal/metadata/consensus"},
+		{"internal/metadata/consensus/backing"},
 		{"internal/metadata/consensus/notary"},
 		{"internal/metadata/consensus/raftlog", "internal/metadata/consensus/quorum", "internal/metadata/consensus/twin"},
 		{"internal/storage/store"},

@@ -153,7 +153,7 @@ func slicesGoEarly() mutant {
 // readWithoutReadIndex lets a replica that believes that it leads answer without asking the others.
 func readWithoutReadIndex() mutant {
 	return mutant{"read-without-read-index", []sign{{"linearizable", ""}, {"linearizable-by-search", ""}, {"needs-majority", "answered without"}, {"needs-majority", `"Code":"ok"`}}, []edit{
-		{"internal/metadata/consensus/fresh.go", "rd.round, rd.index = r.backing.round, r.commit", "rd.round, rd.index = 0, 0"},
+		{"internal/metadata/consensus/fresh.go", "rd.round, rd.index = round, r.commit", "rd.round, rd.index = 0*round, 0"},
 	}}
 }
 

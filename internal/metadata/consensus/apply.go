@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
@@ -213,8 +214,8 @@ func (r *replica) applyBatch(o *outcome) error {
 			return err
 		}
 		switch kind := e.GetType(); {
-		case kind == entryNaming:
-			notaries, err := readNaming(e.GetData())
+		case kind == backing.EntryNaming:
+			notaries, err := backing.ReadNaming(e.GetData())
 			o.rows.Notaries, o.named = notaries, true
 			batch.Fail(err)
 		case kind != raftpb.EntryNormal && kind != entryCheckpoint:
@@ -251,11 +252,11 @@ func (r *replica) finishBatch(o *outcome) {
 	for _, change := range o.changes {
 		r.reconfigure(change)
 		if change.GetType() == raftpb.ConfChangeAddNode && ReplicaID(change.GetNodeId()) != r.id {
-			r.backing.promoted, r.backing.promotedAt = ReplicaID(change.GetNodeId()), r.last
+			r.backing.Promote(ReplicaID(change.GetNodeId()))
 		}
 		if change.GetType() == raftpb.ConfChangeRemoveNode {
 			r.forget(ReplicaID(change.GetNodeId()))
-			r.voidPromise(ReplicaID(change.GetNodeId()))
+			r.backing.Void(ReplicaID(change.GetNodeId()))
 			r.compareIfDisputed()
 		}
 	}

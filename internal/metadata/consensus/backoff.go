@@ -78,7 +78,7 @@ func (r *replica) hearWithoutALeader(m *consensuspb.Message) {
 	from, now := ReplicaID(m.From), r.host.loop.ticks
 	switch {
 	case now < max(r.voterHeardAt[from], r.firstTermAt)+awayTicks:
-	case r.backing.waitedTicks > 0:
+	case r.backing.WaitedTicks() > 0:
 		r.leaderlessTerms = 1 // A majority's votes came in time.
 	default:
 		r.leaderlessTerms = min(r.leaderlessTerms, termsAfterAReturn)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 )
 
 // repeatOnSimulatedTime is for what rests on Raft's random time-outs.
@@ -64,7 +65,7 @@ func TestALeaderWithoutNotariesOutlastsTheSnapshotThatItNeedsAndRefusesMeanwhile
 		s.restart(3, true)
 		h := s.host(3)
 		s.mesh.Net(3).HandleStream(kindSnapshot, func(ctx context.Context, from transport.Peer, header []byte, body io.Reader, reply io.Writer) error {
-			sleep(ctx, 5*unnotedTicks*testTick)
+			sleep(ctx, 5*backing.StalledTicks*testTick)
 			return h.receiveSnapshot(ctx, from, header, body, reply)
 		})
 		s.deliverAll()
@@ -74,7 +75,7 @@ func TestALeaderWithoutNotariesOutlastsTheSnapshotThatItNeedsAndRefusesMeanwhile
 			s.inside(1, func(r *replica) { waits = r.last > r.commit })
 			return waits
 		})
-		s.passTicks(1, 2*unnotedTicks)
+		s.passTicks(1, 2*backing.StalledTicks)
 		if err := s.propose(1, 1, 0); err == nil || errs.Is(err, errs.Unknown) {
 			t.Fatalf("a command that cannot commit yet gave %v", err)
 		}

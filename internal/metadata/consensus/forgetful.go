@@ -73,5 +73,5 @@ func (r *replica) resetIfForgetful(m *consensuspb.Message) {
 	apply(add, m.From)
 	apply(raftpb.ConfChangeRemoveNode, standIn)
 	r.follower(ReplicaID(m.From)).bulkThrough = 0
-	r.voidPromise(ReplicaID(m.From))
+	r.backing.Void(ReplicaID(m.From))
 }

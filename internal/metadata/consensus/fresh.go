@@ -11,7 +11,7 @@ import (
 )
 
 // A fresh read follows Raft's rule of ReadIndex: the leader notes its commit index, and then has the voters echo that its term is
-// still theirs. The echoes are counted in backing.go, which asks more of them than Raft would. So they do not pass through Raft.
+// still theirs. The echoes are counted by package backing, which asks more of them than Raft would. So they do not pass through Raft.
 
 // read is one call of Fresh.
 type read struct {
@@ -73,9 +73,9 @@ func (r *replica) beginRound() {
 	case !r.leads():
 		rs.failUnconfirmed(r.notLeader())
 	case r.seen.Term == r.term:
-		r.backing.round++
+		round := r.backing.BeginRound()
 		for _, rd := range rs.waiting {
-			rd.round, rd.index = r.backing.round, r.commit
+			rd.round, rd.index = round, r.commit
 		}
 		rs.asked, l.begun = append(rs.asked, rs.waiting...), append(l.begun, rs.waiting...)
 		rs.waiting, r.quietTicks = slices.Delete(rs.waiting, 0, len(rs.waiting)), 0
@@ -86,8 +86,8 @@ func (r *replica) beginRound() {
 // askForEchoes is called again at each tick, in case a message was lost.
 func (r *replica) askForEchoes() {
 	for _, id := range r.seen.Voters {
-		if len(r.reads.asked) > 0 && r.promised(ReplicaID(id)).read < r.backing.round {
-			r.sendRound(ReplicaID(id), raftpb.MsgHeartbeat, r.backing.round)
+		if len(r.reads.asked) > 0 && r.backing.Promised(ReplicaID(id)).Read < r.backing.Round() {
+			r.sendRound(ReplicaID(id), raftpb.MsgHeartbeat, r.backing.Round())
 		}
 	}
 }
@@ -122,9 +122,8 @@ func (r *replica) echo(m *consensuspb.Message) {
 }
 
 func (r *replica) hearEcho(m *consensuspb.Message, start uint64) {
-	if r.leads() && m.Term == r.term && m.Round <= r.backing.round {
-		p := r.promiseOf(ReplicaID(m.From), start)
-		p.read = max(p.read, m.Round)
+	if r.leads() && m.Term == r.term && m.Round <= r.backing.Round() {
+		r.backing.Echo(ReplicaID(m.From), start, m.Round)
 		r.host.loop.mark(r)
 	}
 }

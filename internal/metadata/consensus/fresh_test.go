@@ -12,7 +12,7 @@ func (l letter) isEcho() bool { return l.kind == raftpb.MsgHeartbeatResp && l.me
 // beginFresh returns once node 2's echo for a new read has reached node 1, where the rule may have dropped it.
 func (s *stage) beginFresh() (done chan error, echo letter) {
 	var round uint64
-	s.inside(1, func(r *replica) { round = r.backing.round + 1 })
+	s.inside(1, func(r *replica) { round = r.backing.Round() + 1 })
 	done = make(chan error, 1)
 	s.host(1).Fresh(1, func(err error) { done <- err })
 	s.eventually("node 2 echoes", func() bool {

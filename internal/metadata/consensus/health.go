@@ -235,7 +235,8 @@ func (r *replica) waitsForVotes() bool {
 // nor helps another to, since that one's note would wait behind this.
 func (r *replica) waitsForNote() bool {
 	b := &r.backing
-	return r.role == raft.StateCandidate && b.errand != nil && b.waitedTicks < maxTicksForVotes && quorum.IsStrict(r.seen.Notaries) && !r.lacksNotaries()
+	hasMajority := r.role == raft.StateCandidate && b.Note() != nil
+	return hasMajority && b.WaitedTicks() < maxTicksForVotes && quorum.IsStrict(r.seen.Notaries) && !b.LacksNotaries()
 }
 
 // beginBallot reports whether an append changes the term or the vote, and if so counts it as unsynced.

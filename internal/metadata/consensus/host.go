@@ -297,7 +297,7 @@ func (h *Host) Status(group uint64) (Status, bool) {
 	r.statusMu.Lock()
 	status := r.status
 	if len(status.WaitingFor) == 0 {
-		status.WaitingFor = r.backing.awaited
+		status.WaitingFor = r.awaited
 	}
 	r.statusMu.Unlock()
 	status.Applied, status.Fed = r.applied.Load(), r.fed.Load()

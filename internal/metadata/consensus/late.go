@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
+)
 
 // A voter is late after one to two waits, and the notaries are then asked in its place. On a busy machine a sound voter is often that
 // slow, and still answers before the notaries do. So such notes lengthen the wait for a few seconds. Only time depends on this.
@@ -16,19 +20,17 @@ type late struct {
 	waiting []lateReplica
 	armed   bool
 	longer  int // than shortestWait
-	// needless counts the notes of this tick that the voter has overtaken, less those that it has not.
-	needless int
 }
 
 type lateReplica struct {
 	*replica
 	// seen is what it waited for when the timer last ran out.
-	seen extent
+	seen backing.Extent
 }
 
 func (l *loop) awaitLate(r *replica) {
-	if !r.backing.listed {
-		r.backing.listed, l.late.waiting = true, append(l.late.waiting, lateReplica{replica: r})
+	if !r.isListedLate {
+		r.isListedLate, l.late.waiting = true, append(l.late.waiting, lateReplica{replica: r})
 	}
 	if !l.late.armed {
 		l.late.armed = true
@@ -40,23 +42,24 @@ func (l *loop) findLate() {
 	waiting := l.late.waiting
 	l.late.waiting, l.late.armed = waiting[:0], false
 	for _, w := range waiting {
-		b := &w.backing
-		switch b.listed = false; {
-		case b.backed.covers(b.due) || w.stopped() != nil:
-		case b.due == w.seen:
-			w.do(func() { b.overdue = true })
+		w.isListedLate = false
+		due, waits := w.backing.Due()
+		switch {
+		case !waits || w.stopped() != nil:
+		case due == w.seen:
+			w.do(w.backing.MarkOverdue)
 		default:
 			l.awaitLate(w.replica)
-			l.late.waiting[len(l.late.waiting)-1].seen = b.due
+			l.late.waiting[len(l.late.waiting)-1].seen = due
 		}
 	}
 }
 
-func (t *late) tick(ticks uint64) {
-	if t.needless > 0 {
+// tick takes the notes of this tick that the voter has overtaken, less those that it has not.
+func (t *late) tick(ticks uint64, needless int) {
+	if needless > 0 {
 		t.longer = min(t.longer+waitStep, longestWait-shortestWait)
 	} else if ticks%shrinkTicks == 0 {
 		t.longer = max(t.longer-1, 0)
 	}
-	t.needless = 0
 }

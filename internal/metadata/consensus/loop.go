@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/pulse"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 )
 
 // task is work for the loop. What is frequent is a task itself, and so needs no closure.
@@ -88,17 +89,12 @@ type loop struct {
 	syncs           uint64 // of the log, at the last tick
 	catchUp         catchUp
 
-	late     late
-	desks    map[way]*desk
-	notesDue bool
-	quickest map[setKey][]transport.Peer // the notaries that made each set's last note count
+	late   late
+	outbox *backing.Outbox
 }
 
 func newLoop(h *Host) loop {
-	return loop{
-		host: h, awake: map[*replica]struct{}{}, peers: map[transport.Peer]*peer{}, desks: map[way]*desk{},
-		quickest: map[setKey][]transport.Peer{},
-	}
+	return loop{host: h, awake: map[*replica]struct{}{}, peers: map[transport.Peer]*peer{}, outbox: backing.NewOutbox()}
 }
 
 func (l *loop) run() {
@@ -177,6 +173,7 @@ func (l *loop) advance() {
 
 func (l *loop) tick() {
 	l.ticks++
+	l.outbox.Tick()
 	l.tickUptime()
 	l.tickDisk()
 	now := time.Now()
@@ -185,8 +182,7 @@ func (l *loop) tick() {
 	}
 	l.host.stretch.tickedAt.Store(&now)
 	l.tickPeers()
-	l.late.tick(l.ticks)
-	l.notesDue = l.notesDue || len(l.desks) > 0
+	l.late.tick(l.ticks, l.outbox.TakeNeedless())
 	l.saveCommits()
 	l.incoming = incoming{} // It keeps entries alive.
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
@@ -245,9 +246,9 @@ func (s *stage) nameSet(set quorum.Notaries) {
 
 // proposeNaming does not first ask whether the set answers.
 func (s *stage) proposeNaming(n int, set quorum.Notaries) {
-	naming, err := (&consensuspb.Naming{Format: namingFormat, Notaries: set.ToWire()}).MarshalVT()
+	naming, err := backing.EncodeNaming(set)
 	must(s.t, err)
-	s.host(n).submit(1, &proposal{kind: entryNaming, data: naming, done: func(any, error) {}})
+	s.host(n).submit(1, &proposal{kind: backing.EntryNaming, data: naming, done: func(any, error) {}})
 }
 
 func (s *stage) awaitNotaries(notaries []int, at ...int) {
@@ -287,10 +288,16 @@ func (s *stage) hurry(n int) {
 	s.t.Helper()
 	s.eventually("a majority has answered", func() (waits bool) {
 		s.inside(n, func(r *replica) {
-			b := &r.backing
-			waits = !b.backed.covers(b.due)
-			b.overdue = waits
+			waits = r.hurryIfWaiting()
 		})
 		return waits
 	})
+}
+
+func (r *replica) hurryIfWaiting() bool {
+	_, waits := r.backing.Due()
+	if waits {
+		r.backing.MarkOverdue()
+	}
+	return waits
 }

@@ -66,7 +66,7 @@ func (r *replica) decidesNothing() bool {
 	case r.leader == 0 || r.inRecovery() || r.seen.Index < r.last:
 		return true
 	case r.leads():
-		return r.host.room() != nil || r.followersAreFull() || r.backing.errand != nil && r.backing.waitedTicks > 0
+		return r.host.room() != nil || r.followersAreFull() || r.backing.Note() != nil && r.backing.WaitedTicks() > 0
 	}
 	return r.outage.told
 }

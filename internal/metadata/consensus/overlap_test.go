@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 )
 
 // countUnanswered has commands meet the notaries' syncs at every phase.
@@ -57,12 +58,12 @@ func TestCommandsAreAnsweredWhileTheVotersSyncsAreSlowToo(t *testing.T) {
 func TestNoOverlappingNoteCountsBeforeItsNotariesHaveIt(t *testing.T) {
 	onStrictStage(t, 3, 8, 1, func(s strictStage) {
 		defer s.stallANote()()
-		s.passTicks(1, overlapTicks)
+		s.passTicks(1, backing.OverlapTicks)
 		answer := s.begin(1, 1, 0)
-		s.passTicks(1, 2*overlapTicks)
+		s.passTicks(1, 2*backing.OverlapTicks)
 		s.inside(1, func(r *replica) {
-			if len(r.backing.later) != 1 || len(answer) > 0 {
-				s.t.Errorf("%d notes overlap, and %d commands are answered", len(r.backing.later), len(answer))
+			if r.backing.LaterNotes() != 1 || len(answer) > 0 {
+				s.t.Errorf("%d notes overlap, and %d commands are answered", r.backing.LaterNotes(), len(answer))
 			}
 		})
 	})

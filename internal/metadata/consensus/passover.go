@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// A promise that a replica has forgotten was counted only with backing (backing.go). So other voters have it too,
+// A promise that a replica has forgotten was counted only with backing (package backing). So other voters have it too,
 // or the notaries have a note of it, or once they have heard of this start, will never take one.
 // So a replica need not hear from a silent minority, if it takes the notaries' term, and those who answer hold what they noted.
 //
@@ -28,7 +29,8 @@ const silenceTicks = 2 * maxProbeTicks
 type passing struct {
 	// heardAt is the tick of a voter's last answer, or else of the first probe.
 	heardAt map[ReplicaID]uint64
-	errand  *errand
+	// request is its question to the notaries.
+	request *backing.Request
 	askedAt uint64
 	noted   notary.Noted
 	// The notes have been ahead of every voter since this tick, and for so long. Else both are 0.
@@ -53,7 +55,7 @@ func (r *replica) mayPassOver(missing []ReplicaID) bool {
 }
 
 func (p *passing) soundlyAnswers(notary transport.Peer) bool {
-	return p.errand.hasAgreed(notary) && !slices.Contains(p.errand.faulty, notary)
+	return p.request.HasAgreed(notary) && !p.request.IsFaulty(notary)
 }
 
 // notariesConfirm reports whether a round is complete in which nobody is silent. If too few notaries have answered, it returns the rest.
@@ -74,10 +76,10 @@ func (r *replica) notariesConfirm(witnesses []ReplicaID) (confirmed bool, awaite
 		sets = append(sets, quorum.StrictNotaries(everyNode, quorum.Silence{}, quorum.OneZone).ToWire())
 	}
 	hasNoMoreToTell := func(notary transport.Peer) bool {
-		return q.errand.hasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))
+		return q.request.HasAnswered(notary) || r.lostDisk(NewReplicaID(notary, 0))
 	}
 	if !r.askNotaries(sets, nil, hasNoMoreToTell) {
-		awaited = q.errand.notaries(func(notary transport.Peer) bool {
+		awaited = q.request.Notaries(func(notary transport.Peer) bool {
 			return notary != r.id.Peer() && !r.hasToldAll(notary, nil)
 		})
 		for _, id := range awaited {
@@ -155,7 +157,7 @@ func (r *replica) setsToAsk() [][]uint64 {
 			}
 		}
 	}
-	add(r.namingsToWire())
+	add(r.backing.NamingsToWire())
 	for _, a := range r.inquiry.answers {
 		add(a.Namings)
 	}
@@ -166,10 +168,10 @@ func (r *replica) setsToAsk() [][]uint64 {
 // The rest, but for the silent voters, get a while too, in case one of those has an old disk as well.
 func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(notary transport.Peer) bool) bool {
 	q, self := r.inquiry, r.id.Peer()
-	if q.errand == nil || q.errand.replica != r {
-		question := &consensuspb.Note{Starts: []*consensuspb.Start{notary.StartToWire(self, r.start)}}
+	if q.request == nil || q.request.Sender() != (backingView{r}) {
+		question := &consensuspb.Note{Group: r.group, Starts: []*consensuspb.Start{notary.StartToWire(self, r.start)}}
 		q.askedAt = r.host.loop.ticks
-		q.errand = r.newErrand(question, nil, func(answer *consensuspb.Note) {
+		q.request = r.host.loop.outbox.NewRequest(backingView{r}, question, nil, func(answer *consensuspb.Note) {
 			if answer.LastTerm == notary.CannotTell {
 				answer.LastTerm, answer.LastIndex = 0, 0
 			}
@@ -179,10 +181,10 @@ func (r *replica) askNotaries(sets [][]uint64, silent []ReplicaID, counts func(n
 			}
 		})
 	}
-	q.errand.sets, q.errand.relays = sets, slices.Sorted(maps.Keys(q.answers))
-	q.errand.send()
+	q.request.Sets, q.request.Relays = sets, slices.Sorted(maps.Keys(q.answers))
+	q.request.Send()
 	awaited := func(id uint64) bool {
-		return !q.errand.hasAnswered(ReplicaID(id).Peer()) && !counts(ReplicaID(id).Peer()) && r.host.loop.ticks < q.askedAt+silenceTicks &&
+		return !q.request.HasAnswered(ReplicaID(id).Peer()) && !counts(ReplicaID(id).Peer()) && r.host.loop.ticks < q.askedAt+silenceTicks &&
 			!slices.ContainsFunc(silent, func(voter ReplicaID) bool { return voter.Peer() == ReplicaID(id).Peer() })
 	}
 	// Of five voters, none of them silent, it takes three faulty disks to hide a promise. They need their notaries only to hear of a
@@ -220,7 +222,7 @@ func (r *replica) strictSetAnswers(set quorum.Notaries, silent []ReplicaID) bool
 func (r *replica) hasToldAll(peer transport.Peer, silent []ReplicaID) bool {
 	untold := func(id ReplicaID) bool { return id.Peer() == peer && (slices.Contains(silent, id) || r.left(id)) }
 	return r.lostDisk(NewReplicaID(peer, 0)) ||
-		r.inquiry.errand.hasAnswered(peer) && !slices.ContainsFunc(slices.Concat(silent, quorum.ReplicaIDs(r.members().Voters)), untold)
+		r.inquiry.request.HasAnswered(peer) && !slices.ContainsFunc(slices.Concat(silent, quorum.ReplicaIDs(r.members().Voters)), untold)
 }
 
 // newestOfThoseWhoAnswer counts only logs that could lead, and whose namings were told. If the notaries have noted more,

@@ -49,7 +49,7 @@ func TestAPausedVoterConfirmsNoReadForTheLeaderThatItsCopyHasPassedOver(t *testi
 				s.host(1).Fresh(1, func(err error) { read <- err })
 				// A last message of the copy's may still be on its way, and depose the leader before any voter has answered.
 				s.eventually("the leader hears of the copy", func() bool {
-					s.inside(1, func(r *replica) { r.backing.overdue = !r.backing.backed.covers(r.backing.due) })
+					s.inside(1, func(r *replica) { r.hurryIfWaiting() })
 					return len(read) > 0 || s.host(1).StartOf(id(2).Peer()) > notary.FirstStart
 				})
 				s.inside(1, func(*replica) {})

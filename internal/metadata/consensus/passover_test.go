@@ -116,7 +116,7 @@ func TestNotariesRefuseWhatRestsOnAStartThatHasPassedOverTheLeader(t *testing.T)
 	o.losePower()
 	o.hold()
 	s.eventually("node 1 has dropped the forgotten promise, or committed on it", func() (done bool) {
-		s.inside(1, func(r *replica) { done = r.promised(id(2)).index == 0 || r.commit > before.Commit })
+		s.inside(1, func(r *replica) { done = r.backing.Promised(id(2)).Index == 0 || r.commit > before.Commit })
 		return done
 	})
 	if s.status(1, 1).Commit > before.Commit {
@@ -277,7 +277,7 @@ func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 		late = s.await(1, 3, raftpb.MsgApp, before.Term)
 	}
 	s.eventually("node 2 has acknowledged the naming", func() (has bool) {
-		s.inside(1, func(r *replica) { has = r.promised(id(2)).index > before.Commit })
+		s.inside(1, func(r *replica) { has = r.backing.Promised(id(2)).Index > before.Commit })
 		return has
 	})
 	s.hurry(1)
@@ -293,14 +293,14 @@ func TestALeaderHearsOfAStartFromAVoterThatTakesANaming(t *testing.T) {
 	offices{former[0], next[0]}.hold()
 	s.eventually("both have noted it", func() (noted bool) {
 		s.inside(1, func(r *replica) {
-			noted = r.backing.errand.hasAgreed(id(4).Peer()) && r.backing.errand.hasAgreed(id(6).Peer())
+			noted = r.backing.Note().HasAgreed(id(4).Peer()) && r.backing.Note().HasAgreed(id(6).Peer())
 		})
 		return noted
 	})
 	s.deliver(func(l letter) bool { return l.from == 3 && l.to == 1 })
 	s.deliverLate(late)
 	s.eventually("node 3 has acknowledged it", func() (has bool) {
-		s.inside(1, func(r *replica) { has = r.promised(id(3)).index > before.Commit })
+		s.inside(1, func(r *replica) { has = r.backing.Promised(id(3)).Index > before.Commit })
 		return has
 	})
 	if s.status(1, 1).Commit > before.Commit {

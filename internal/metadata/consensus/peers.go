@@ -176,7 +176,7 @@ func (l *loop) flush() {
 	if l.unsent = held; len(held) == 0 {
 		l.outgoing.reuse()
 	}
-	l.flushNotes()
+	l.outbox.Flush(l.callNotary)
 }
 
 // post does not care whether the batch is dropped: the next heartbeat finds out what is missing.

@@ -20,7 +20,7 @@ func fetch(replicas []*replica) {
 			r.footprint.Fetch()
 			prefetch.Object(r.seen)
 			prefetch.Map(r.followers)
-			prefetch.Slice(r.backing.promises)
+			r.backing.Prefetch()
 			prefetch.Slice(r.checks.own[max(0, len(r.checks.own)-1):])
 		}
 	}

@@ -223,15 +223,15 @@ func (r *replica) ownUp(witnesses []ReplicaID) {
 	if len(voters) == 1 && r.inRecovery() {
 		_, passed = directory.Current()
 	}
-	if q.errand != nil && !r.othersAreSettled() {
-		for _, id := range q.errand.notaries(func(notary transport.Peer) bool { return !q.errand.hasAnswered(notary) }) {
+	if q.request != nil && !r.othersAreSettled() {
+		for _, id := range q.request.Notaries(func(notary transport.Peer) bool { return !q.request.HasAnswered(notary) }) {
 			passed = append(passed, id.Peer())
 		}
 	}
 	for _, peer := range passed {
 		if q.givenUp[peer] && peer != r.id.Peer() {
 			directory.DoneWithout(peer)
-			r.backing.giveUp(peer) // Its notaries may be what it lacks.
+			r.backing.GiveUp(peer) // Its notaries may be what it lacks.
 		}
 	}
 }
@@ -282,7 +282,7 @@ func (r *replica) hearProbe(m *consensuspb.Message) {
 	r.learnMembers(probe.Members)
 	answer := r.answer(from, &consensuspb.Answer{
 		Nonce: probe.Nonce, Term: r.term, LastTerm: r.lastTerm, LastIndex: r.last, Settled: r.inquiry == nil,
-		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(), Removals: r.removals(), Namings: r.namingsToWire(),
+		MayLead: r.mayLead(), Members: r.members(), Promotions: r.promotions(), Removals: r.removals(), Namings: r.backing.NamingsToWire(),
 		Upgraded: true, // 120cca21 reads it.
 	})
 	r.lend(m, answer)

@@ -186,7 +186,7 @@ func (r *replica) mayPropose() error {
 		return r.notLeader()
 	}
 	// Callers had better be refused than left in doubt.
-	if r.inOutage() && r.lacksNotaries() {
+	if r.inOutage() && r.backing.LacksNotaries() {
 		return errs.New(errs.Unavailable, "too few of the voters and notaries of group %x answer", r.group)
 	}
 	if r.last-r.seen.Index > maxUnapplied || r.lagsTooFar() {

@@ -75,8 +75,8 @@ func (h *Host) GiveUp(group uint64, gone transport.Peer) {
 			r.inquiry.givenUp[gone] = true
 			r.do(r.askAgain)
 		}
-		if r != nil && r.backing.waitedTicks > 0 {
-			r.backing.giveUp(gone)
+		if r != nil && r.backing.WaitedTicks() > 0 {
+			r.backing.GiveUp(gone)
 		}
 	})
 }
@@ -122,7 +122,7 @@ func (r *replica) takeStanding(old *replica) {
 
 func (r *replica) publishStanding(waitingFor []ReplicaID) {
 	early := r.inquiry != nil && len(waitingFor) > 0 && r.tooEarlyToTell(waitingFor)
-	behind := r.inquiry != nil && r.inquiry.errand != nil && r.newestOfThoseWhoAnswer().Before(r.inquiry.noted.Last)
+	behind := r.inquiry != nil && r.inquiry.request != nil && r.newestOfThoseWhoAnswer().Before(r.inquiry.noted.Last)
 	r.statusMu.Lock()
 	defer r.statusMu.Unlock()
 	r.status.BehindNotes = behind && (r.inRecovery() || r.silentTicks >= electionTicks)
@@ -177,7 +177,7 @@ func (r *replica) screen(m *consensuspb.Message) bool {
 	if r.inquiry != nil {
 		delete(r.inquiry.givenUp, ReplicaID(m.From).Peer())
 	}
-	r.backing.givenUp = slices.DeleteFunc(r.backing.givenUp, func(gone transport.Peer) bool { return gone == ReplicaID(m.From).Peer() })
+	r.backing.TakeBack(ReplicaID(m.From).Peer())
 	if m.Answer != nil {
 		r.borrow(m)
 		r.hearAnswer(ReplicaID(m.From), m.Answer)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/era"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -214,8 +215,8 @@ func (h *Host) replay(group uint64, machine Machine, applied *consensuspb.Applie
 func replayEntry(batch *tables.Batch, machine Machine, applied *consensuspb.Applied, e *raftpb.Entry) {
 	var err error
 	switch kind := e.GetType(); {
-	case kind == entryNaming:
-		applied.Notaries, err = readNaming(e.GetData())
+	case kind == backing.EntryNaming:
+		applied.Notaries, err = backing.ReadNaming(e.GetData())
 	case changesMembers(e):
 		_, err = (&outcome{rows: applied}).changeMembers(e)
 	case len(e.GetData()) > 0:

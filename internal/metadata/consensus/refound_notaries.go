@@ -13,7 +13,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
-// Whatever the old group decides without its survivor rests on a note (backing.go). So its notaries can say what the survivor lacks,
+// Whatever the old group decides without its survivor rests on a note (package backing). So its notaries can say what the survivor lacks,
 // and once they hold a term of a later era they back nothing more: an old majority that still runs can neither commit nor read.
 
 // fencedOut reports whether a notary's answer shows that the replica's era has ended. It then counts as no answer, so the

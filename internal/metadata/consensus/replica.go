@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -51,6 +52,7 @@ type replica struct {
 	marks    marks
 	statusMu sync.Mutex
 	status   Status
+	awaited  []ReplicaID // under statusMu: those without whom nothing is backed
 
 	// For the appliers.
 	toApply   []*raftpb.Message // under appliers.mu, as is scheduled
@@ -92,13 +94,16 @@ type replica struct {
 	health
 	backoff
 	standing
-	roster  roster
-	backing backing
-	outage  outage
+	roster       roster
+	backing      backing.Backing
+	isListedLate bool // in loop.late
+	outage       outage
 }
 
 func newReplica(h *Host, group uint64) *replica {
-	return &replica{host: h, group: group, followers: map[ReplicaID]*follower{}}
+	r := &replica{host: h, group: group, followers: map[ReplicaID]*follower{}}
+	r.backing = backing.New(backingView{r}, h.loop.outbox)
+	return r
 }
 
 // load prepares the replica, before any other goroutine knows of it.
@@ -308,7 +313,7 @@ func (r *replica) observe(ready *raft.Ready) {
 		r.term, r.commit = ready.GetTerm(), ready.GetCommit()
 	}
 	if r.role != role || r.term != term {
-		r.forgetPledges(r.last)
+		r.forgetPledges()
 	}
 	if n := len(ready.Entries); n > 0 {
 		r.last, r.lastTerm = ready.Entries[n-1].GetIndex(), ready.Entries[n-1].GetTerm()

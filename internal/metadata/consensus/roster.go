@@ -16,7 +16,6 @@ const maxChangeBytes = 4 + 8*quorum.MaxNotaries
 // "every other voter" is, when the rows may be old, and others may have applied a change that this one has not.
 type roster struct {
 	changes []change             // in the log, in order; some at the head may be applied by now
-	namings []naming             // likewise
 	told    *consensuspb.Members // the newest that came with a probe or an answer
 }
 
@@ -50,13 +49,13 @@ func (r *replica) noteChanges(entries []*raftpb.Entry) {
 		}
 	}
 	r.roster.changes = changes
-	r.noteNamings(entries)
+	r.backing.TakeEntries(entries)
 }
 
 // changing reports whether the log has a change of members or notaries that is not applied.
 func (r *replica) changing() bool {
 	changes := r.roster.changes
-	return len(r.unappliedNamings()) > 0 || len(changes) > 0 && changes[len(changes)-1].index > r.seen.Index
+	return r.backing.HasUnappliedNaming() || len(changes) > 0 && changes[len(changes)-1].index > r.seen.Index
 }
 
 // committing reports whether such a change is committed, but not yet applied.

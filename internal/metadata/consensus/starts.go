@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/twin"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
@@ -149,9 +150,9 @@ func (h *Host) learnStarts(known []*consensuspb.Start) {
 // So must all that is said during a change. A start may have passed over the leader before this replica had the entry, and
 // then the former notaries know of it but not the new. Among more than three voters the next leader may not know either.
 func (r *replica) tellsStarts(m *raftpb.Message) bool {
-	changes := func(e *raftpb.Entry) bool { return changesMembers(e) || e.GetType() == entryNaming }
+	changes := func(e *raftpb.Entry) bool { return changesMembers(e) || e.GetType() == backing.EntryNaming }
 	return len(m.GetEntries()) > 0 && (len(r.pleas) > 0 || slices.ContainsFunc(m.GetEntries(), changes)) ||
-		r.notarised() && (r.changing() || len(r.seen.Voters) > 3)
+		r.backing.HasNotaries() && (r.changing() || len(r.seen.Voters) > 3)
 }
 
 // overtake makes this the latest start. Nothing that the replicas said before may go out under the new number.

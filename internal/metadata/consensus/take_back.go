@@ -1,10 +1,6 @@
 package consensus
 
-import (
-	"slices"
-
-	"github.com/tidewater-imaging/varve/internal/base/transport"
-)
+import "github.com/tidewater-imaging/varve/internal/base/transport"
 
 // TakeBack voids the word of GiveUp, as a message from that peer would.
 func (h *Host) TakeBack(group uint64, gone transport.Peer) {
@@ -16,6 +12,6 @@ func (h *Host) TakeBack(group uint64, gone transport.Peer) {
 		if r.inquiry != nil {
 			delete(r.inquiry.givenUp, gone)
 		}
-		r.backing.givenUp = slices.DeleteFunc(r.backing.givenUp, func(peer transport.Peer) bool { return peer == gone })
+		r.backing.TakeBack(gone)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 )
@@ -27,7 +28,7 @@ func (h *Host) Vouch(group uint64, matters func(command []byte) bool) (voters []
 	voters, entries := r.unapplied()
 	for _, e := range entries {
 		switch kind := e.GetType(); {
-		case kind == entryCheckpoint, kind == entryNaming:
+		case kind == entryCheckpoint, kind == backing.EntryNaming:
 		case kind != raftpb.EntryNormal, len(e.GetData()) > 0 && matters(e.GetData()):
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
+	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables/disktest"
 )
@@ -21,7 +22,7 @@ func (s strictStage) stallANote() (resume func()) {
 		})
 	}
 	answer := s.begin(1, 1, 0)
-	if s.passTicks(1, slowNoteTicks); len(answer) > 0 {
+	if s.passTicks(1, backing.SlowNoteTicks); len(answer) > 0 {
 		s.t.Error("a command is answered without a note")
 	}
 	return func() { close(resumed); s.t.Log("the command gave", <-answer) }
