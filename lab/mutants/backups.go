@@ -57,7 +57,7 @@ func backupClauses() []clause {
 		inFile("back-up-without-a-sync", "TestWhatIsBackedUpOutlastsALossOfPower",
 			"backup/chain.go", "err = file.SyncData()", "err = nil"),
 		inFile("trust-an-inherited-backup", "TestWhatAKeeperConfirmsAfterAFailedSyncAndARestartIsOnItsDisk",
-			"backup/inherit.go", "file.WriteAt(end, from)", "file.WriteAt(nil, from)"),
+			"backup/inherit.go", "file.WriteAt(end, p.lastAt)", "file.WriteAt(nil, p.lastAt)"),
 		inFile("back-up-across-a-gap", "TestEntriesAfterAGapAndABaseThatIsNotWholeCountForNothing",
 			"backup/chain.go", " && p.after <= endOf(path)", ""),
 		inFile("back-up-an-ended-era", "TestAKeeperTakesNothingFromAnEraThatHasEnded",
