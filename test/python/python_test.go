@@ -15,7 +15,13 @@ import (
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
-func TestMain(m *testing.M) { os.Exit(harness.Main(m)) }
+// Each test is a Python process beside a shared cluster, and takes about half a core.
+const coresPerTest, maxTestsAtOnce = 1, 12
+
+func TestMain(m *testing.M) {
+	harness.LimitParallel(coresPerTest, maxTestsAtOnce)
+	os.Exit(harness.Main(m))
+}
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -63,7 +69,7 @@ func TestTheLibraryAndTheExamples(t *testing.T) {
 	t.Parallel()
 	p := install(t, harness.Start(t, harness.Options{Nodes: 4, ServeArgs: []string{"--txn-ttl", "5m"}}))
 	runs := map[string][]string{
-		"lint":   {"-m", "ruff", "check", "--no-cache", ".", "../examples", "../lab/bench", "../test/cases"},
+		"lint":   {"-m", "ruff", "check", "--no-cache", ".", "../examples", "../lab", "../test"},
 		"format": {"-m", "ruff", "format", "--check", "--no-cache", ".", "../examples", "../lab/bench", "../test/cases"},
 		"types":  {"-m", "mypy", "--cache-dir", t.TempDir()},
 	}

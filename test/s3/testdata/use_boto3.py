@@ -113,7 +113,8 @@ def presigned_urls_open_nothing_else():
     s3.put_object(**report, Body=b"private")
 
     named = {**report, "VersionId": shared, "ResponseContentDisposition": "attachment; filename=R&D"}
-    assert fetch(boto3.client("s3", config=Config(signature_version="s3v4")).generate_presigned_url("get_object", named)) == b"shared"
+    sign_v4 = boto3.client("s3", config=Config(signature_version="s3v4")).generate_presigned_url
+    assert fetch(sign_v4("get_object", named)) == b"shared"
     assert fetch(sign("get_object", {**report, "VersionId": shared})) == b"shared"
     assert fetch(sign("get_object", {**report, "ResponseContentDisposition": "attachment; filename=R&D"})) == 403
     chosen = sign("get_object", {**report, "ResponseContentDisposition": f"attachment; filename=a&versionId={shared}"})
