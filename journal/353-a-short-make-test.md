@@ -42,3 +42,8 @@ So 6,500 CPU-seconds look at no clock, and ran before the rest or among it. The 
 | installing the tools side by side | Not needed. Only `test/` uses them, so they install beside the packages' tests |
 
 With fewer than 16 cores, every stage runs in turn and at the usual priority. With under 64 GiB, all data stays on the disk.
+
+## For steadiness
+
+- **Slow syncs on purpose.** `test/faults` has a new run of 30 s in which the only fault is a slow disk.
+- **`test/python` had no bound**, and started 32 Python processes at once beside other packages' clusters. It now runs 12. Its tests add up to 1,490 s and 720 CPU-seconds.

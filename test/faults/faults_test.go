@@ -28,6 +28,7 @@ func TestOnRealProcesses(t *testing.T) {
 	}
 	for name, test := range map[string]func(*testing.T, string){
 		"a bounded run keeps every promise":      boundedRun,
+		"slow syncs break no promise":            slowSyncs,
 		"a node that ends unasked fails the run": unaskedEnd,
 		"a wait that does not end fails the run": endlessWait,
 		"lost majorities are recovered":          lostMajorities,
@@ -51,9 +52,17 @@ func load() check.Load {
 }
 
 func boundedRun(t *testing.T, binary string) {
+	mustPass(t, binary, faults.Config{For: 40 * time.Second, Load: load(), MustRepair: true})
+}
+
+// slowSyncs makes up for the other packages' clusters, whose data may lie in memory, where a sync takes no time.
+func slowSyncs(t *testing.T, binary string) {
+	mustPass(t, binary, faults.Config{For: 30 * time.Second, Load: load(), Only: []string{"slow-disk"}})
+}
+
+func mustPass(t *testing.T, binary string, config faults.Config) {
 	runs := processes.Runs{
-		Binary: binary, Nodes: 8, Keep: cmp.Or(os.Getenv("VARVE_TEST_LOGS"), filepath.Join(os.TempDir(), "varve-failures")),
-		Each: faults.Config{For: 40 * time.Second, Load: load(), MustRepair: true},
+		Binary: binary, Nodes: 8, Keep: cmp.Or(os.Getenv("VARVE_TEST_LOGS"), filepath.Join(os.TempDir(), "varve-failures")), Each: config,
 	}
 	result, kept := runs.One(t.Context(), 1)
 	if t.Log(result.Summary()); result.Err() != nil {
