@@ -11,6 +11,8 @@ func upgradeClauses() []clause {
 			"metadata/namespace/protection/asked.go", "askedDefault|askedUnknown", "askedDefault"),
 		inFile("overlook-a-raise-before-the-upgrade", "TestTheUpgradeMendsABlockWhoseSecondProtectionWasRaisedBefore",
 			"metadata/namespace/protection/asked.go", "outgrown != nil", "§ && false"),
+		inFile("keep-an-outdated-base", "TestABaseFromBeforeARiseIsReplacedThoughTheNamespaceIsIdle", "backup/base.go", "c.held.BaseIndex < leastBase", "§ && false"),
+		inFile("finish-past-a-backup", "TestWhatAFinishWaitsFor", "fleet/admin/upgrade_finish.go", "h.bases[node] < risenIndex", "false"),
 		inCluster("open-a-directory-of-level-1", "TestADirectoryBelowLevel2IsRefusedAndLeftAsItIs",
 			"node/levels.go", "max(recorded, saved.Level()) < level.Oldest", "§ && false"),
 		inCluster("go-back-after-the-finish", "TestADirectoryOfAnotherFormatIsRefusedAndLeftAsItIs",
