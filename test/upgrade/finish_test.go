@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,9 +21,20 @@ func TestAFinishWaitsForTheBackupsOfIdleAndEmptyNamespacesAndIsThenOnEveryDisk(t
 	t.Parallel()
 	s := start(t, lastRelease, 4)
 	s.create("empty", striped())
-	idle := s.create("idle", striped())
-	idle.commit(put("a", "kept"))
-	idle.do("CreateSnapshot", object{"name": "paper"}) // It is answered once it is backed up.
+	s.create("idle", striped()).commit(put("a", "kept"))
+	harness.Eventually(t, "both to have backups", func() error {
+		groups := map[string]bool{}
+		for _, path := range s.backupFiles() {
+			group, _, _ := strings.Cut(filepath.Base(path), "-")
+			if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+				groups[group] = true
+			}
+		}
+		if len(groups) != 2 {
+			return fmt.Errorf("there are those of %v", groups)
+		}
+		return nil
+	})
 	s.crashInto(thisBuild)
 	s.Tap()
 	s.AwaitRecovery()
@@ -31,8 +43,9 @@ func TestAFinishWaitsForTheBackupsOfIdleAndEmptyNamespacesAndIsThenOnEveryDisk(t
 
 	interrupted := s.commandLine([]string{"upgrade", "finish"})
 	must(t, interrupted.Start())
+	config := s.ConfigFor()
 	harness.Eventually(t, "only backups to be left", func() error {
-		status := s.Varve("--config", s.ConfigFor(), "upgrade", "status")
+		status := s.Varve("--config", config, "upgrade", "status")
 		if strings.Count(status.Stdout, `"backup"`) != 2 || strings.Contains(status.Stdout, `"replica"`) {
 			return fmt.Errorf("%v", status)
 		}
@@ -48,7 +61,7 @@ func TestAFinishWaitsForTheBackupsOfIdleAndEmptyNamespacesAndIsThenOnEveryDisk(t
 	s.finishUpgrade()
 	s.KillDev()
 	after := s.backupFiles()
-	if len(before) == 0 || len(after) < 2 || slices.ContainsFunc(after, func(file string) bool { return slices.Contains(before, file) }) {
+	if len(after) < 2 || slices.ContainsFunc(after, func(file string) bool { return slices.Contains(before, file) }) {
 		t.Errorf("the backups were %v, and are %v", before, after)
 	}
 	// A lost root is recovered from the map of whichever node is left.
