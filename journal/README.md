@@ -14,6 +14,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | The namespace's log gates every pack, and gives the proof for erasing it. | [2](02-how-others-gate-and-collect.md), [9](09-the-gate.md) |
 | An answer is true, or says that it does not know. | [10](10-true-answers.md) |
 | A node's groups share one log file and one sync. | [4](04-many-groups-one-log.md) |
+| The namespace's state machine is made of small parts. | [345](345-splitting-the-namespace.md) |
 | A few watchers judge each node, and pass the map on. | [7](07-members-and-the-map.md) |
 
 ## Commits and history
@@ -78,6 +79,7 @@ This index has the main decisions that stand. The other entries are refinements,
 | --- | --- |
 | What an entry does goes by its log's level, and never by the build. | [93](93-the-level.md) |
 | Upgrades roll, and are tested on the real releases. | [272](272-rolling-upgrades.md), [115](115-testing-upgrades-on-real-releases.md) |
+| A build serves two levels, and a finish proves that the older rules are unused. | [344](344-opening-level-3.md), [349](349-older-clusters-and-notary-sets-go.md), [350](350-a-finish-that-proves-the-old-rules-unused.md) |
 
 ## Tests and documents
 
