@@ -12,3 +12,7 @@ Still refused are a subresource of S3's that is not served, a parameter with no 
 **What else was weighed.** To allow `metadata` alone would leave the next tool's extension, and browsers' cache breakers, refused. To pass over everything would answer `GET ?lifecycle` with a listing.
 
 **Test.** `TestOtherToolsWorkOnFilesFromANativeDoor/minio`, and the refusals in `whatIsNotSupportedIsRefused`.
+
+**That fix was half of it.** A tester (a model) ran the real mc from a bucket to a folder, and it still copied nothing. With `--preserve` it sends `X-Amz-Tagging-Directive: ACCESS` with each read, which asks MinIO for the tags. No object has any here, so that value is now taken, and the same test sends it.
+
+The fix had also let `GET /a?VersionId=v1` return the newest version. A parameter that differs from a known one only by case, hyphens or underscores is refused again.

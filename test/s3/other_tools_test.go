@@ -74,7 +74,7 @@ func theCRTReadsAnEmptyFile(l *lab) {
 	wantTree(l.T, l.back, map[string][]byte{"_SUCCESS": {}, "part-0": []byte("rows")})
 }
 
-// This is the listing of `mc mirror --preserve`.
+// These are the listing and the read of `mc mirror --preserve`.
 func minioListsWithMetadata(l *lab) {
 	l.publish(client.Put("a", client.Bytes(nil)))
 	config := l.cluster.Config()
@@ -88,4 +88,10 @@ func minioListsWithMetadata(l *lab) {
 	if len(keys) != 1 || keys[0] != "a" {
 		l.Errorf("it lists %q", keys)
 	}
+
+	var withTags minio.GetObjectOptions
+	withTags.Set("X-Amz-Tagging-Directive", "ACCESS")
+	body, _, _, err := minio.Core{Client: s3}.GetObject(l.Context(), l.bucket, "a", withTags)
+	must(l.T, err)
+	must(l.T, body.Close())
 }

@@ -183,6 +183,7 @@ func whatIsNotSupportedIsRefused(u user, c *harness.Cluster) {
 	for _, line := range []string{
 		"PUT /a?acl", "PUT ?acl", "PUT /a?tagging", "PUT /a?retention", "PUT /a?legal-hold", "POST /a?restore", "POST /a?select", "DELETE /a?tagging",
 		"PUT ?policy", "PUT ?lifecycle", "PUT ?cors", "PUT ?encryption", "GET ?website", "GET ?policy=true", "GET ?unheard-of", "GET ?versionId=v1", "PUT /a?append=true",
+		"GET /a?VersionId=v1", "GET /a?version-id=v1", "GET ?list-type=2&startAfter=a",
 		"DELETE ?policy", "POST ", "OPTIONS /a", "PATCH /a",
 	} {
 		u.want("NotImplemented", strings.Replace(line, " ", " /unsupported", 1), nil)

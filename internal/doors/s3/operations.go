@@ -35,6 +35,14 @@ func (op *operation) takes(parameter string) bool {
 	return parameter == op.selector || slices.Contains(op.parameters, parameter)
 }
 
+// resembles reports whether a parameter is one of the operation's, however its case and hyphens are spelt.
+func (op *operation) resembles(parameter string) bool {
+	plain := func(name string) string { return strings.ReplaceAll(strings.ReplaceAll(name, "-", ""), "_", "") }
+	given := plain(parameter)
+	same := func(name string) bool { return strings.EqualFold(plain(name), given) }
+	return same(op.selector) || slices.ContainsFunc(op.parameters, same)
+}
+
 // publishes reports whether the operation writes or deletes objects or parts.
 func (op *operation) publishes() bool {
 	switch op.method {
@@ -94,7 +102,7 @@ func supportedHeaders() map[string][]string {
 		"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
 		"X-Amz-Storage-Class":              {"STANDARD"},
 		"X-Amz-Tagging":                    {""},
-		"X-Amz-Tagging-Directive":          {"COPY", "REPLACE"},
+		"X-Amz-Tagging-Directive":          {"COPY", "REPLACE", "ACCESS"}, // By the last, mc asks a read for tags, of which there are none.
 	}
 	for _, name := range strings.Fields(`Api-Version Bypass-Governance-Retention Content-Sha256 Date Decoded-Content-Length
 		Copy-Source Copy-Source-Range Copy-Source-If-Match Copy-Source-If-None-Match Copy-Source-If-Modified-Since
@@ -134,6 +142,7 @@ const otherSubresources = ` abac accelerate analytics cors encryption intelligen
 // passesOver reports whether a parameter that the operation does not take is one that S3 ignores too. Those that begin with x- are for
 // logs: SDKs name the operation in x-id. A read also drops any that S3 gives no meaning, such as minio-go's metadata=true.
 // One with no value is spelt as a subresource is, and to answer it with a listing or an object would be to answer another question.
+// So it would be for a misspelt one: VersionId=v1 must not read the newest version.
 func (r *request) passesOver(parameter string) bool {
 	if strings.HasPrefix(parameter, "x-") {
 		return true // Any x-amz- has become a header by now.
@@ -141,7 +150,7 @@ func (r *request) passesOver(parameter string) bool {
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	hasMeaning := r.query.Get(parameter) == "" || strings.HasPrefix(parameter, overridePrefix) ||
 		slices.Contains(strings.Fields(otherSubresources), parameter) ||
-		slices.ContainsFunc(r.operations, func(other operation) bool { return other.takes(parameter) })
+		slices.ContainsFunc(r.operations, func(other operation) bool { return other.resembles(parameter) })
 	return reads && !hasMeaning
 }
 
