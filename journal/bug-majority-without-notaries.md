@@ -15,3 +15,5 @@ Its snapshots and numbered versions read, and `status` says `GROUP_WAITING`.
 
 A checker (a model) who had not written this read it against the test. The wait is the price of losing nothing, so it is now in the guarantees, and no longer listed as a bug.
 `TestAMajorityThatIsCutOffFromItsNotariesWaitsUntilTheCutEnds` replaces the script, with the same cut of twelve nodes: both sides are `unavailable`, `status` says `GROUP_WAITING`, and after the cut the next commit has the next number.
+
+A second checker (a model) found that the test tried only reads behind the cut, where the script had also tried a commit. It now sees that no commit is acknowledged there either.

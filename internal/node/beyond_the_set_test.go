@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -39,8 +40,21 @@ func TestAMajorityThatIsCutOffFromItsNotariesWaitsUntilTheCutEnds(t *testing.T) 
 	o.expectUnavailable(o.voters[0], "", waitsLong)
 	o.awaitWaiting(o.voters[0])
 	o.expectUnavailable(o.voters[2], "", time.Second)
+	o.expectNoCommit(o.voters[0])
 	o.heal()
 	o.commit(o.voters[0])
+}
+
+// expectNoCommit sends what the next call of commit will, so that makes one version whatever becomes of this.
+func (o *outage) expectNoCommit(via string) {
+	o.t.Helper()
+	ctx, cancel := context.WithTimeout(o.t.Context(), waitsLong)
+	defer cancel()
+	empty := []client.Change{client.Put(fmt.Sprint(o.head+1), client.Bytes(nil))} // It needs no store.
+	_, err := o.client(o.nodes[via]).Publish(ctx, "tiles", empty, client.PublishOptions{Key: fmt.Sprint(o.head)})
+	if code := client.Code(err); code != client.Unavailable && code != client.Unknown {
+		o.t.Fatalf("a commit through %s gives %v", via, err)
+	}
 }
 
 // Two old disks could be all that they hear, and a snapshot that was removed must not read.
