@@ -16,3 +16,6 @@ A finished mirror is only sent bytes that it has lost, and takes those under any
 **Cost.** A mirror into a smaller cluster needs a flag, in each run until it is finished. The refusal leaves an unfinished mirror, with the versions before that file.
 
 **Test.** `TestAMirrorStoresNoFileUnderLessProtectionUnlessAFlagChoseThat`.
+
+**Any flag counted as consent.** A tester (a model) mirrored a namespace of five copies with `--copies 5`. That leaves the mirror at `auto`, whose large files rest in 6+3, so they survived three losses for four, and the command succeeded.
+Now `--copies` is consent only for a block that will rest in copies, and `--stripe` for one in a stripe. `--protection` covers both. `TestACountOfCopiesIsNoConsentToAWeakerStripeInAMirror` shows it.

@@ -72,6 +72,20 @@ func wasChosen(asked client.Settings, mirror *pb.Settings) bool {
 	return namesProtection(asked) && sameKind && sameCopies && sameStripe
 }
 
+// speaksOf reports whether the command's flags are about the scheme that a block will rest in. Somebody who asks for five copies
+// has not agreed to a stripe that survives three losses.
+func speaksOf(asked client.Settings, mirror *pb.Settings, chosen string, b *pb.Block) bool {
+	isRecoded := chosen == "" && block.Recodes(mirror)
+	restsInStripe := isRecoded || block.SchemeFor(mirror, chosen, int(b.Size)).GetData() > 1
+	switch {
+	case asked.Protection != "":
+		return true
+	case restsInStripe:
+		return asked.Stripe != client.Stripe{}
+	}
+	return asked.Copies != 0
+}
+
 // unmatched returns a scheme that a file may choose at the source, and that the mirror has no equal of, or "".
 func (p *protections) unmatched() string {
 	for _, scheme := range []*block.Scheme{p.source.GetCopies(), p.source.GetStripe()} {
@@ -109,14 +123,15 @@ func (p *protections) commitChose(had *block.Scheme, b *pb.Block) bool {
 
 // byProtection sorts out the pieces that need another than the default. It fails before any is stored under less than it had.
 func (sh *shipper) byProtection(parcel []*piece) (map[string][]*piece, error) {
-	// A finished mirror is only sent what it has lost, and any protection is better than that.
-	mayBeWeaker := sh.finished || wasChosen(sh.Create.Settings, sh.protections.mirror)
+	asked, mirror := sh.Create.Settings, sh.protections.mirror
 	sorted := map[string][]*piece{}
 	for _, p := range parcel {
 		chosen, weaker := sh.protections.match(p.block)
+		// A finished mirror is only sent what it has lost, and any protection is better than that.
+		mayBeWeaker := sh.finished || wasChosen(asked, mirror) && speaksOf(asked, mirror, chosen, p.block)
 		if weaker && !mayBeWeaker {
 			return nil, errs.New(errs.Invalid, "%q is kept as %s at the source, and the mirror has nothing as strong; raise its protection with `varve ns set %s`, "+
-				"or give --protection %s to accept what it has", p.file.Path, p.block.Protection, sh.Name, sh.protections.mirror.GetProtection())
+				"or give --protection %s to accept what it has", p.file.Path, p.block.Protection, sh.Name, mirror.GetProtection())
 		}
 		if weaker {
 			sh.protections.weaker.Store(true)

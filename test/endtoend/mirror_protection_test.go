@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidewater-imaging/varve/client"
+	"github.com/tidewater-imaging/varve/internal/base/block"
 	"github.com/tidewater-imaging/varve/test/harness"
 )
 
@@ -68,4 +69,23 @@ func TestAMirrorStoresNoFileUnderLessProtectionUnlessAFlagChoseThat(t *testing.T
 			t.Errorf("the mirror %s says %s", name, told)
 		}
 	}
+}
+
+// That flag alone leaves the mirror at auto, which puts large files into the default stripe.
+func TestACountOfCopiesIsNoConsentToAWeakerStripeInAMirror(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 9})
+	c.Varve("ns", "create", "tiles", "--protection", "replicated", "--copies", "5").OK(t)
+	put := []client.Change{client.Put("scan", client.Bytes(make([]byte, block.LargeBytes)))}
+	_, err := c.Client().Publish(t.Context(), "tiles", put, client.PublishOptions{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	create := []string{"mirror", "create", "moved", "--from", c.ConfigFile(), "--source", "tiles", "--once"}
+	result := c.Varve(append(create, "--copies", "5")...)
+	if !strings.Contains(result.String(), "nothing as strong") {
+		t.Fatalf("the mirror says %s", result)
+	}
+	result.Fails(t, "invalid")
+	c.Varve(append(create, "--stripe", "6+3")...).OK(t)
 }
