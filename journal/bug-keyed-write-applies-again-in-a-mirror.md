@@ -40,3 +40,14 @@ The refusal is back, since what it cost has gone. This build runs only at level 
 
 **Tests.** `TestNoMirrorIsMadeFromOrIntoAClusterBelowLevelTwo`, `TestACommandThatBringsNoIdempotencyKeysCannotFinishAMirror` and `TestARepeatFailsForAMirrorThatAnOlderCommandFinishedWithoutIdempotencyKeys`, each with the real releases.
 `TestMirrorsGoFromAndIntoTheLastReleaseByEitherCommand` shows what still works.
+
+## An unfinished source needs `--force`
+
+A tester (a model) showed that this still left a wrong answer between clusters of this build, with nothing forced. A mirror gets its keys last. So a job that had made version 1 at the original made a second version in a mirror of an unfinished mirror, and the only warning was a note.
+
+Every run that would fill a mirror from such a source is now refused without `--force`, before it takes a place. A repeat on a finished mirror only compares, and needs none.
+A finished source that may lack keys still gets just the note: it was forced or made by an older command, and its mirror answers a repeat as it does itself.
+
+To bring each version's keys with it would spare the flag. But an unfinished mirror also lacks the names of removed snapshots and the ended branches, which belong to no version.
+
+**Test.** `TestAMirrorOfAnUnfinishedMirrorNeedsForce`.

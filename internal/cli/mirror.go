@@ -39,7 +39,7 @@ func (a *app) mirrorCreateCommand() *cobra.Command {
 	flags.StringVar(&from, "from", "", "`CONFIG` file of the other cluster, with an access key that may read")
 	flags.BoolVar(&once, "once", false, "end when it is level with the source, and leave it writable")
 	flags.StringVar(&options.Source, "source", "", "the `NAME` that it has there, if that is another")
-	flags.BoolVar(&options.Force, "force", false, "make it even though only chance keeps its version numbers from another mirror's")
+	flags.BoolVar(&options.Force, "force", false, "make it even though only chance keeps its version numbers from another mirror's, or its source is an unfinished mirror")
 	flags.StringVar(&create.Protection, "protection", "", "auto, replicated or erasure (default: as at the source)")
 	flags.Var(valueFlag("N", &create.Copies, positive[uint32](parseNumber)), "copies", "as for ns create")
 	flags.Var(valueFlag("D+P", &create.Stripe, parseStripe), "stripe", "as for ns create")

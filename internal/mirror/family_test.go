@@ -50,9 +50,20 @@ func TestAMirrorSaysIfAnyBeforeItLacksKeys(t *testing.T) {
 			to.leaveUnfinished(sites[i])
 			continue
 		}
-		wantKeysNote(t, to.bring(sites[i]), i > 2)
+		if i == 3 {
+			wantKeysNote(t, to.bringByForce(sites[i]), true)
+		} else {
+			wantKeysNote(t, to.bring(sites[i]), i > 2)
+		}
 		wantKeysNote(t, to.bring(sites[i]), i > 2)
 	}
+}
+
+func (s site) bringByForce(from site) mirror.Report {
+	s.t.Helper()
+	report, err := mirror.Once(s.t.Context(), mirror.Options{From: from.Client, To: s.Client, Source: "tiles", Name: "tiles", Force: true})
+	must(s.t, err)
+	return report
 }
 
 // leaveUnfinished brings a source that has one version.
@@ -69,7 +80,7 @@ func TestABranchThatNeedsItsIDInAMirrorNeedsItInTheNext(t *testing.T) {
 	sites[3].create()
 	sites[3].commit(put("a", "1"))
 	sites[0].leaveUnfinished(sites[3])
-	sites[1].bring(sites[0])
+	sites[1].bringByForce(sites[0])
 	sites[1].branch("nightly", put("a", "another job's"))
 	sites[2].bring(sites[1])
 	for _, s := range sites[1:3] {

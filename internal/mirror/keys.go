@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tidewater-imaging/varve/internal/base/errs"
 	pb "github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -22,6 +23,12 @@ func (j *job) bringKeys(ctx context.Context, source *pb.Namespace, head uint64) 
 	mark := &pb.UsedKeys{Listed: []*pb.UsedKey{{Sha256: markOfAllKeys(j.mirror.id), Version: head}}}
 	_, err := j.apply(ctx, &pb.ImportRequest{Step: &pb.ImportRequest_UsedKeys{UsedKeys: mark}})
 	return err
+}
+
+// errUnfinishedSource is given because a mirror gets its keys last. Until then it has versions without theirs, and so would its own mirror.
+func errUnfinishedSource() error {
+	return errs.New(errs.Conflict, "the source is itself a mirror that is not finished; nothing was applied. Finish it first, or mirror its own source. "+
+		"If that is gone, --force takes what it has, but a job that is repeated here may then commit again, and a removed snapshot's name be given again")
 }
 
 // markOfAllKeys is listed among the keys of a mirror that has got them all. It is no key's digest, since no UTF-8 has that first byte.

@@ -40,3 +40,32 @@ func TestKeyedWritesAreReplayedInAMirrorAndInItsMirror(t *testing.T) {
 		to.wantClean()
 	}
 }
+
+// The idempotency keys come last, so an unfinished mirror has versions without theirs.
+func TestAMirrorOfAnUnfinishedMirrorNeedsForce(t *testing.T) {
+	t.Parallel()
+	sites := newSites(t, 3)
+	original, unfinished, to := sites[0], sites[1], sites[2]
+	job := func(s site) (client.Outcome, error) {
+		return s.Publish(t.Context(), "tiles", []client.Change{put("a", "1")}, client.PublishOptions{Key: "job"})
+	}
+	original.create()
+	original.must(job(original))
+	unfinished.leaveUnfinished(original)
+
+	_, err := once(t.Context(), unfinished, to)
+	if err == nil {
+		again, err := job(to)
+		t.Fatalf("the mirror is made, and the job's repeat there gives %+v, %v", again, err)
+	}
+	wantError(t, err, client.Conflict, "--force")
+	_, err = to.GetNamespace(t.Context(), "tiles")
+	wantError(t, err, client.NotFound, "")
+
+	unfinished.bring(original)
+	to.bring(unfinished)
+	again, err := job(to)
+	if err != nil || !again.Replayed {
+		t.Errorf("once the source is finished, the job's repeat gives %+v, %v", again, err)
+	}
+}

@@ -33,7 +33,8 @@ type Options struct {
 	Where string
 	// Create shapes the mirror if it is new. Unless it says something of protection, that is the source's.
 	Create client.CreateOptions
-	// Force makes a mirror even if only chance keeps its version numbers from those of another (place.go).
+	// Force makes a mirror even if only chance keeps its version numbers from those of another (place.go),
+	// or its source is an unfinished mirror (keys.go).
 	Force bool
 	// Begun, if set, is called once there is a mirror to go on with.
 	Begun func()
@@ -128,7 +129,12 @@ func (j *job) open(ctx context.Context) (mirror *pb.Namespace, _ error) {
 		return nil, err
 	}
 	mirror, err = j.mirror.describe(ctx)
-	if errs.Is(err, errs.NotFound) {
+	isNew := errs.Is(err, errs.NotFound)
+	willFill := isNew || mirror.GetMirror() != nil
+	if willFill && j.sourceIsUnfinished && !j.Force {
+		return nil, errUnfinishedSource()
+	}
+	if isNew {
 		if err := j.create(ctx, source); err != nil {
 			return nil, err
 		}

@@ -36,7 +36,7 @@ func TestEveryNameRestsInTheMirrorsOfASourceThatDoesNotTellItsEndedBranches(t *t
 	from.branch("nightly", put("a", "2"))
 	must(t, from.Transaction("tiles", "nightly").Abort(t.Context()))
 	sites[1].leaveUnfinished(from)
-	wantKeysNote(t, sites[2].bring(sites[1]), true)
+	wantKeysNote(t, sites[2].bringByForce(sites[1]), true)
 	wantKeysNote(t, sites[3].bring(sites[2]), true)
 	for _, s := range sites[2:] {
 		wantError(t, s.repeatRemoval(), client.Invalid, "--branch-id")
