@@ -57,21 +57,28 @@ func (s *site) foundWithLaggard(snapshot string) laggard {
 	l.near, err = client.New(client.Config{Endpoints: []string{l.follower.Advertise}, Transport: s.transport(), RetryBudget: time.Millisecond})
 	must(t, err)
 	t.Cleanup(l.near.Close)
-	// Without its fellows a follower may not have heard of the last commit. Alone with the leader it must have.
+	l.reachFollower()
+	return l
+}
+
+// reachFollower has it apply all that there is. It may not have heard of the last commit, but alone with the leader it must have.
+func (l laggard) reachFollower() {
+	ctx, nodes := l.t.Context(), append([]*process{l.follower}, l.rest...)
+	ns, err := l.far.GetNamespace(ctx, "tiles")
+	must(l.t, err)
 	for _, p := range l.fellows {
 		if p.Name != ns.Leader {
 			l.cut(p, without(nodes, p))
 		}
 	}
 	for range 3 {
-		s.await("an entry commits", func() bool {
+		l.await("an entry commits", func() bool {
 			_, err := l.far.Begin(ctx, "tiles", client.BeginOptions{ReadOnly: true, TTL: time.Second})
 			return err == nil
 		})
 	}
-	s.heal()
-	s.awaitSettled(nodes)
-	return l
+	l.heal()
+	l.awaitSettled(nodes)
 }
 
 func (l laggard) put(path string) {

@@ -55,6 +55,25 @@ func TestARemovedSnapshotIsGoneAtAReplicaThatIsCutOffOnceTheRemovalIsAcknowledge
 	}
 }
 
+// The follower has neither the entry nor the news, and its fellows stop before it is back.
+func TestTheLastReplicaServesAllButTheSnapshotWhoseRemovalItHasMissed(t *testing.T) {
+	l, ctx := newLaggardReplacedAfter(t, "draft", time.Hour), t.Context()
+	_, err := l.far.CreateSnapshot(ctx, "tiles", "", "paper")
+	must(t, err)
+	l.reachFollower()
+	l.cut(l.follower, l.rest)
+	l.wantUnheard("draft", func(c *client.Client) error { return c.DeleteSnapshot(ctx, "tiles", "draft") })
+	for _, p := range l.fellows {
+		must(t, p.stop())
+	}
+	l.heal()
+	for ref, want := range map[string]string{"paper": "old", "v1": "old", "draft": client.NotFound} {
+		if got := l.answer(ctx, ref); got != want {
+			t.Errorf("%s gave %q", ref, got)
+		}
+	}
+}
+
 func TestRemovingASnapshotThatWasNeverMadeDoesNotHideALaterOne(t *testing.T) {
 	l, ctx := newLaggard(t, ""), t.Context()
 	if err := l.far.DeleteSnapshot(ctx, "tiles", "draft"); client.Code(err) != client.NotFound {

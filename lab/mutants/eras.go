@@ -30,7 +30,7 @@ func eraClauses() []clause {
 		inCluster("recover-beside-the-unfenced", "TestReplicasThatRunOnBehindACutAcknowledgeNothingAfterAnUnforcedRecovery",
 			"fleet/salvage/unfenced.go", "if force ||", "if true || force ||"),
 		inCluster("read-in-recovery-past-a-removal", "TestTwoOldVotersThatWaitReadNoSnapshotThatWasRemoved",
-			"metadata/host/alone.go", "status.Applied >= lastRemoval", "status.Applied > 0"),
+			"metadata/host/alone.go", "range missed {", "range missed[:0] {"),
 		inCluster("trust-a-survivor-of-an-earlier-era", "TestAReplicaDoesNotSayThatNothingIsLostThoughItsNotariesHaveMissedTheSameEra",
 			"metadata/host/eras.go", "OnlyCommitted: outlived", "OnlyCommitted: outlived && false").
 			and("metadata/consensus/refound_notaries.go", "loss.None = proved && ", "loss.None = (proved || true) && "),
@@ -62,12 +62,17 @@ func eraClauses() []clause {
 // lapseClauses bound what a node serves while it is cut off.
 func lapseClauses() []clause {
 	const keys = "TestAGatewayOpensNoNamespaceAfterAnHourWithoutTheRootOrARestart"
-	const removal = "TestAReadThatComesAfterARemovalIsNotConfirmedByARoundFromBefore"
 	return []clause{
 		inFile("trust-a-map-for-ever", keys, "doors/access/lapse.go", "trust.HasLapsed(*heard, n.trustFor)", "false"),
 		inFile("trust-a-map-after-a-restart", keys, "doors/access/lapse.go", "heard == nil || ", "heard != nil && "),
-		inFile("serve-alone-unconfirmed", "TestAReplicaServesAloneOnlyWhileMostMachinesAnswer", "metadata/host/alone.go", "return known && ", "return (known || true) && "),
-		inFile("serve-alone-behind-a-removal", removal, "metadata/host/alone.go", "status.Applied >= lastRemoval", "status.Applied >= 0*lastRemoval"),
-		inFile("confirm-by-an-earlier-round", removal, "metadata/host/alone.go", "for _, c := range reads {", "for _, c := range append(reads, s.unconfirmed.take(group)...) {"),
+		inFile("serve-alone-unconfirmed", "TestAReplicaServesAloneOnlyWhileMostMachinesAnswer", "metadata/host/alone.go", "\treturn known\n", "\treturn known || true\n"),
+		without("serve-alone-behind-a-removal", "TestARemovalThatIsRecordedOutlastsTwoOldNotaries",
+			"notary/removals.go", " || lastUnnamedRemoval(note) > asker.Applied", ""),
+		inPart("forget-a-name-and-its-index", "TestANotaryNamesEachRemovalOrElseOwnsUpToItsIndex",
+			"notary/removals.go", "max(r.unnamed, r.named[0].Index)", "r.unnamed"),
+		inCluster("record-no-name", "TestTheLastReplicaServesAllButTheSnapshotWhoseRemovalItHasMissed",
+			"metadata/route/record_removal.go", "m.ClusterLevel() < level.Three", "m.ClusterLevel() <= level.Newest"),
+		inFile("confirm-by-an-earlier-round", "TestAReadThatComesAfterARemovalIsNotConfirmedByARoundFromBefore",
+			"metadata/host/alone.go", "for _, c := range reads {", "for _, c := range append(reads, s.unconfirmed.take(group)...) {"),
 	}
 }

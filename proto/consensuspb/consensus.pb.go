@@ -848,9 +848,12 @@ type Note struct {
 	// Only in the file, in place of `sets`: an earlier note's group, which has the same.
 	SetsOf uint64 `protobuf:"fixed64,10,opt,name=sets_of,json=setsOf,proto3" json:"sets_of,omitempty"`
 	// From a notary to a restarted voter: its disk has recorded level 2, so a set of level 1 may have been replaced without a note.
-	Upgraded      bool `protobuf:"varint,11,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Upgraded bool `protobuf:"varint,11,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	// Never in the file: the latest removals that `removed` covers. If there are any, no other lies after the entry `removed_unnamed`.
+	RemovedNamed   []*Removal `protobuf:"bytes,60,rep,name=removed_named,json=removedNamed,proto3" json:"removed_named,omitempty"`
+	RemovedUnnamed uint64     `protobuf:"varint,61,opt,name=removed_unnamed,json=removedUnnamed,proto3" json:"removed_unnamed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Note) Reset() {
@@ -960,6 +963,73 @@ func (x *Note) GetUpgraded() bool {
 	return false
 }
 
+func (x *Note) GetRemovedNamed() []*Removal {
+	if x != nil {
+		return x.RemovedNamed
+	}
+	return nil
+}
+
+func (x *Note) GetRemovedUnnamed() uint64 {
+	if x != nil {
+		return x.RemovedUnnamed
+	}
+	return 0
+}
+
+// Removal says that a snapshot was removed, in an entry up to `index`.
+type Removal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Removal) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *Removal) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Sets are those of which a group's next decision needs one at least.
 type Sets struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -970,7 +1040,7 @@ type Sets struct {
 
 func (x *Sets) Reset() {
 	*x = Sets{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1052,7 @@ func (x *Sets) String() string {
 func (*Sets) ProtoMessage() {}
 
 func (x *Sets) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1065,7 @@ func (x *Sets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sets.ProtoReflect.Descriptor instead.
 func (*Sets) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Sets) GetSets() []*Naming {
@@ -1023,7 +1093,7 @@ type Notes struct {
 
 func (x *Notes) Reset() {
 	*x = Notes{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1105,7 @@ func (x *Notes) String() string {
 func (*Notes) ProtoMessage() {}
 
 func (x *Notes) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1118,7 @@ func (x *Notes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notes.ProtoReflect.Descriptor instead.
 func (*Notes) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Notes) GetNotes() []*Note {
@@ -1099,7 +1169,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1181,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1194,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Members) GetIndex() uint64 {
@@ -1167,7 +1237,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1249,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1262,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -1237,7 +1307,7 @@ type Applied struct {
 
 func (x *Applied) Reset() {
 	*x = Applied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1319,7 @@ func (x *Applied) String() string {
 func (*Applied) ProtoMessage() {}
 
 func (x *Applied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1332,7 @@ func (x *Applied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Applied.ProtoReflect.Descriptor instead.
 func (*Applied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Applied) GetReplica() uint64 {
@@ -1337,7 +1407,7 @@ type Paired struct {
 
 func (x *Paired) Reset() {
 	*x = Paired{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1419,7 @@ func (x *Paired) String() string {
 func (*Paired) ProtoMessage() {}
 
 func (x *Paired) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1432,7 @@ func (x *Paired) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paired.ProtoReflect.Descriptor instead.
 func (*Paired) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 // Disputed is the row that says that a replica differs from another, and that no majority has settled it.
@@ -1374,7 +1444,7 @@ type Disputed struct {
 
 func (x *Disputed) Reset() {
 	*x = Disputed{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1456,7 @@ func (x *Disputed) String() string {
 func (*Disputed) ProtoMessage() {}
 
 func (x *Disputed) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1469,7 @@ func (x *Disputed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disputed.ProtoReflect.Descriptor instead.
 func (*Disputed) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 // Copied is the row that says that a replica's rows came in a snapshot, and that no independent majority has agreed with them since.
@@ -1413,7 +1483,7 @@ type Copied struct {
 
 func (x *Copied) Reset() {
 	*x = Copied{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1495,7 @@ func (x *Copied) String() string {
 func (*Copied) ProtoMessage() {}
 
 func (x *Copied) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1508,7 @@ func (x *Copied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copied.ProtoReflect.Descriptor instead.
 func (*Copied) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Copied) GetOrigin() uint64 {
@@ -1463,7 +1533,7 @@ type DigestQuery struct {
 
 func (x *DigestQuery) Reset() {
 	*x = DigestQuery{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1545,7 @@ func (x *DigestQuery) String() string {
 func (*DigestQuery) ProtoMessage() {}
 
 func (x *DigestQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[17]
+	mi := &file_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1558,7 @@ func (x *DigestQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestQuery.ProtoReflect.Descriptor instead.
 func (*DigestQuery) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DigestQuery) GetFormat() uint32 {
@@ -1543,7 +1613,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1625,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[18]
+	mi := &file_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1638,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Digest) GetSum() []byte {
@@ -1624,7 +1694,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1706,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1719,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotHeader) GetFormat() uint32 {
@@ -1706,7 +1776,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1788,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1801,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotChunk) GetKeys() [][]byte {
@@ -1769,7 +1839,7 @@ type SegmentHeader struct {
 
 func (x *SegmentHeader) Reset() {
 	*x = SegmentHeader{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1851,7 @@ func (x *SegmentHeader) String() string {
 func (*SegmentHeader) ProtoMessage() {}
 
 func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1864,7 @@ func (x *SegmentHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentHeader.ProtoReflect.Descriptor instead.
 func (*SegmentHeader) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SegmentHeader) GetNumber() uint64 {
@@ -1844,7 +1914,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_consensuspb_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1926,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_consensuspb_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1939,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
+	return file_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaState) GetReplica() uint64 {
@@ -2037,7 +2107,7 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x17.varve.consensus.NamingR\x05value:\x028\x01\"<\n" +
 	"\x06Naming\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
-	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\xb6\x02\n" +
+	"\bnotaries\x18\x02 \x03(\x06R\bnotaries\"\x9e\x03\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2051,7 +2121,12 @@ const file_consensuspb_consensus_proto_rawDesc = "" +
 	"\tasks_sets\x18\t \x01(\bR\basksSets\x12\x17\n" +
 	"\asets_of\x18\n" +
 	" \x01(\x06R\x06setsOf\x12\x1a\n" +
-	"\bupgraded\x18\v \x01(\bR\bupgraded\"3\n" +
+	"\bupgraded\x18\v \x01(\bR\bupgraded\x12=\n" +
+	"\rremoved_named\x18< \x03(\v2\x18.varve.consensus.RemovalR\fremovedNamed\x12'\n" +
+	"\x0fremoved_unnamed\x18= \x01(\x04R\x0eremovedUnnamed\";\n" +
+	"\aRemoval\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"3\n" +
 	"\x04Sets\x12+\n" +
 	"\x04sets\x18\x01 \x03(\v2\x17.varve.consensus.NamingR\x04sets\"\xb6\x01\n" +
 	"\x05Notes\x12+\n" +
@@ -2138,7 +2213,7 @@ func file_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: varve.consensus.Batch
 	(*Start)(nil),          // 1: varve.consensus.Start
@@ -2149,49 +2224,51 @@ var file_consensuspb_consensus_proto_goTypes = []any{
 	(*Answer)(nil),         // 6: varve.consensus.Answer
 	(*Naming)(nil),         // 7: varve.consensus.Naming
 	(*Note)(nil),           // 8: varve.consensus.Note
-	(*Sets)(nil),           // 9: varve.consensus.Sets
-	(*Notes)(nil),          // 10: varve.consensus.Notes
-	(*Members)(nil),        // 11: varve.consensus.Members
-	(*Entry)(nil),          // 12: varve.consensus.Entry
-	(*Applied)(nil),        // 13: varve.consensus.Applied
-	(*Paired)(nil),         // 14: varve.consensus.Paired
-	(*Disputed)(nil),       // 15: varve.consensus.Disputed
-	(*Copied)(nil),         // 16: varve.consensus.Copied
-	(*DigestQuery)(nil),    // 17: varve.consensus.DigestQuery
-	(*Digest)(nil),         // 18: varve.consensus.Digest
-	(*SnapshotHeader)(nil), // 19: varve.consensus.SnapshotHeader
-	(*SnapshotChunk)(nil),  // 20: varve.consensus.SnapshotChunk
-	(*SegmentHeader)(nil),  // 21: varve.consensus.SegmentHeader
-	(*ReplicaState)(nil),   // 22: varve.consensus.ReplicaState
-	nil,                    // 23: varve.consensus.Answer.PromotionsEntry
-	nil,                    // 24: varve.consensus.Answer.RemovalsEntry
-	nil,                    // 25: varve.consensus.Answer.NamingsEntry
+	(*Removal)(nil),        // 9: varve.consensus.Removal
+	(*Sets)(nil),           // 10: varve.consensus.Sets
+	(*Notes)(nil),          // 11: varve.consensus.Notes
+	(*Members)(nil),        // 12: varve.consensus.Members
+	(*Entry)(nil),          // 13: varve.consensus.Entry
+	(*Applied)(nil),        // 14: varve.consensus.Applied
+	(*Paired)(nil),         // 15: varve.consensus.Paired
+	(*Disputed)(nil),       // 16: varve.consensus.Disputed
+	(*Copied)(nil),         // 17: varve.consensus.Copied
+	(*DigestQuery)(nil),    // 18: varve.consensus.DigestQuery
+	(*Digest)(nil),         // 19: varve.consensus.Digest
+	(*SnapshotHeader)(nil), // 20: varve.consensus.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 21: varve.consensus.SnapshotChunk
+	(*SegmentHeader)(nil),  // 22: varve.consensus.SegmentHeader
+	(*ReplicaState)(nil),   // 23: varve.consensus.ReplicaState
+	nil,                    // 24: varve.consensus.Answer.PromotionsEntry
+	nil,                    // 25: varve.consensus.Answer.RemovalsEntry
+	nil,                    // 26: varve.consensus.Answer.NamingsEntry
 }
 var file_consensuspb_consensus_proto_depIdxs = []int32{
 	3,  // 0: varve.consensus.Batch.messages:type_name -> varve.consensus.Message
 	1,  // 1: varve.consensus.Starts.peers:type_name -> varve.consensus.Start
-	12, // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
+	13, // 2: varve.consensus.Message.entries:type_name -> varve.consensus.Entry
 	4,  // 3: varve.consensus.Message.sums:type_name -> varve.consensus.Sums
 	5,  // 4: varve.consensus.Message.probe:type_name -> varve.consensus.Probe
 	6,  // 5: varve.consensus.Message.answer:type_name -> varve.consensus.Answer
 	1,  // 6: varve.consensus.Message.starts:type_name -> varve.consensus.Start
-	11, // 7: varve.consensus.Probe.members:type_name -> varve.consensus.Members
-	11, // 8: varve.consensus.Answer.members:type_name -> varve.consensus.Members
-	23, // 9: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
-	24, // 10: varve.consensus.Answer.removals:type_name -> varve.consensus.Answer.RemovalsEntry
-	25, // 11: varve.consensus.Answer.namings:type_name -> varve.consensus.Answer.NamingsEntry
+	12, // 7: varve.consensus.Probe.members:type_name -> varve.consensus.Members
+	12, // 8: varve.consensus.Answer.members:type_name -> varve.consensus.Members
+	24, // 9: varve.consensus.Answer.promotions:type_name -> varve.consensus.Answer.PromotionsEntry
+	25, // 10: varve.consensus.Answer.removals:type_name -> varve.consensus.Answer.RemovalsEntry
+	26, // 11: varve.consensus.Answer.namings:type_name -> varve.consensus.Answer.NamingsEntry
 	1,  // 12: varve.consensus.Note.starts:type_name -> varve.consensus.Start
-	7,  // 13: varve.consensus.Sets.sets:type_name -> varve.consensus.Naming
-	8,  // 14: varve.consensus.Notes.notes:type_name -> varve.consensus.Note
-	1,  // 15: varve.consensus.Notes.starts:type_name -> varve.consensus.Start
-	13, // 16: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
-	1,  // 17: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
-	7,  // 18: varve.consensus.Answer.NamingsEntry.value:type_name -> varve.consensus.Naming
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 13: varve.consensus.Note.removed_named:type_name -> varve.consensus.Removal
+	7,  // 14: varve.consensus.Sets.sets:type_name -> varve.consensus.Naming
+	8,  // 15: varve.consensus.Notes.notes:type_name -> varve.consensus.Note
+	1,  // 16: varve.consensus.Notes.starts:type_name -> varve.consensus.Start
+	14, // 17: varve.consensus.SnapshotHeader.applied:type_name -> varve.consensus.Applied
+	1,  // 18: varve.consensus.SnapshotHeader.starts:type_name -> varve.consensus.Start
+	7,  // 19: varve.consensus.Answer.NamingsEntry.value:type_name -> varve.consensus.Naming
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_consensuspb_consensus_proto_init() }
@@ -2205,7 +2282,7 @@ func file_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensuspb_consensus_proto_rawDesc), len(file_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,7 +78,11 @@ func (n *Namespaces) WithdrawSnapshot(ctx context.Context, ns *clusterpb.Namespa
 	if err != nil && !answer.GetWithdrawn() {
 		return errs.New(errs.Unknown, "snapshot %q is removed, but a replica may not have heard of that (%v)", name, err)
 	}
-	unheard, err := n.meta.RecordRemoval(ctx, ns.Id, answer.GetWithdrawn())
+	recorded := name
+	if answer.GetWithdrawn() {
+		recorded = "" // The whole namespace has ended meanwhile.
+	}
+	unheard, err := n.meta.RecordRemoval(ctx, ns.Id, recorded)
 	if err != nil {
 		return errs.New(errs.Unknown, "snapshot %q is removed, but the notaries have not heard of that (%v)", name, err)
 	}
@@ -87,7 +91,7 @@ func (n *Namespaces) WithdrawSnapshot(ctx context.Context, ns *clusterpb.Namespa
 
 // WithdrawNamespace returns nil once no replica would serve a deleted namespace in an outage.
 func (n *Namespaces) WithdrawNamespace(ctx context.Context, ns *clusterpb.Namespace) error {
-	unheard, _ := n.meta.RecordRemoval(ctx, ns.Id, true) // It asks no leader, and so cannot fail.
+	unheard, _ := n.meta.RecordRemoval(ctx, ns.Id, "") // It asks no leader, and so cannot fail.
 	return n.errUnheard("namespace", ns.Name, unheard, n.meta.Withdraw(ctx, ns, "", nil))
 }
 

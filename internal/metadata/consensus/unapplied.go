@@ -85,9 +85,9 @@ func (r *replica) unapplied() (voters []uint64, entries []*raftpb.Entry) {
 	return applied.Voters, entries
 }
 
-// LastRemoval is notary.LastRemoval for this node's replica.
-func (h *Host) LastRemoval(ctx context.Context, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer, group uint64) (index uint64, known bool) {
+// MissedRemovals is notary.MissedRemovals for this node's replica.
+func (h *Host) MissedRemovals(ctx context.Context, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer, group uint64) (snapshots []string, known bool) {
 	status, _ := h.Status(group)
 	asker := notary.Asker{Group: group, Applied: status.Applied, Self: status.Self.Peer(), Set: status.Notaries}
-	return notary.LastRemoval(ctx, h.config.Net, asker, machines, machineOf)
+	return notary.MissedRemovals(ctx, h.config.Net, asker, machines, machineOf)
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tidewater-imaging/varve/internal/base/transport"
@@ -36,10 +37,10 @@ func TestASetThatHasDwindledBelowFourConfirmsNoReplica(t *testing.T) {
 		ctx := s.t.Context()
 		must(s.t, s.host(1).NameNotaries(ctx, 1, strictSet("abcd", quorum.Silence{})))
 		s.commit(1, 1, 0)
-		if _, known := s.host(1).LastRemoval(ctx, peersOf(upTo(4)), itself, 1); !known {
+		if _, known := s.host(1).MissedRemovals(ctx, peersOf(upTo(4)), itself, 1); !known {
 			s.t.Error("the whole set is not believed")
 		}
-		if _, known := s.host(1).LastRemoval(ctx, peersOf([]int{1, 2, 3, 5}), itself, 1); known {
+		if _, known := s.host(1).MissedRemovals(ctx, peersOf([]int{1, 2, 3, 5}), itself, 1); known {
 			s.t.Error("machines are believed that may have been too few to record a removal")
 		}
 	})
@@ -53,37 +54,41 @@ func TestMachinesThatHaveJoinedSinceARemovalConfirmNoReplica(t *testing.T) {
 		for n := 4; n <= 8; n++ {
 			s.stop(n)
 		}
-		if _, known := s.host(1).LastRemoval(ctx, peersOf(upTo(12)), itself, 1); known {
+		if _, known := s.host(1).MissedRemovals(ctx, peersOf(upTo(12)), itself, 1); known {
 			s.t.Error("three of the set and four newcomers are believed")
 		}
 	})
 }
 
 func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
+	const unapplied = 1000
 	onStrictStage(t, 3, 7, 1, func(s strictStage) {
 		ctx, machines, goBack := s.t.Context(), peersOf(upTo(7)), s.imageWhole(1, 4)
 		s.stop(6)
 		s.stop(7)
-		if unheard := notary.RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9); len(unheard) != 2 {
+		if unheard := notary.RecordRemoval(ctx, s.mesh.Net(1), machines, 1, unapplied, "draft"); len(unheard) != 2 {
 			s.t.Fatalf("without two of seven, %v are unheard", unheard)
 		}
 		s.bringBack(6)
-		s.eventually("six are enough", func() bool { return notary.RecordRemoval(ctx, s.mesh.Net(1), machines, 1, 9) == nil })
+		s.eventually("six are enough", func() bool { return notary.RecordRemoval(ctx, s.mesh.Net(1), machines, 1, unapplied, "draft") == nil })
 		s.stop(2)
 		s.stop(3)
 		s.stop(5)
-		s.offices[6].losePower()
 		s.bringBack(7)
 		goBack()
 		s.eventually("four can tell", func() bool {
-			index, known := s.host(1).LastRemoval(ctx, machines, itself, 1)
-			if known && index != 9 {
-				s.t.Fatalf("they tell of entry %d", index)
+			missed, known := s.host(1).MissedRemovals(ctx, machines, itself, 1)
+			if known && !slices.Equal(missed, []string{"draft"}) {
+				s.t.Fatalf("they tell of %q", missed)
 			}
 			return known
 		})
+		s.offices[6].losePower()
+		if _, known := s.host(1).MissedRemovals(ctx, machines, itself, 1); known {
+			s.t.Error("the one that has the removal, and no longer its name, confirms a replica that lacks it")
+		}
 		s.stop(6)
-		if _, known := s.host(1).LastRemoval(ctx, machines, itself, 1); known {
+		if _, known := s.host(1).MissedRemovals(ctx, machines, itself, 1); known {
 			s.t.Error("three that lack it are believed")
 		}
 	})
@@ -92,7 +97,7 @@ func TestARemovalThatIsRecordedOutlastsTwoOldNotaries(t *testing.T) {
 func TestARenewedNoteHasItsGroupsRemovals(t *testing.T) {
 	onStrictStage(t, 3, 5, 0, func(s strictStage) {
 		ctx := s.t.Context()
-		if unheard := notary.RecordRemoval(ctx, s.mesh.Net(1), peersOf(upTo(5)), 1, 4); unheard != nil {
+		if unheard := notary.RecordRemoval(ctx, s.mesh.Net(1), peersOf(upTo(5)), 1, 4, ""); unheard != nil {
 			s.t.Fatalf("%v are unheard", unheard)
 		}
 		s.offices[4].loseNotes()

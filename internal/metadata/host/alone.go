@@ -18,7 +18,7 @@ import (
 // have answered in its place, or its node may have been removed.
 //
 // So each such read waits for a round of questions to the notaries that begins after the read has come. It is served if enough
-// machines answer, and the replica has applied every removal that they know of. model/removals.pml checks this.
+// machines answer, and name every removal that the replica has not applied. model/removals.pml checks this.
 
 const (
 	// maxUnconfirmedReads may wait for a round, in all groups together.
@@ -83,7 +83,7 @@ func (s *Server) confirmReads(group uint64) {
 		if len(reads) == 0 {
 			return
 		}
-		confirmed := s.hasEveryRemoval(group)
+		confirmed := s.hearOfRemovals(group)
 		for _, c := range reads {
 			c.enqueueQuery(func() { s.answerAlone(c, confirmed) })
 		}
@@ -91,14 +91,19 @@ func (s *Server) confirmReads(group uint64) {
 	}
 }
 
-// hasEveryRemoval is one round.
-func (s *Server) hasEveryRemoval(group uint64) bool {
+// hearOfRemovals is one round. It reports whether the node now knows of every removal that was acknowledged before.
+func (s *Server) hearOfRemovals(group uint64) bool {
 	ctx, cancel := context.WithTimeout(s.ctx, route.LookTimeout)
 	defer cancel()
 	m := s.maps.Map()
-	lastRemoval, known := s.host.LastRemoval(ctx, m.Machines(), m.MachineOf, group)
-	status, _ := s.host.Status(group)
-	return known && status.Applied >= lastRemoval
+	missed, known := s.host.MissedRemovals(ctx, m.Machines(), m.MachineOf, group)
+	for _, snapshot := range missed {
+		err := s.withdrawals.add(withdrawal{group, snapshot}, s.servesNoMore)
+		if err != nil {
+			return false
+		}
+	}
+	return known
 }
 
 func (s *Server) answerAlone(c call, confirmed bool) {

@@ -93,7 +93,7 @@ func TestAReadThatComesAfterARemovalIsNotConfirmedByARoundFromBefore(t *testing.
 		time.Sleep(time.Second / 10) // Its round has heard nodes 1 and 4, and waits for node 2.
 
 		status, _ := g.hosts[1].Status(g.ns.Id)
-		notary.RecordRemoval(g.t.Context(), g.nets[4], []transport.Peer{g.nets[4].Self()}, g.ns.Id, status.Applied+1)
+		notary.RecordRemoval(g.t.Context(), g.nets[4], []transport.Peer{g.nets[4].Self()}, g.ns.Id, status.Applied+1, "")
 		if g.readsAlone() {
 			g.t.Error("a replica that lacks a removal is read")
 		}

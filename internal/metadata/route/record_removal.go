@@ -10,15 +10,16 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
 // KindCommitted has a Request. Its Reply has an index that covers all that was committed before.
 const KindCommitted = transport.KindMeta + 14
 
-// RecordRemoval has the notaries keep that a namespace has removed a snapshot, or has ended, for the sake of replicas that are read
-// without their majority. It must come before Withdraw. If too few have it, it returns the rest.
-func (c *Client) RecordRemoval(ctx context.Context, group uint64, ended bool) (unheard []uint64, err error) {
+// RecordRemoval has the notaries keep that a namespace has removed a snapshot, or with "" that it has ended, for the sake of replicas
+// that are read without their majority. It must come before Withdraw. If too few have it, it returns the rest.
+func (c *Client) RecordRemoval(ctx context.Context, group uint64, snapshot string) (unheard []uint64, err error) {
 	m := c.maps.Map()
 	machines, index := m.Machines(), uint64(math.MaxUint64)
 	if len(machines) < quorum.LeastStrict {
@@ -26,12 +27,15 @@ func (c *Client) RecordRemoval(ctx context.Context, group uint64, ended bool) (u
 	}
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	if !ended {
+	if snapshot != "" {
 		if index, err = c.committed(ctx, group); err != nil {
 			return nil, err
 		}
 	}
-	for _, peer := range notary.RecordRemoval(ctx, c.net, machines, group, index) {
+	if m.ClusterLevel() < level.Three {
+		snapshot = "" // The notaries of 120cca21 know no names.
+	}
+	for _, peer := range notary.RecordRemoval(ctx, c.net, machines, group, index, snapshot) {
 		unheard = append(unheard, uint64(consensus.NewReplicaID(peer, 0)))
 	}
 	return unheard, nil

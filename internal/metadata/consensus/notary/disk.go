@@ -52,6 +52,7 @@ func (n *Notary) save() {
 	n.mu.Lock()
 	if len(n.noted) > n.sweepAt {
 		maps.DeleteFunc(n.noted, func(group uint64, _ Noted) bool { return n.config.Deleted(group) })
+		maps.DeleteFunc(n.removals, func(group uint64, _ namedRemovals) bool { return n.config.Deleted(group) })
 		n.sweepAt = 2 * len(n.noted)
 	}
 	all, changes, due := &consensuspb.Notes{}, n.changes, n.changes > n.saved

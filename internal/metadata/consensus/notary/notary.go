@@ -56,6 +56,8 @@ type Notary struct {
 	mu     sync.Mutex
 	noted  map[uint64]Noted
 	starts map[transport.Peer]uint64
+	// removals are not saved.
+	removals map[uint64]namedRemovals
 	// changes counts those in memory, of which the newer file has the first `begun`, and both have the first `saved`.
 	changes, begun, saved uint64
 	// firm are those that it may tell of. They are the saved ones, unless its disk is slow.
@@ -83,7 +85,7 @@ func Serve(ctx context.Context, config Config) {
 func Open(config Config) *Notary {
 	n := &Notary{
 		config: config, file: twin.Files{FS: config.FS, Stem: config.FS.PathJoin(config.Dir, notesFile)}, wake: make(chan struct{}, 1),
-		noted: map[uint64]Noted{}, starts: map[transport.Peer]uint64{},
+		noted: map[uint64]Noted{}, starts: map[transport.Peer]uint64{}, removals: map[uint64]namedRemovals{},
 	}
 	n.load()
 	return n
@@ -175,6 +177,7 @@ func (n *Notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 		n.changes++
 	}
 	for i, note := range notes.Notes {
+		n.rememberNames(note)
 		later, had := n.learn(note.Starts), n.noted[note.Group]
 		if next := had.With(note); len(later) == 0 && next != had {
 			n.noted[note.Group] = next
@@ -186,8 +189,11 @@ func (n *Notary) take(notes *consensuspb.Notes, reply transport.Reply) (now bool
 		if note.AsksSets {
 			notes.Notes[i].Sets = []byte(n.noted[note.Group].sets)
 		}
-		// The note of a commit says nothing of removals, so those who only ask are put off until it is renewed.
 		onlyAsks := note.Term == 0 && len(note.Starts) == 0
+		if r := n.removals[note.Group]; onlyAsks {
+			notes.Notes[i].RemovedNamed, notes.Notes[i].RemovedUnnamed = r.named, r.unnamed
+		}
+		// The note of a commit says nothing of removals, so those who only ask are put off until it is renewed.
 		mayLackRemovals := n.hasLostNotes() && n.noted[note.Group].removed == 0
 		if n.mayHaveLost(note.Group) || onlyAsks && mayLackRemovals {
 			notes.Notes[i].LastTerm = CannotTell

@@ -143,3 +143,39 @@ func TestANoteThatRestsOnAnOvertakenStartIsRefusedAlsoAfterARestart(t *testing.T
 		t.Errorf("a note on its present start gave %v", taken)
 	}
 }
+
+func TestANotaryNamesEachRemovalOrElseOwnsUpToItsIndex(t *testing.T) {
+	disk := vfs.NewMem()
+	n := startQuietNotary(disk, false)
+	record := func(index uint64, snapshots ...string) {
+		note := &consensuspb.Note{Group: 7, Removed: index}
+		for _, name := range snapshots {
+			note.RemovedNamed = append(note.RemovedNamed, &consensuspb.Removal{Snapshot: name, Index: index})
+		}
+		_, err := n.take(&consensuspb.Notes{Notes: []*consensuspb.Note{note}}, func(_ transport.Message, err error) { must(t, err) })
+		must(t, err)
+		n.work()
+	}
+	want := func(named int, unnamed uint64) {
+		t.Helper()
+		answer, err := n.tell(0)
+		if err != nil || len(answer.RemovedNamed) != named || lastUnnamedRemoval(answer) != unnamed {
+			t.Fatalf("want %d names, and no other removal after entry %d, got %v: %v", named, unnamed, answer, err)
+		}
+	}
+	record(10)
+	record(20, "draft")
+	record(21, "draft")
+	want(1, 10)
+	record(15)
+	want(1, 15)
+	for i := range uint64(maxNamedRemovals) {
+		record(100+i, fmt.Sprint("s", i))
+	}
+	want(maxNamedRemovals, 20)
+
+	n = startQuietNotary(disk, true)
+	want(0, 99+maxNamedRemovals)
+	record(500, "later")
+	want(1, 99+maxNamedRemovals)
+}

@@ -12,14 +12,61 @@ import (
 )
 
 // What a replica has applied is right even on an old disk, but for what has been removed since. So removals are recorded with the notaries.
+//
+// On its disk a notary keeps only an index, after which no removal lies. By that alone a replica that has missed one removal could serve
+// no snapshot at all. So it also has the latest snapshots' names in memory, and the replica does without just those.
 
-// RecordRemoval tells one node of each machine that a group has removed something, in an entry up to `index`.
+// maxNamedRemovals of each group are remembered.
+const maxNamedRemovals = 64
+
+// namedRemovals are a group's latest, oldest first. No other lies after the entry `unnamed`.
+type namedRemovals struct {
+	named   []*consensuspb.Removal
+	unnamed uint64
+}
+
+// lastUnnamedRemoval returns an entry after which the note names every removal that it tells of.
+func lastUnnamedRemoval(note *consensuspb.Note) uint64 {
+	if len(note.RemovedNamed) == 0 {
+		return note.Removed
+	}
+	return note.RemovedUnnamed
+}
+
+// rememberNames must see each note before it is noted.
+func (n *Notary) rememberNames(note *consensuspb.Note) {
+	r, known := n.removals[note.Group]
+	if !known && len(note.RemovedNamed) == 0 {
+		return
+	}
+	if !known {
+		r.unnamed = n.noted[note.Group].removed
+	}
+	r.unnamed = max(r.unnamed, lastUnnamedRemoval(note))
+	for _, removal := range note.RemovedNamed {
+		// A removal that is pending is repeated. Its first index covers it, since a name is never given again.
+		isRepeat := slices.ContainsFunc(r.named, func(other *consensuspb.Removal) bool { return other.Snapshot == removal.Snapshot })
+		if !isRepeat {
+			r.named = append(r.named, removal)
+		}
+	}
+	for len(r.named) > maxNamedRemovals {
+		r.unnamed, r.named = max(r.unnamed, r.named[0].Index), r.named[1:]
+	}
+	n.removals[note.Group] = r
+}
+
+// RecordRemoval tells one node of each machine that a group has removed something, in an entry up to `index`: a snapshot, or with "" anything.
 // It returns once enough have synced that, or else with those that have not.
-func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport.Peer, group, index uint64) (unheard []transport.Peer) {
+func RecordRemoval(ctx context.Context, net *transport.Net, machines []transport.Peer, group, index uint64, snapshot string) (unheard []transport.Peer) {
+	record := &consensuspb.Note{Group: group, Removed: index}
+	if snapshot != "" {
+		record.RemovedNamed = []*consensuspb.Removal{{Snapshot: snapshot, Index: index}}
+	}
 	const relayAfter, relays = 100 * time.Millisecond, 6
 	answers, awaited := make(chan transport.Peer, (1+relays)*len(machines)), 0
 	send := func(peer, through transport.Peer) {
-		notes := &consensuspb.Notes{Notes: []*consensuspb.Note{{Group: group, Removed: index}}}
+		notes := &consensuspb.Notes{Notes: []*consensuspb.Note{record}}
 		awaited++
 		if through != peer {
 			notes.PassTo = uint64(quorum.NewReplicaID(peer, 0))
@@ -68,14 +115,14 @@ type Asker struct {
 	Set quorum.Notaries
 }
 
-// LastRemoval returns an entry after which no acknowledged removal lies, if enough machines can tell. They must be enough of the
-// replica's own set too, since nodes that have joined later know of no earlier removal. machineOf returns the one of `machines`
-// that speaks for a node, or none if that has been removed.
+// MissedRemovals returns the snapshots whose removals the replica may not have applied, if enough machines can name all that they know of.
+// They must be enough of the replica's own set too, since nodes that have joined later know of no earlier removal. machineOf returns
+// the one of `machines` that speaks for a node, or none if that has been removed.
 //
 // A cluster that is too small for a strict set records nothing. So the rows must have one, and enough of it must still be members.
-func LastRemoval(
+func MissedRemovals(
 	ctx context.Context, net *transport.Net, asker Asker, machines []transport.Peer, machineOf func(transport.Peer) transport.Peer,
-) (index uint64, known bool) {
+) (snapshots []string, known bool) {
 	set := asker.Set
 	var ofTheSet []transport.Peer
 	for _, peer := range set.Peers() {
@@ -84,18 +131,22 @@ func LastRemoval(
 		}
 	}
 	if !set.Strict() || len(ofTheSet) < quorum.LeastStrict {
-		return 0, false
+		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
 	answered, fellows := 0, 0
 	for machine, note := range askEach(ctx, net, machines, &consensuspb.Note{Group: asker.Group}) {
 		if era.OfTerm(note.Term) > era.Of(asker.Applied) {
-			return 0, false
+			return nil, false
 		}
-		index = max(index, note.Removed)
-		if note.LastTerm == CannotTell {
+		if note.LastTerm == CannotTell || lastUnnamedRemoval(note) > asker.Applied {
 			continue
+		}
+		for _, removal := range note.RemovedNamed {
+			if removal.Index > asker.Applied && !slices.Contains(snapshots, removal.Snapshot) {
+				snapshots = append(snapshots, removal.Snapshot)
+			}
 		}
 		answered++
 		if machine != machineOf(asker.Self) && slices.Contains(ofTheSet, machine) && !replaces(machine, set) {
@@ -103,10 +154,10 @@ func LastRemoval(
 		}
 		// A read waits for this, so the machines that are silent must not hold it up.
 		if answered >= quorum.Confirmers(len(machines)) && 1+fellows >= quorum.Confirmers(len(set)) {
-			return index, true
+			return snapshots, true
 		}
 	}
-	return index, false
+	return nil, false
 }
 
 // replaces reports whether a peer is a new disk in the place of a member.
