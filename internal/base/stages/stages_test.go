@@ -37,6 +37,21 @@ func TestASharedWaitCountsForEachOfItsRequests(t *testing.T) {
 	}
 }
 
+func TestAWatchCountsEachStageOnceAndLosesNoTime(t *testing.T) {
+	var times Times
+	began := time.Now()
+	watch := times.Begin(LogQueue, began)
+	watch.End(LogQueue, began.Add(time.Millisecond))
+	watch.End(LogNotaries, began.Add(4*time.Millisecond))
+	watch.End(LogAppend, began.Add(5*time.Millisecond))
+	watch.End(LogApply, began.Add(6*time.Millisecond))
+	for stage, wantUs := range map[Stage]int64{LogQueue: 1000, LogAppend: 3000, LogNotaries: 0, LogApply: 2000, LogCheck: 0} {
+		if us := times.stages[stage].sumUs.Load(); us != wantUs {
+			t.Errorf("%s took %d µs", labels[stage], us)
+		}
+	}
+}
+
 func TestEachStageHasALabelOfItsOwn(t *testing.T) {
 	distinct := slices.Compact(slices.Sorted(slices.Values(labels[:])))
 	if len(distinct) != int(stageCount) || distinct[0] == "" {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/notary"
@@ -40,6 +41,7 @@ func (r *replica) back() {
 		return
 	}
 	tally := b.Count()
+	r.endStage(stages.LogAppend, tally.OfMajority().Index)
 	b.Release(func(from ReplicaID, index uint64) { r.stepResponse(r.responseFrom(from, index)) })
 	r.reads.confirm(b.Backed().Read, r.seen.Index)
 	waitsForVoters := b.AskNotaries(tally)

@@ -24,6 +24,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/tables"
@@ -54,6 +55,9 @@ type Machine interface {
 
 // Config says where a host keeps its groups, and how it reaches its peers.
 type Config struct {
+	// Stages, if not nil, is told where checked proposals and fresh reads have waited.
+	Stages *stages.Times
+
 	FS  vfs.FS
 	Dir string
 	Net *transport.Net

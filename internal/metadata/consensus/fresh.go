@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/proto/consensuspb"
 )
 
@@ -21,6 +22,7 @@ type read struct {
 	deadline time.Time
 	// Once it is asked: the round that must be backed, and the entry that must be applied.
 	round, index uint64
+	watch        stages.Watch
 }
 
 // reads are a replica's fresh reads, oldest first. None joins a round that is out, since the voters may have answered before it came.
@@ -43,7 +45,8 @@ func (h *Host) FreshAt(group uint64, begin func(committed uint64), done func(err
 		done(err)
 		return
 	}
-	rd := &read{replica: r, begin: begin, done: done, deadline: time.Now().Add(answerWait + slowWait)}
+	now := time.Now()
+	rd := &read{replica: r, begin: begin, done: done, deadline: now.Add(answerWait + slowWait), watch: h.config.Stages.Begin(stages.FreshQueue, now)}
 	if !h.inbox.postOnBeat(rd, 0, h.inFlight.requests.Load() == 1) {
 		rd.finish(h.stopped())
 	}
@@ -51,6 +54,9 @@ func (h *Host) FreshAt(group uint64, begin func(committed uint64), done func(err
 
 func (rd *read) finish(err error) {
 	rd.replica.release(0)
+	if err == nil {
+		rd.watch.End(stages.FreshApply, time.Now())
+	}
 	rd.begin = nil
 	rd.done(err)
 }
@@ -74,7 +80,9 @@ func (r *replica) beginRound() {
 		rs.failUnconfirmed(r.notLeader())
 	case r.seen.Term == r.term:
 		round := r.backing.BeginRound()
+		now := time.Now()
 		for _, rd := range rs.waiting {
+			rd.watch.End(stages.FreshQueue, now)
 			rd.round, rd.index = round, r.commit
 		}
 		rs.asked, l.begun = append(rs.asked, rs.waiting...), append(l.begun, rs.waiting...)
@@ -135,6 +143,10 @@ func (rs *reads) confirm(round, applied uint64) {
 		n++
 	}
 	if n > 0 {
+		now := time.Now()
+		for _, rd := range rs.asked[:n] {
+			rd.watch.End(stages.FreshRound, now)
+		}
 		rs.confirmed = append(rs.confirmed, rs.asked[:n]...)
 		rs.asked = slices.Delete(rs.asked, 0, n)
 		rs.release(applied)

@@ -2,12 +2,14 @@ package consensus
 
 import (
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 )
 
 const (
@@ -75,11 +77,15 @@ type proposal struct {
 	result      any           // once that is applied
 	checked     bool
 	sender      senders // if it is a gateway's batch
+	watch       stages.Watch
 	verdicts
 }
 
 func (p *proposal) finish(result any, err error) {
 	p.replica.release(len(p.data))
+	if err == nil {
+		p.watch.End(stages.LogCheck, time.Now())
+	}
 	p.done(result, err)
 }
 
@@ -110,7 +116,11 @@ func (h *Host) submit(group uint64, p *proposal) {
 		p.done(nil, err)
 		return
 	}
-	p.replica, p.deadline = r, time.Now().Add(answerWait)
+	now := time.Now()
+	p.replica, p.deadline = r, now.Add(answerWait)
+	if p.checked {
+		p.watch = h.config.Stages.Begin(stages.LogQueue, now)
+	}
 	if !h.inbox.postOnBeat(p, p.sender, h.inFlight.requests.Load() == 1) {
 		p.finish(nil, h.stopped())
 	}
@@ -142,7 +152,9 @@ func (r *replica) propose() {
 	if len(due) == 0 {
 		return
 	}
+	now := time.Now()
 	for i, p := range due {
+		p.watch.End(stages.LogQueue, now)
 		p.term, p.index, p.deadline = r.term, r.last+1+uint64(i), p.deadline.Add(p.grace)
 	}
 	r.noteStep()
@@ -207,6 +219,7 @@ func (r *replica) refuseWaiting(err error) {
 // since another leader may have put its own entry there.
 func (r *replica) settle(entries []*raftpb.Entry, results []any) {
 	first, last := entries[0].GetIndex(), entries[len(entries)-1]
+	r.endStage(stages.LogApply, last.GetIndex())
 	for len(r.proposed) > 0 {
 		p := r.proposed[0]
 		// Terms never fall along a log, so a later term at an earlier index rules the entry out too.
@@ -220,6 +233,21 @@ func (r *replica) settle(entries []*raftpb.Entry, results []any) {
 		} else {
 			p.finish(nil, r.notLeader())
 		}
+	}
+}
+
+// endStage times the proposals up to an entry. It stops at the first that an earlier call has reached, since the queue can be long.
+func (r *replica) endStage(stage stages.Stage, index uint64) {
+	after := sort.Search(len(r.proposed), func(i int) bool { return r.proposed[i].index > index })
+	if after == 0 || r.proposed[after-1].watch.HasEnded(stage) {
+		return
+	}
+	now := time.Now()
+	for _, p := range slices.Backward(r.proposed[:after]) {
+		if p.watch.HasEnded(stage) {
+			return
+		}
+		p.watch.End(stage, now)
 	}
 }
 

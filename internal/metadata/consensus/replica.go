@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/prefetch"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/backing"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/quorum"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus/raftlog"
@@ -311,6 +312,7 @@ func (r *replica) observe(ready *raft.Ready) {
 	}
 	if !raft.IsEmptyHardState(ready.HardState) {
 		r.term, r.commit = ready.GetTerm(), ready.GetCommit()
+		r.endStage(stages.LogNotaries, r.commit)
 	}
 	if r.role != role || r.term != term {
 		r.forgetPledges()

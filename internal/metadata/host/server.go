@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/admission"
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/recycle"
+	"github.com/tidewater-imaging/varve/internal/base/stages"
 	"github.com/tidewater-imaging/varve/internal/base/transport"
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
@@ -32,7 +33,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
-// Config is what the meta role needs. Tick, Beat and MaxLogBytes are those of consensus.Config.
+// Config is what the meta role needs. Tick, Beat, MaxLogBytes and Stages are those of consensus.Config.
 type Config struct {
 	FS          vfs.FS
 	Dir         string
@@ -41,6 +42,7 @@ type Config struct {
 	Log         *slog.Logger
 	Tick, Beat  time.Duration
 	MaxLogBytes int64
+	Stages      *stages.Times
 	MustExist   bool
 	// ReserveBytes is what a store on the same disk leaves free. Unless it is 0, Usage measures that disk.
 	ReserveBytes int64
@@ -127,7 +129,7 @@ func Open(c Config) (*Server, error) {
 	s.room = room{usage: c.Usage, owed: s.OwedBytes, keptBytes: uint64(min(c.ReserveBytes/4*3, maxKeptBytes)), tell: s.tellShort, closed: ctx.Done()}
 	s.backups = newBackups(c)
 	host, err := consensus.Open(consensus.Config{
-		Uptime: &s.uptime, Outage: s.stopClock,
+		Uptime: &s.uptime, Outage: s.stopClock, Stages: c.Stages,
 		FS: c.FS, Dir: c.Dir, Net: c.Net, Log: c.Log, Tick: c.Tick, Beat: c.Beat, MaxLogBytes: c.MaxLogBytes, Open: s.openMachine,
 		Heal: true, CompareEvery: c.CompareEvery, ScrubEvery: c.ScrubEvery,
 		Parts: schema.Parts(), Unordered: schema.Unordered(), MemoryBytes: c.MemoryBytes,

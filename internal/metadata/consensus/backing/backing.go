@@ -126,6 +126,9 @@ func (b *Backing) Note() *Request { return b.note }
 // Tally is what every voter has promised, and what a majority has.
 type Tally struct{ all, most Extent }
 
+// OfMajority returns what a majority has promised, whether or not it is backed.
+func (t Tally) OfMajority() Extent { return t.most }
+
 // Count works out what is backed by now, by the promises and the notaries' answers that have come.
 func (b *Backing) Count() Tally {
 	b.voidOvertakenPromises()
