@@ -16,8 +16,6 @@ import (
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/base/knownbug"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
-	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	pb "github.com/tidewater-imaging/varve/proto/namespacepb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
@@ -137,8 +135,6 @@ func TestARollbackThatIsOvertakenOutlastsStoresThatAreBusy(t *testing.T) {
 func rollBackUnderWriters(t *testing.T) (heldUp bool) {
 	const files, goOnWithin = 30, 30 * time.Second
 	r, disks := newQueuedRig(t)
-	m := r.maps.Map()
-	r.maps.Merge(&clusterpb.Delta{ClusterId: m.ClusterID(), Since: m.Epoch(), Epoch: m.Epoch() + 1, Level: level.Two})
 	old := make([][]byte, files)
 	for i := range old {
 		old[i] = random(wholeBlock)

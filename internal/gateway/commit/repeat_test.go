@@ -7,8 +7,6 @@ import (
 
 	"github.com/tidewater-imaging/varve/internal/base/errs"
 	"github.com/tidewater-imaging/varve/internal/gateway/upload"
-	"github.com/tidewater-imaging/varve/internal/metadata/level"
-	"github.com/tidewater-imaging/varve/proto/clusterpb"
 	"github.com/tidewater-imaging/varve/proto/varvepb"
 )
 
@@ -33,8 +31,6 @@ func TestAJobThatSendsItsBytesAgainIsReplayedAtAFullQuota(t *testing.T) {
 			t.Run(fmt.Sprint(size, "/", announced), func(t *testing.T) {
 				t.Parallel()
 				r, data := newRig(t, &varvepb.Settings{QuotaBytes: new(uint64(size * 3 / 2)), BlockSize: new(uint32(mib))}, 0), random(size)
-				m := r.maps.Map()
-				r.maps.Merge(&clusterpb.Delta{ClusterId: m.ClusterID(), Since: m.Epoch(), Epoch: m.Epoch() + 1, Level: level.Two})
 				for _, again := range []bool{false, true, true} {
 					outcome, err := r.runJob("job", data, announced)
 					if must(t, err); outcome.Version != 1 || outcome.Replayed != again {

@@ -22,6 +22,7 @@ import (
 	"github.com/tidewater-imaging/varve/internal/metadata/cluster"
 	"github.com/tidewater-imaging/varve/internal/metadata/consensus"
 	"github.com/tidewater-imaging/varve/internal/metadata/host"
+	"github.com/tidewater-imaging/varve/internal/metadata/level"
 	"github.com/tidewater-imaging/varve/internal/metadata/namespace"
 	"github.com/tidewater-imaging/varve/internal/metadata/route"
 	"github.com/tidewater-imaging/varve/internal/storage/packs"
@@ -61,7 +62,7 @@ func newRigOn(t *testing.T, storeFS vfs.FS, settings *varvepb.Settings, leaseLif
 	settings, err := namespace.FirstSettings(settings, stores)
 	must(t, err)
 	ns := &clusterpb.Namespace{Id: 1 << 40, Name: tiles, FirstSettings: settings, Epoch: 1}
-	first := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1, Namespaces: []*clusterpb.Namespace{ns}}
+	first := &clusterpb.Delta{ClusterId: transporttest.ClusterID, Epoch: 1, Level: level.Newest, Namespaces: []*clusterpb.Namespace{ns}}
 	disks, dirs, servers := map[uint32]*store.Store{}, map[uint32]string{}, map[uint32]*host.Server{}
 	for id := uint32(1); id < gatewayNode; id++ {
 		first.Nodes = append(first.Nodes, &clusterpb.Node{
