@@ -47,3 +47,6 @@ With fewer than 16 cores, every stage runs in turn and at the usual priority. Wi
 
 - **Slow syncs on purpose.** `test/faults` has a new run of 30 s in which the only fault is a slow disk.
 - **`test/python` had no bound**, and started 32 Python processes at once beside other packages' clusters. It now runs 12. Its tests add up to 1,490 s and 720 CPU-seconds.
+- **A race that seldom came about.** `TestTheLeaderDiesAtEachStepOfARepair` needs the worker to draw the dead leader as a source, which it should in three set-ups of four, and has 16 tries. It did in 6 of 25, and once needed 11, which took 214 s.
+  My first guess, data in memory, was wrong: the disk missed as often. The tap closed the dead leader's link just after it had delivered the held order, so the worker mostly suspected the leader before it chose.
+  The link now stays open until the worker has begun. The assertions and the limits are as they were. It then came about in 13 of 24, so something else still makes the worker suspect the leader at times. Sixteen misses in a row go from about 1 run in 80 to 1 in 250,000.

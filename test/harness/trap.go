@@ -110,10 +110,22 @@ func (t *Trap) Caught() []Message {
 
 // Release ends the trap, and delivers what it held, even if the sender has died since.
 func (t *Trap) Release() {
-	for _, held := range t.end() {
+	hangUp := t.ReleaseKeepingLinks()
+	hangUp()
+}
+
+// ReleaseKeepingLinks is Release, but the link of a sender that has died stays open until hangUp is called.
+// So its receiver acts on the message before it learns of the death.
+func (t *Trap) ReleaseKeepingLinks() (hangUp func()) {
+	frames := t.end()
+	for _, held := range frames {
 		held.delivering()
 		held.flow.write(held.frame, true)
-		held.flow.held.Done()
+	}
+	return func() {
+		for _, held := range frames {
+			held.flow.held.Done()
+		}
 	}
 }
 

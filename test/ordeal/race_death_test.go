@@ -141,7 +141,9 @@ func leaderDiesBeforeTheReading(r *race) error {
 		return m.From == r.worker && (m.Kind == kindGet || m.Kind == kindPut) && bytes.Contains(m.Request, namespace)
 	})
 	r.Kill(r.leader)
-	r.orders.Release()
+	// A worker that saw the link break just after the order would suspect the leader, and never draw it.
+	hangUp := r.orders.ReleaseKeepingLinks()
+	defer hangUp()
 	wrote := false
 	for began := time.Now(); time.Since(began) <= stretched(entryPatience); time.Sleep(20 * time.Millisecond) {
 		if len(calls.Caught()) > 0 {
