@@ -14,7 +14,7 @@ import (
 	"github.com/tidewater-imaging/varve/proto/metapb"
 )
 
-// In an outage one replica's rows serve a snapshot, if the notaries know of no removal that it lacks (RecordRemoval). Beside that,
+// In an outage one replica's rows serve a snapshot, once the notaries have told it of each removal that it lacks (RecordRemoval). Beside that,
 // a removal is acknowledged only once every replica has heard of it. A replica of 120cca21 asks no notary for an hour, and one that is
 // behind could vouch for a snapshot beside the original of a copied disk. One that its leader cannot reach may hear of it from any node.
 // It keeps that in memory, since after a restart it vouches for nothing until it has all that was removed by then (consensus.MayLack).
