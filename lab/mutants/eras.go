@@ -45,7 +45,7 @@ func eraClauses() []clause {
 		inFile("trust-a-survivors-rows", "TestARecoveryHasTheStoresCheckedAndKeepsTheLostShardsForAWeek",
 			"metadata/namespace/era.go", "\ts.blocks.DoubtStores()\n", ""),
 		inFile("quarantine-only-open-leases", "TestWhatTheNewEraLetsGoStaysForTheWeekAndThenGoesThoughNobodyWrites",
-			"metadata/namespace/schema/gaps.go", "h.Level >= level.Two ||", "h.Level > level.Two ||"),
+			"metadata/namespace/schema/gaps.go", "h.Level >= level.Two ||", "h.Level > level.Newest ||"),
 		inFile("give-a-lost-version-again", "TestRefsStepOverTheGapsOfRecoveries",
 			"metadata/namespace/era.go", "ResumedVersion: s.Index + h.EraOffset", "ResumedVersion: h.Head + 1"),
 		inFile("promise-an-era-twice", "TestANodePromisesAnEraOnceAndThenTakesNoOlderMap",
