@@ -57,7 +57,7 @@ func TestADirectoryBelowLevel2IsRefusedAndLeftAsItIs(t *testing.T) {
 
 func TestANodeThatMissedTheEndOfTheFinishToLevel2HearsOfItFromAnother(t *testing.T) {
 	s := newSite(t)
-	nodes := s.found("abc")
+	nodes := s.found("abcd")
 	_, err := s.client(nodes[0]).CreateNamespace(t.Context(), "tiles", copiesOn(3))
 	must(t, err)
 	must(t, nodes[2].stop())
